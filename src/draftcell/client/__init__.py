@@ -1,0 +1,1 @@
+"""What an app embeds: draft, send, resume."""

@@ -1,0 +1,1 @@
+"""Estimates, admission, shares and the policies."""

@@ -1,0 +1,65 @@
+"""What a cell's primary tells its controller, and asks of it. A seat is a small integer below `MAX_SEATS`."""
+
+from collections.abc import Mapping
+from typing import Protocol
+
+from msgspec import Struct
+
+from draftcell.protocol.phone import Draft, Order
+
+OWN_VERIFIER = 0
+
+
+class Room(Struct, gc=False):
+    """Space in a batch."""
+
+    slots: int
+    verifier: int = OWN_VERIFIER  # each lender has a number of its own
+    drafted_tokens: int = 2**31  # the most that may be checked; a lender limits this to protect its own riders
+
+
+class Outcome(Struct, gc=False):
+    """What one sequence of a batch yielded."""
+
+    seat: int
+    checked: int  # drafted tokens that were checked
+    gained: int  # tokens committed: the matches and one more, unless the reply ended first
+    held: int  # drafted tokens still in hand after the commit
+    remaining: int  # positions left in the reply; 0 if it ended, and then `stop` follows
+
+
+class Controller(Protocol):
+    def seat(self, seat: int, phone: str, now: float) -> None:
+        """A phone takes a seat. It holds the floor share until `unseat`, even between its sessions."""
+
+    def unseat(self, seat: int, now: float) -> None: ...
+
+    def start(self, seat: int, now: float, remaining: int, waited_s: float) -> Order:
+        """The seat's session begins or resumes, with no draft in hand. Until `stop`, it wants turns."""
+
+    def stop(self, seat: int, now: float) -> None:
+        """The reply ended or the link was lost. If the seat is in a batch, no outcome will follow."""
+
+    def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
+        """A draft message of `size` bytes arrived, and `held` usable tokens are now in hand (0 if it was stale)."""
+
+    def ready(self, now: float) -> int:
+        """How many seats `pick` could return now."""
+
+    def pick(self, now: float, room: Room) -> list[tuple[int, int]]:
+        """Seats for the next batch, each with how many of its held tokens to check. None is already in a batch."""
+
+    def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
+        """These seats are out of their batch. Returns the order to put in each one's ack."""
+
+    def returned(self, seats: list[int], now: float) -> None:
+        """These seats are out of their batch with nothing gained, since a lender failed. Retry them at home."""
+
+    def orders(self, now: float) -> list[tuple[int, Order]]:
+        """Orders that should not wait for an ack, as when a round begins. Asked after every batch and tick."""
+
+    def shares(self, now: float) -> Mapping[int, float] | None:
+        """Each seat's fraction of the uplink, or None for no change. Asked every tick.
+
+        The primary raises any seat that is missing or below the floor, and scales the rest to fit.
+        """

@@ -1,0 +1,9 @@
+"""The errors that cross package boundaries."""
+
+
+class UserError(Exception):
+    """Something the user can put right. The command line prints the message as one line and exits with 2."""
+
+
+class BrokenPromiseError(Exception):
+    """Going on would break a promise, so the process stops instead."""

@@ -1,0 +1,1 @@
+"""The shaper, simulated phones, scenarios, faults, the checker and the simulator."""

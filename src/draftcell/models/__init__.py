@@ -1,0 +1,1 @@
+"""The verifier and drafter interfaces, and what fills them."""

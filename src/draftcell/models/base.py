@@ -1,0 +1,61 @@
+"""The two roles that a model can fill."""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+from msgspec import Struct
+
+from draftcell.protocol.phone import Finish, Request
+
+
+class Job(Struct, gc=False):
+    """One sequence of a batch: check `draft` after the first `position` tokens of the reply."""
+
+    session: bytes
+    request: Request
+    tokens: Sequence[int]  # the reply so far; it may grow, so read no further than `position`
+    position: int
+    draft: list[int]
+
+
+class Verdict(Struct, array_like=True, gc=False):
+    """The draft's matching tokens and one more of the target's, cut where the reply ends."""
+
+    tokens: list[int]
+    finish: Finish
+
+
+class Verified(Struct, gc=False):
+    verdicts: list[Verdict]  # one for each job
+    start: float  # by the server's clock
+    end: float
+
+
+class Verifier(Protocol):
+    """Runs one batch at a time, and may hold a cache for each session."""
+
+    max_batch: int
+    patience_s: float  # a batch that is overdue by this much means that the verifier has hung
+    fingerprint: str  # equal on two servers only if they give the same replies
+    tokenizer: int  # the tokenizer's fingerprint, as in a phone's hello
+
+    def objection(self, request: Request) -> str:
+        """Why this model cannot answer the request, or nothing if it can."""
+
+    def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
+        """Start a batch, or queue it behind the one that is running. Draft tokens may be any integers."""
+
+    def forget(self, session: bytes) -> None:
+        """Drop the session's cache. A cache is only a saving: any job can be answered without one."""
+
+
+class Drafter(Protocol):
+    """Drafts one chain of tokens at a time, in the background."""
+
+    tokenizer: int
+
+    def begin(self, request: Request, tokens: Sequence[int], emit: Callable[[int], object]) -> None:
+        """Abandon the chain and start another after `tokens`, the reply so far. Nothing is drafted until `run_to`."""
+
+    def run_to(self, position: int) -> None:
+        """Draft until the chain reaches `position`, passing each token to `emit`. A lower position stops the work."""

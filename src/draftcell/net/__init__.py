@@ -1,0 +1,1 @@
+"""Real sockets, clocks and credentials behind the ports that the core uses."""

@@ -1,0 +1,45 @@
+"""The real clock."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+
+
+class RealClock:
+    """Seconds since 1970 as of the process's start, so that histories merge, and monotonic from then on."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._offset = time.time() - time.monotonic()
+
+    def time(self) -> float:
+        return time.monotonic() + self._offset
+
+    def call_at(self, when: float, callback: Callable[[], object]) -> "RealTimer":
+        return RealTimer(self, when, callback)
+
+    def sleep_then(self, delay_s: float, callback: Callable[[], object]) -> asyncio.Handle:
+        return self._loop.call_later(math.ceil(delay_s * 1000) / 1000, callback)
+
+
+class RealTimer:
+    """uvloop counts whole milliseconds and may fire a little early, so this checks the time again."""
+
+    __slots__ = ("_callback", "_clock", "_handle", "_when")
+
+    def __init__(self, clock: RealClock, when: float, callback: Callable[[], object]) -> None:
+        self._clock = clock
+        self._when = when
+        self._callback = callback
+        self._handle = clock.sleep_then(max(when - clock.time(), 0), self._fire)
+
+    def cancel(self) -> None:
+        self._handle.cancel()
+
+    def _fire(self) -> None:
+        left = self._when - self._clock.time()
+        if left > 0:
+            self._handle = self._clock.sleep_then(left, self._fire)
+        else:
+            self._callback()

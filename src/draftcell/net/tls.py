@@ -1,0 +1,36 @@
+"""TLS contexts from settings."""
+
+import ssl
+
+from draftcell.errors import UserError
+from draftcell.settings import TlsSettings
+
+
+def server_context(settings: TlsSettings | None) -> ssl.SSLContext | None:
+    if settings is None:
+        return None
+    if settings.cert is None:
+        raise UserError("tls.cert: a certificate is needed in order to listen")
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    _load_certificate(context, settings.cert, settings.key)
+    return context
+
+
+def client_context(settings: TlsSettings | None, *, identify: bool = False) -> ssl.SSLContext | None:
+    """With `identify`, the certificate is shown to a server that asks for one, as etcd may."""
+    if settings is None:
+        return None
+    try:
+        context = ssl.create_default_context(cafile=settings.ca)
+    except OSError as error:
+        raise UserError(f"{settings.ca}: cannot load the certificate authority: {error}") from error
+    if identify and settings.cert is not None:
+        _load_certificate(context, settings.cert, settings.key)
+    return context
+
+
+def _load_certificate(context: ssl.SSLContext, cert: str, key: str | None) -> None:
+    try:
+        context.load_cert_chain(cert, key)
+    except OSError as error:
+        raise UserError(f"{cert}: cannot load the certificate and its key {key or ''}: {error}") from error

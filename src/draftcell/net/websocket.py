@@ -1,0 +1,172 @@
+"""Links over WebSockets."""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Awaitable, Callable
+from http import HTTPStatus
+
+import picows
+from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
+
+from draftcell.ports import Acceptor, Receiver
+from draftcell.protocol.limits import HELLO_WITHIN_S
+
+BETWEEN_SERVERS_BYTES = 64 << 20
+CLOSE_REASON_BYTES = 120
+CLOSE_WITHIN_S = 2.0
+BINARY = WSMsgType.BINARY
+
+Opener = Callable[[str, int], Awaitable[socket.socket]]
+
+
+class WebSocketLink(picows.WSListener):
+    def __init__(self, attach: Acceptor, most_bytes: int) -> None:
+        self._attach = attach
+        self._most_bytes = most_bytes
+        self._transport: WSTransport | None = None
+        self._receiver: Receiver | None = None
+        self._early: list[bytes] = []
+        self._parts = bytearray()
+        self._reason = "the connection was lost"
+        self._closed = False
+        self.dialling: asyncio.Task[None] | None = None
+
+    def send(self, data: bytes) -> None:
+        if self._transport is not None:
+            self._transport.send(BINARY, data)
+        elif not self._closed:
+            self._early.append(data)
+
+    def close(self, reason: str = "") -> None:
+        self._receiver = None
+        self._hang_up(reason)
+        if self.dialling is not None:
+            self.dialling.cancel()
+
+    def fail(self, reason: str) -> None:
+        if not self._closed:
+            self._closed = True
+            self._attach(self).closed(reason)
+
+    def on_ws_connected(self, transport: WSTransport) -> None:
+        if self._closed:
+            transport.disconnect(graceful=False)
+            return
+        self.dialling = None
+        self._transport = transport
+        transport.underlying_transport.set_write_buffer_limits(high=4 * self._most_bytes)
+        self._receiver = self._attach(self)
+        for data in self._early:
+            self.send(data)
+        self._early.clear()
+
+    def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
+        kind = frame.msg_type
+        if self._closed or self._receiver is None:
+            return
+        if kind == BINARY and frame.fin:
+            self._receiver.received(frame.get_payload_as_bytes())
+        elif kind in (BINARY, WSMsgType.CONTINUATION):
+            self._parts += frame.get_payload_as_memoryview()
+            if len(self._parts) > self._most_bytes:
+                self._hang_up(f"a message may have {self._most_bytes} bytes at most")
+            elif frame.fin:
+                data, self._parts = bytes(self._parts), bytearray()
+                self._receiver.received(data)
+        elif kind == WSMsgType.CLOSE:
+            self._reason = frame.get_close_message().decode(errors="replace") or "the other end closed the link"
+            self._hang_up("")
+        else:
+            self._hang_up("messages must be binary")
+
+    def on_ws_disconnected(self, transport: WSTransport) -> None:
+        receiver, self._receiver, self._transport, self._closed = self._receiver, None, None, True
+        if receiver is not None:
+            receiver.closed(self._reason)
+
+    def pause_writing(self) -> None:
+        transport, self._transport, self._closed = self._transport, None, True
+        self._reason = "the other end stopped reading"
+        if transport is not None:
+            transport.disconnect(graceful=False)
+
+    def _hang_up(self, reason: str) -> None:
+        transport, self._transport, self._closed = self._transport, None, True
+        self._reason = reason or self._reason
+        if transport is not None:
+            text = reason.encode()[:CLOSE_REASON_BYTES].decode(errors="ignore").encode()
+            transport.send_close(WSCloseCode.POLICY_VIOLATION if reason else WSCloseCode.OK, text)
+            transport.disconnect()
+            asyncio.get_running_loop().call_later(CLOSE_WITHIN_S, transport.disconnect, False)
+
+
+class WebSocketNetwork:
+    """Dials links. `opener` makes the socket, for traffic that goes through a shaper."""
+
+    def __init__(
+        self,
+        tls: ssl.SSLContext | None = None,
+        headers: dict[str, str] | None = None,
+        opener: Opener | None = None,
+        within_s: float = HELLO_WITHIN_S,
+    ) -> None:
+        self._tls = tls
+        self._headers = headers
+        self._opener = opener
+        self._within_s = within_s
+
+    def dial(self, url: str, receiver: Receiver) -> WebSocketLink:
+        link = WebSocketLink(lambda _: receiver, BETWEEN_SERVERS_BYTES)
+        link.dialling = asyncio.get_running_loop().create_task(self._connect(url, link))
+        return link
+
+    async def _connect(self, url: str, link: WebSocketLink) -> None:
+        opener = self._opener
+        try:
+            async with asyncio.timeout(self._within_s):
+                await picows.ws_connect(
+                    lambda: link,
+                    url,
+                    ssl_context=self._tls,
+                    extra_headers=self._headers,
+                    max_frame_size=BETWEEN_SERVERS_BYTES,
+                    max_redirects=0,
+                    websocket_handshake_timeout=None,
+                    read_buffer_init_size=2048,
+                    socket_factory=(lambda where: opener(where.host, where.port)) if opener else None,
+                )
+        except (OSError, picows.WSError) as error:
+            link.fail(str(error) or "no answer in time")
+        else:
+            if link.dialling is not None:
+                link.fail("the connection was lost")
+
+
+async def listen(
+    host: str,
+    port: int,
+    accept: Acceptor,
+    *,
+    tls: ssl.SSLContext | None = None,
+    most_bytes: int = BETWEEN_SERVERS_BYTES,
+    authorized: Callable[[str], bool] = lambda header: True,
+) -> asyncio.Server:
+    """Accept links whose Authorization header passes, and whose messages have `most_bytes` at most."""
+
+    def upgrade(request: picows.WSUpgradeRequest) -> WebSocketLink | picows.WSUpgradeResponseWithListener:
+        if authorized(request.headers.get("Authorization", "")):
+            return WebSocketLink(accept, most_bytes)
+        refusal = picows.WSUpgradeResponse.create_error_response(HTTPStatus.UNAUTHORIZED, b"credentials needed\n")
+        return picows.WSUpgradeResponseWithListener(refusal, None)
+
+    return await picows.ws_create_server(
+        upgrade,
+        host,
+        port,
+        ssl=tls,
+        backlog=4096,
+        max_frame_size=most_bytes,
+        websocket_handshake_timeout=HELLO_WITHIN_S,
+        read_buffer_init_size=2048,
+    )

@@ -1,0 +1,1 @@
+"""Messages on the wire, shared by every process."""

@@ -1,0 +1,23 @@
+"""The limits that every server holds phones to."""
+
+MAX_SEATS = 1000
+WHOLE_UPLINK = 1_000_000  # shares are counted in millionths, so that they add up exactly
+FLOOR_SHARE = WHOLE_UPLINK // MAX_SEATS
+
+MAX_PROMPT_BYTES = 16_384
+MAX_REPLY_TOKENS = 8192
+MAX_DRAFT_TOKENS = 64
+MAX_STOPS = 8
+MAX_STOP_CHARS = 64
+MAX_NAME_CHARS = 64
+MAX_MESSAGE_BYTES = 20_480  # before the padding that drafts may carry
+
+MESSAGES_PER_S = 250
+MESSAGE_BURST = 500
+MAX_STRANGERS = 2048  # connections that have not said hello
+HELLO_WITHIN_S = 10.0
+LINKS_PER_PHONE = 2  # on one server; a third closes the oldest
+
+SEAT_KEPT_S = 10.0  # for a silent phone, counted while a primary serves
+ALIVE_EVERY_S = 3.0  # a phone with a session sends something at least this often
+STATUS_EVERY_S = 1.0  # a server sends something on every link about this often

@@ -1,0 +1,146 @@
+"""Messages between a phone and a server: MessagePack arrays that start with a tag, one in each WebSocket frame."""
+
+import hashlib
+from enum import IntEnum
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from draftcell.protocol import limits
+
+VERSION = 1
+SESSION_ID_BYTES = 12
+STAMP_MS = 65_536  # stamps are milliseconds modulo this
+
+Count = Annotated[int, Meta(ge=0, lt=2**31)]
+StopString = Annotated[str, Meta(min_length=1, max_length=limits.MAX_STOP_CHARS)]
+SessionId = Annotated[bytes, Meta(min_length=SESSION_ID_BYTES, max_length=SESSION_ID_BYTES)]
+
+
+class Finish(IntEnum):
+    """Why a reply ended."""
+
+    NOT_YET = 0
+    END_TOKEN = 1
+    LENGTH = 2
+    STOP_STRING = 3
+
+
+class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
+    """All that a reply depends on, besides the model."""
+
+    prompt: str
+    seed: Annotated[int, Meta(ge=0)]
+    max_tokens: int
+    temperature: Annotated[float, Meta(ge=0, le=10)] = 0.0
+    stop: Annotated[tuple[StopString, ...], Meta(max_length=limits.MAX_STOPS)] = ()
+
+
+class Order(Struct, array_like=True, frozen=True, gc=False):
+    """How far to draft and when to send. Lengths count from the end of the ack that carries the order."""
+
+    send_at: int = 0  # send once the draft is this long; 0 asks for no draft
+    step: int = 0  # then send again after each this many more tokens; 0 asks for one message
+    send_max: int = 0  # never send tokens beyond this length
+    draft_max: int = 0  # keep drafting up to this length
+
+
+class Message(Struct, array_like=True, omit_defaults=True, gc=False):
+    pass
+
+
+class Hello(Message, tag=0):
+    version: int
+    cell: Count
+    credential: Annotated[str, Meta(min_length=1, max_length=1024)]  # a signed token, or a name if there are none
+    tokenizer: int = 0  # the drafter's tokenizer fingerprint; 0 leaves it unchecked
+
+
+class Ask(Message, tag=1):
+    ticket: Count  # chosen by the phone, and repeated in every answer
+    request: Request
+
+
+class Resume(Message, tag=2):
+    ticket: Count
+    session: SessionId
+    position: Count
+    waited_ms: Count = 0  # since the last new token, so that a new primary serves the longest wait first
+    from_cell: Count | None = None  # the cell that last served the session, if the rider has moved
+
+
+class Draft(Message, tag=3):
+    position: Count
+    tokens: Annotated[list[Count], Meta(max_length=limits.MAX_DRAFT_TOKENS)]
+    follows: bool  # whether it continues the previous draft message, and not the acknowledged text
+    stamp: Count  # of the latest ack
+    held_ms: Count  # since that ack arrived
+    pace_us: Count  # the measured time to draft one token
+    padding: bytes = b""
+
+
+class Alive(Message, tag=4):
+    pass
+
+
+class Leave(Message, tag=5):
+    """Give up the seat. The session stays resumable."""
+
+
+class Status(Message, tag=16):
+    """Sent in answer to hello, on every change, and as the heartbeat of a quiet link."""
+
+    epoch: int
+    serving: bool  # this server is the primary, and its standbys have just confirmed it
+    servers: list[str]  # the cell's servers as URLs, the likeliest primary first
+    padding: int  # bytes to add for each drafted token
+
+
+class Admit(Message, tag=17):
+    ticket: int
+    session: bytes
+
+
+class Ack(Message, tag=18):
+    ticket: int
+    position: int
+    tokens: list[int]  # empty if the ack only carries an order
+    finish: Finish
+    stamp: int
+    order: Order
+
+
+class Refuse(Message, tag=19):
+    ticket: int
+    retry_ms: int
+    reason: str
+
+
+class Error(Message, tag=20):
+    """The request can never succeed."""
+
+    ticket: int
+    code: str  # "bad_request", "unknown_session", "position_not_saved" or "replaced"
+    message: str
+
+
+FromPhone = Hello | Ask | Resume | Draft | Alive | Leave
+ToPhone = Status | Admit | Ack | Refuse | Error
+
+# A server that closes a link because dialling again cannot help starts its reason with this.
+DENIED = "denied: "
+
+encode = msgspec.msgpack.Encoder().encode
+from_phone: msgspec.msgpack.Decoder[FromPhone] = msgspec.msgpack.Decoder(FromPhone)
+to_phone: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(ToPhone)
+
+
+def session_id(phone: str, request: Request) -> bytes:
+    """The id binds the owner and the request, so two copies of a session can differ only in length."""
+    fields = (phone, request.prompt, request.seed, request.max_tokens, float(request.temperature), request.stop)
+    return hashlib.sha256(encode(fields)).digest()[:SESSION_ID_BYTES]
+
+
+def stamp(now: float) -> int:
+    return int(now * 1000) % STAMP_MS

@@ -1,0 +1,23 @@
+"""Messages between a primary and its cell's shaper, as MessagePack over a WebSocket."""
+
+import msgspec
+from msgspec import Struct
+
+
+class Shares(Struct, array_like=True):
+    """Share changes, taken whole or not at all. Each epoch and each link starts with a whole table."""
+
+    cell: int
+    epoch: int
+    serial: int
+    whole: bool
+    shares: dict[str, int]  # phone to millionths of the uplink; 0 takes the share away
+
+
+class Applied(Struct, array_like=True):
+    serial: int
+    refusal: str = ""  # why nothing was applied
+
+
+shares_decoder = msgspec.msgpack.Decoder(Shares)
+applied_decoder = msgspec.msgpack.Decoder(Applied)

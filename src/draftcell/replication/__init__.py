@@ -1,0 +1,1 @@
+"""The cell record, roles, held acks and catching up."""

@@ -1,0 +1,1 @@
+"""The server: plan, verify, commit, save, ack."""

@@ -1,0 +1,1 @@
+"""Sessions, their saved tokens and the drafts in hand."""

@@ -1,0 +1,115 @@
+"""The fleet file, which names the servers, the cells and the record store. Every process reads the same one."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS
+
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$")]
+Port = Annotated[int, Meta(ge=1, le=65_535)]
+Milliseconds = Annotated[float, Meta(ge=0, le=60_000)]
+PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "naive", "verifier-only"]
+
+
+class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class ModelSettings(Table, frozen=True, kw_only=True):
+    name: str = "hash"  # the stand-in, or a Hugging Face model's name or folder
+    max_batch: Annotated[int, Meta(ge=1, le=1024)] = 64
+    seed: Annotated[int, Meta(ge=0)] = 1  # this and the costs are the stand-in's
+    fixed_ms: Milliseconds = 30.0
+    per_sequence_ms: Milliseconds = 0.0
+    per_token_ms: Milliseconds = 0.0
+
+
+class ControlSettings(Table, frozen=True, kw_only=True):
+    policy: PolicyName = "flow"
+    draft_length: Annotated[int, Meta(ge=0, le=MAX_DRAFT_TOKENS)] = 4  # for fifo
+    floor_tokens_s: Annotated[float, Meta(ge=0, le=1000)] = 2.0
+    equal_shares: bool = False
+
+
+class TlsSettings(Table, frozen=True, kw_only=True):
+    ca: str | None = None  # the system's authorities if left out
+    cert: str | None = None
+    key: str | None = None
+
+
+class RecordSettings(Table, frozen=True, kw_only=True):
+    etcd: tuple[str, ...] = ()  # client URLs; without any, the records are in the SQLite file
+    prefix: str = "draftcell/"
+    tls: TlsSettings | None = None
+    sqlite: str = "records.sqlite"
+
+
+class ServerSettings(Table, frozen=True, kw_only=True):
+    name: Name
+    host: str = "127.0.0.1"
+    port: Port = 7400  # for phones
+    peer_port: Port = 7401  # for other servers
+    admin_port: Port = 7402  # HTTP
+
+
+class CellSettings(Table, frozen=True, kw_only=True):
+    id: Annotated[int, Meta(ge=0, lt=2**31)]
+    home: Name
+    capacity_mbit_s: Annotated[float, Meta(gt=0, le=1e6)] = 40.0
+    bytes_per_draft_token: Annotated[int, Meta(ge=0, le=65_536)] = 0
+    packet_overhead_bytes: Annotated[int, Meta(ge=0, le=1400)] = 52
+    shaper: str | None = None  # host:port of the shaper's control port
+
+
+class Fleet(Table, frozen=True, kw_only=True):
+    servers: Annotated[tuple[ServerSettings, ...], Meta(min_length=2)]
+    cells: tuple[CellSettings, ...]
+    standbys: Annotated[int, Meta(ge=1, le=4)] = 2
+    lend: bool = False
+    retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
+    secret_file: str | None = None
+    tls: TlsSettings | None = None
+    records: RecordSettings = RecordSettings()
+    model: ModelSettings = ModelSettings()
+    control: ControlSettings = ControlSettings()
+
+    def __post_init__(self) -> None:
+        names = [server.name for server in self.servers]
+        if len(set(names)) < len(names):
+            raise ValueError("servers: each needs a name of its own")
+        if len({cell.id for cell in self.cells}) < len(self.cells):
+            raise ValueError("cells: each needs an id of its own")
+        for cell in self.cells:
+            if cell.home not in names:
+                raise ValueError(f"cells: the home of cell {cell.id} must be one of {', '.join(names)}")
+
+    def server(self, name: str) -> ServerSettings | None:
+        return next((server for server in self.servers if server.name == name), None)
+
+    def url(self, address: str, scheme: Literal["ws", "http"] = "ws") -> str:
+        return f"{scheme}{'s' if self.tls else ''}://{address}"
+
+    def phone_url(self, server: ServerSettings) -> str:
+        return self.url(f"{server.host}:{server.port}")
+
+    def peer_url(self, server: ServerSettings) -> str:
+        return self.url(f"{server.host}:{server.peer_port}")
+
+    def admin_url(self, server: ServerSettings) -> str:
+        return self.url(f"{server.host}:{server.admin_port}", "http")
+
+    def candidates(self, cell: CellSettings) -> list[str]:
+        """The servers that may hold a cell, in order of preference: its home, then those after it in the file.
+
+        The list is short and of fixed length, so that no server's work grows with the fleet.
+        """
+        names = [server.name for server in self.servers]
+        home = names.index(cell.home)
+        return (names[home:] + names[:home])[: self.standbys + 6]
+
+
+def load_fleet(path: Path) -> Fleet:
+    """Read a fleet file. The paths in it count from its folder, and come back absolute."""
+    raise NotImplementedError
