@@ -5,12 +5,14 @@ from functools import partial
 from hashlib import sha256
 
 from draftcell.models.base import Job, Verdict, Verified
+from draftcell.models.stops import cut_at_stop
+from draftcell.models.words import END_TOKEN as END_TOKEN
+from draftcell.models.words import VOCABULARY as VOCABULARY
+from draftcell.models.words import Words
 from draftcell.ports import Clock
 from draftcell.protocol.phone import Finish, Request
 from draftcell.settings import ModelSettings
 
-VOCABULARY = 32_000
-END_TOKEN = 0
 TOKENIZER = 1
 CACHED_SESSIONS = 8192
 
@@ -57,10 +59,13 @@ class HashVerifier:
         self._states.pop(session, None)
 
     def _finish(self, jobs: list[Job], done: Callable[[Verified], object], start: float, end: float) -> None:
-        verdicts = [self._check(job) for job in jobs]
+        verdicts = [self._check_to_stop(job) if job.request.stop else self._check(job) for job in jobs]
         while len(self._states) > CACHED_SESSIONS:
             del self._states[next(iter(self._states))]
         done(Verified(verdicts, start, end))
+
+    def _check_to_stop(self, job: Job) -> Verdict:
+        return cut_at_stop(job, self._check(job), Words().piece)
 
     def _check(self, job: Job) -> Verdict:
         position, state = self._states.pop(job.session, (0, b""))

@@ -1,0 +1,37 @@
+"""The stand-in's tokenizer: every token id is a made-up word."""
+
+import math
+from collections.abc import Sequence
+
+from draftcell.models.text import ChatMessage
+
+VOCABULARY = 32_000
+END_TOKEN = 0
+# The two halves of four-byte characters, as real tokenizers have. A half that comes alone shows as U+FFFD.
+FIRST_HALVES = range(1, 9)
+SECOND_HALVES = range(9, 17)
+
+_SYLLABLES = [consonant + vowel for consonant in "bdfghklmnprstvwz" for vowel in "aeiou"]
+_ENDINGS = ("", "n", "l", "s", "r")
+_BYTES_PER_TOKEN = 4
+
+
+class Words:
+    def chat_prompt(self, messages: Sequence[ChatMessage]) -> str:
+        return "".join(f"{message.role}: {message.content}\n" for message in messages) + "assistant:"
+
+    def count(self, prompt: str) -> int:
+        """The stand-in hashes a prompt's bytes and never splits it, so this is a typical tokenizer's count."""
+        return math.ceil(len(prompt.encode()) / _BYTES_PER_TOKEN)
+
+    def piece(self, token: int) -> bytes:
+        if not END_TOKEN < token < VOCABULARY:
+            return b""
+        if token in FIRST_HALVES:
+            return "🚂".encode()[:2]
+        if token in SECOND_HALVES:
+            return chr(ord("🚂") + SECOND_HALVES.index(token)).encode()[2:]
+        rest, first = divmod(token, len(_SYLLABLES))
+        ending, second = divmod(rest, len(_SYLLABLES))
+        mark = "." if token % 19 == 0 else "," if token % 23 == 0 else ""
+        return f" {_SYLLABLES[first]}{_SYLLABLES[second]}{_ENDINGS[ending]}{mark}".encode()
