@@ -1,0 +1,247 @@
+"""Scenario files: a crowd of phones, the stand-ins that serve it, and the faults that befall them."""
+
+import random
+from collections.abc import Callable, Iterator
+from itertools import count, pairwise
+from pathlib import Path
+from typing import Annotated, Literal, cast
+
+from msgspec import Meta, Struct
+
+from draftcell.errors import UserError
+from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
+from draftcell.settings import (
+    CellSettings,
+    ControlSettings,
+    Fleet,
+    Milliseconds,
+    ModelSettings,
+    ServerSettings,
+    Table,
+)
+from draftcell.tomlfile import read_toml
+
+PACKAGED = Path(__file__).parent / "scenarios"
+LONGEST_S = 1_000_000
+
+# A number, [low, high], or [percentile, value] points joined by straight lines.
+Spread = float | tuple[float | tuple[float, float], ...]
+Seconds = Annotated[float, Meta(ge=0, le=LONGEST_S)]
+CellId = Annotated[int, Meta(ge=0)]
+FaultKind = Literal[
+    "kill",
+    "pause",
+    "partition",
+    "wipe",
+    "rollback",
+    "power_cut",
+    "drop_phones",
+    "mute",
+    "deafen",
+    "drain",
+    "corrupt",
+    "full_disk",
+    "slow_disk",
+    "hang_verifier",
+    "clock_jump",
+    "restart_shaper",
+    "etcd_down",
+    "etcd_leader",
+    "lose_record",
+    "rollback_record",
+]
+
+_SPREAD_RANGES = {
+    "join_s": (0, LONGEST_S),
+    "stay_s": (0, LONGEST_S),
+    "draft_tokens_s": (0.001, 100_000),
+    "agreement": (0, 1),
+    "channel": (1e-6, 1),
+    "round_trip_ms": (0, 60_000),
+    "prompt_bytes": (0, MAX_PROMPT_BYTES),
+    "reply_tokens": (1, MAX_REPLY_TOKENS),
+    "think_s": (0, LONGEST_S),
+}
+
+
+def points(spread: Spread) -> list[tuple[float, float]]:
+    """Any spread as [percentile, value] points; none if it is not well formed."""
+    if isinstance(spread, int | float):
+        return [(0, spread), (100, spread)]
+    pairs = [point for point in spread if not isinstance(point, int | float)]
+    if not pairs and len(spread) == 2:
+        low, high = cast(tuple[float, float], spread)
+        return [(0, low), (100, high)] if low <= high else []
+    if len(pairs) < max(len(spread), 2) or (pairs[0][0], pairs[-1][0]) != (0, 100):
+        return []
+    return pairs if all(left[0] <= right[0] for left, right in pairwise(pairs)) else []
+
+
+def draw(spread: Spread, rng: random.Random) -> float:
+    """Always takes one number from `rng`, so that changing one spread leaves the other draws alone."""
+    percentile = rng.random() * 100
+    (x0, y0), (x1, y1) = next(pair for pair in pairwise(points(spread)) if percentile < pair[1][0])
+    return y0 + (y1 - y0) * (percentile - x0) / (x1 - x0)
+
+
+class VerifierSpec(Table, frozen=True, kw_only=True):
+    max_batch: Annotated[int, Meta(ge=1, le=1024)]
+    fixed_ms: Milliseconds
+    per_sequence_ms: Milliseconds = 0.0
+    per_token_ms: Milliseconds = 0.0
+
+
+class UplinkSpec(Table, frozen=True, kw_only=True):
+    capacity_mbit_s: Annotated[float, Meta(gt=0, le=1e6)]
+    bytes_per_draft_token: Annotated[int, Meta(ge=0, le=65_536)] = 0
+    packet_overhead_bytes: Annotated[int, Meta(ge=0, le=1400)] = 52
+
+
+class Group(Table, frozen=True, kw_only=True):
+    cell: CellId = 0
+    count: Annotated[int, Meta(ge=0, le=1_000_000)]
+    join_s: Spread = 0.0
+    stay_s: Spread | None = None
+    draft_tokens_s: Spread
+    agreement: Spread
+    agreement_drift: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    channel: Spread
+    round_trip_ms: Spread
+    prompt_bytes: Spread
+    reply_tokens: Spread
+    think_s: Spread = 0.0
+
+    def __post_init__(self) -> None:
+        for key, (least, most) in _SPREAD_RANGES.items():
+            if (spread := getattr(self, key)) is None:
+                continue
+            if not points(spread):
+                raise ValueError(f"{key}: must be a number, [low, high], or [percentile, value] points from 0 to 100")
+            if not all(least <= value <= most for _, value in points(spread)):
+                raise ValueError(f"{key}: every value must be from {least} to {most}")
+
+
+class Fault(Table, frozen=True, kw_only=True):
+    at_s: Seconds
+    kind: FaultKind
+    target: Literal["primary", "standby"] = "primary"
+    cell: CellId = 0
+    for_s: Seconds
+
+
+class Scenario(Table, frozen=True, kw_only=True):
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)]
+    duration_s: Annotated[float, Meta(gt=0, le=LONGEST_S)]
+    warmup_s: Seconds = 0.0
+    servers: Annotated[int, Meta(ge=2, le=1000)] = 3
+    lend: bool = False
+    standbys: Annotated[int, Meta(ge=1, le=4)] = 2
+    retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
+    station_round_trip_ms: Milliseconds = 0.0
+    verifier: VerifierSpec
+    uplink: UplinkSpec
+    phones: Annotated[tuple[Group, ...], Meta(min_length=1)]
+    faults: tuple[Fault, ...] = ()
+
+    def __post_init__(self) -> None:
+        if self.warmup_s >= self.duration_s:
+            raise ValueError(f"warmup_s: must be less than duration_s, which is {self.duration_s:g}")
+        if not any(group.count for group in self.phones):
+            raise ValueError("phones: at least one group needs a count above 0")
+        for index, group in enumerate(self.phones):
+            if group.cell >= self.servers:
+                raise ValueError(f"phones[{index}].cell: must be from 0 to {self.servers - 1}, a server's number")
+        for index, fault in enumerate(self.faults):
+            if fault.cell not in self.cells:
+                raise ValueError(f"faults[{index}].cell: must be a cell with phones, one of {self.cells}")
+            if fault.at_s >= self.duration_s:
+                raise ValueError(f"faults[{index}].at_s: must be less than duration_s, which is {self.duration_s:g}")
+
+    @property
+    def cells(self) -> list[int]:
+        return sorted({group.cell for group in self.phones})
+
+
+class PhoneSpec(Struct, frozen=True, kw_only=True):
+    """One phone's true parameters. Neither its client code nor the server may see them."""
+
+    phone: int
+    cell: int
+    seed: int  # for its drafter and its draws for each request
+    join_s: float
+    stay_s: float | None  # counted from `join_s`
+    draft_tokens_s: float
+    agreement: float
+    channel: float
+    round_trip_ms: float
+    group: Group  # holds the spreads that are drawn for each request
+
+
+def scenario_path(source: str | Path) -> Path:
+    """The file itself, or else the packaged scenario of that name."""
+    names = sorted(path.stem for path in PACKAGED.glob("*.toml"))
+    if str(source) in names and not Path(source).is_file():
+        return PACKAGED / f"{source}.toml"
+    if not Path(source).exists():
+        raise UserError(f"{source}: no such file; the packaged scenarios are {', '.join(names)}")
+    return Path(source)
+
+
+def load_scenario(source: str | Path) -> Scenario:
+    return read_toml(scenario_path(source), Scenario)
+
+
+def draw_phones(scenario: Scenario) -> list[PhoneSpec]:
+    """Each phone draws from a generator of its own, so no policy or split over processes changes it."""
+    groups = (group for group in scenario.phones for _ in range(group.count))
+    return [_draw_phone(phone, group, scenario.seed) for phone, group in enumerate(groups)]
+
+
+def _draw_phone(phone: int, group: Group, seed: int) -> PhoneSpec:
+    rng = random.Random(f"{seed}/{phone}")
+    return PhoneSpec(
+        phone=phone,
+        cell=group.cell,
+        seed=rng.getrandbits(63),
+        join_s=draw(group.join_s, rng),
+        draft_tokens_s=draw(group.draft_tokens_s, rng),
+        agreement=draw(group.agreement, rng),
+        channel=draw(group.channel, rng),
+        round_trip_ms=draw(group.round_trip_ms, rng),
+        stay_s=None if group.stay_s is None else draw(group.stay_s, rng),
+        group=group,
+    )
+
+
+def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int] | None = None) -> Fleet:
+    """The scenario's servers and cells on loopback, with ports taken from `ports`, or from 7400 up."""
+    port: Callable[[], int] = (ports or count(7400)).__next__
+    verifier, uplink = scenario.verifier, scenario.uplink
+    return Fleet(
+        servers=tuple(
+            ServerSettings(name=f"s{number}", port=port(), peer_port=port(), admin_port=port())
+            for number in range(scenario.servers)
+        ),
+        cells=tuple(
+            CellSettings(
+                id=cell,
+                home=f"s{cell}",
+                capacity_mbit_s=uplink.capacity_mbit_s,
+                bytes_per_draft_token=uplink.bytes_per_draft_token,
+                packet_overhead_bytes=uplink.packet_overhead_bytes,
+                shaper=f"127.0.0.1:{port()}",
+            )
+            for cell in scenario.cells
+        ),
+        standbys=min(scenario.standbys, scenario.servers - 1),
+        lend=scenario.lend,
+        retention_s=scenario.retention_s,
+        model=ModelSettings(
+            seed=scenario.seed,
+            max_batch=verifier.max_batch,
+            fixed_ms=verifier.fixed_ms,
+            per_sequence_ms=verifier.per_sequence_ms,
+            per_token_ms=verifier.per_token_ms,
+        ),
+        control=control,
+    )
