@@ -4,10 +4,22 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
+from draftcell.tomlfile import read_toml, write_toml
 
-Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$")]
+Name = Annotated[
+    str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z", description="a name of up to 63 letters, digits, . _ or -")
+]
+Host = Annotated[
+    str, Meta(pattern=r"^[A-Za-z0-9._-]{1,253}\Z", description="a host name or an IPv4 address, without a port")
+]
+Address = Annotated[str, Meta(pattern=r"^[A-Za-z0-9._-]{1,253}:[0-9]{1,5}\Z", description='"host:port"')]
+HttpUrl = Annotated[
+    str, Meta(pattern=r"^https?://[A-Za-z0-9._-]{1,253}:[0-9]{1,5}/?\Z", description='a URL like "https://host:2379"')
+]
+FileName = Annotated[str, Meta(pattern=r"^[^\x00-\x1f]+\Z", description="a path")]
 Port = Annotated[int, Meta(ge=1, le=65_535)]
 Milliseconds = Annotated[float, Meta(ge=0, le=60_000)]
 PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "naive", "verifier-only"]
@@ -34,21 +46,21 @@ class ControlSettings(Table, frozen=True, kw_only=True):
 
 
 class TlsSettings(Table, frozen=True, kw_only=True):
-    ca: str | None = None  # the system's authorities if left out
-    cert: str | None = None
-    key: str | None = None
+    ca: FileName | None = None  # the system's authorities if left out
+    cert: FileName | None = None
+    key: FileName | None = None
 
 
 class RecordSettings(Table, frozen=True, kw_only=True):
-    etcd: tuple[str, ...] = ()  # client URLs; without any, the records are in the SQLite file
+    etcd: tuple[HttpUrl, ...] = ()  # client URLs; without any, the records are in the SQLite file
     prefix: str = "draftcell/"
     tls: TlsSettings | None = None
-    sqlite: str = "records.sqlite"
+    sqlite: FileName = "records.sqlite"
 
 
 class ServerSettings(Table, frozen=True, kw_only=True):
     name: Name
-    host: str = "127.0.0.1"
+    host: Host = "127.0.0.1"
     port: Port = 7400  # for phones
     peer_port: Port = 7401  # for other servers
     admin_port: Port = 7402  # HTTP
@@ -60,7 +72,7 @@ class CellSettings(Table, frozen=True, kw_only=True):
     capacity_mbit_s: Annotated[float, Meta(gt=0, le=1e6)] = 40.0
     bytes_per_draft_token: Annotated[int, Meta(ge=0, le=65_536)] = 0
     packet_overhead_bytes: Annotated[int, Meta(ge=0, le=1400)] = 52
-    shaper: str | None = None  # host:port of the shaper's control port
+    shaper: Address | None = None  # host:port of the shaper's control port
 
 
 class Fleet(Table, frozen=True, kw_only=True):
@@ -69,7 +81,7 @@ class Fleet(Table, frozen=True, kw_only=True):
     standbys: Annotated[int, Meta(ge=1, le=4)] = 2
     lend: bool = False
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
-    secret_file: str | None = None
+    secret_file: FileName | None = None
     tls: TlsSettings | None = None
     records: RecordSettings = RecordSettings()
     model: ModelSettings = ModelSettings()
@@ -112,4 +124,18 @@ class Fleet(Table, frozen=True, kw_only=True):
 
 def load_fleet(path: Path) -> Fleet:
     """Read a fleet file. The paths in it count from its folder, and come back absolute."""
-    raise NotImplementedError
+    fleet = read_toml(path, Fleet)
+    folder = path.absolute().parent
+
+    def placed(name: str | None) -> str | None:
+        return name and str(folder / name)
+
+    def placed_tls(tls: TlsSettings | None) -> TlsSettings | None:
+        return tls and TlsSettings(ca=placed(tls.ca), cert=placed(tls.cert), key=placed(tls.key))
+
+    records = replace(fleet.records, sqlite=placed(fleet.records.sqlite), tls=placed_tls(fleet.records.tls))
+    return replace(fleet, secret_file=placed(fleet.secret_file), tls=placed_tls(fleet.tls), records=records)
+
+
+def save_fleet(path: Path, fleet: Fleet) -> None:
+    write_toml(path, fleet)
