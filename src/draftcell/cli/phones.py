@@ -1,0 +1,101 @@
+"""draftcell phones"""
+
+import asyncio
+import re
+import resource
+import signal
+import time
+from contextlib import closing
+from pathlib import Path
+from typing import Annotated
+
+import uvloop
+from cyclopts import Parameter
+
+from draftcell.errors import UserError
+from draftcell.history import History
+from draftcell.lab.load import run_phones
+from draftcell.lab.preamble import Address, parse_address
+from draftcell.lab.scenario import draw_phones, load_scenario
+from draftcell.settings import load_fleet
+
+SPARE_FILES = 64
+
+
+def phones(
+    scenario: str,
+    /,
+    *,
+    fleet: Path,
+    shaper: Annotated[list[str], Parameter(consume_multiple=True, negative=())],
+    history: Path,
+    start_at: float | None = None,
+    part: str = "0/1",
+    cell: int | None = None,
+) -> None:
+    """Run a scenario's simulated phones against a cluster that is already up.
+
+    Example: draftcell phones rush-hour --fleet fleet.toml --shaper 0=127.0.0.1:7500 --history phones.jsonl
+
+    Parameters
+    ----------
+    scenario
+        A scenario file, or the name of a packaged one.
+    fleet
+        The fleet file.
+    shaper
+        CELL=HOST:PORT, where a cell's shaper takes phones. Give one for each cell.
+    history
+        The file that the phones' events are added to.
+    start_at
+        When the scenario starts, in seconds since 1970. The default is now.
+    part
+        I/N runs every Nth phone, so that N processes share the load. I counts from 0.
+    cell
+        Run only this cell's phones.
+    """
+    plan, settings, shapers = load_scenario(scenario), load_fleet(fleet), dict(map(_parse_shaper, shaper))
+    index, parts = _parse_part(part)
+    if cell is not None and cell not in plan.cells:
+        raise UserError(f"--cell {cell}: the scenario has phones in cells {plan.cells}")
+    specs = [spec for spec in draw_phones(plan) if cell in (None, spec.cell)][index::parts]
+    for needed in sorted({spec.cell for spec in specs}):
+        if needed not in shapers:
+            raise UserError(f"--shaper: cell {needed} has phones, so it needs {needed}=HOST:PORT")
+        if all(known.id != needed for known in settings.cells):
+            raise UserError(f"{fleet}: cells: the scenario needs cell {needed}")
+    _allow_files(len(specs) * (settings.standbys + 2) + SPARE_FILES)
+    try:
+        events = History(history)
+    except OSError as error:
+        raise UserError(f"{history}: cannot write the history: {error.strerror}") from error
+
+    async def run() -> None:
+        stop = asyncio.Event()
+        for number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(number, stop.set)
+        await run_phones(plan, specs, settings, shapers, time.time() if start_at is None else start_at, events, stop)
+
+    with closing(events):
+        uvloop.run(run())
+
+
+def _parse_shaper(text: str) -> tuple[int, Address]:
+    cell, _, address = text.partition("=")
+    if not cell.isdecimal():
+        raise UserError(f"--shaper {text}: must be CELL=HOST:PORT")
+    return int(cell), parse_address(address)
+
+
+def _parse_part(text: str) -> tuple[int, int]:
+    match = re.fullmatch(r"(\d+)/(\d+)", text)
+    if match is None or int(match[1]) >= int(match[2]):
+        raise UserError(f"--part {text}: must be I/N, with I from 0 to N - 1")
+    return int(match[1]), int(match[2])
+
+
+def _allow_files(needed: int) -> None:
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard != resource.RLIM_INFINITY and hard < needed:
+        raise UserError(f"these phones need {needed} open files and the limit is {hard}: split them with --part")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, needed), hard))

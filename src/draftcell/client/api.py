@@ -1,0 +1,175 @@
+"""The asyncio face of a phone."""
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator, Sequence
+from typing import Self
+
+from msgspec import Struct
+
+from draftcell.client.errors import ClientError, RefusedError, UnavailableError
+from draftcell.client.phone import NoDrafter, Phone
+from draftcell.client.session import Listener
+from draftcell.models.base import Drafter
+from draftcell.net.clock import RealClock
+from draftcell.net.websocket import WebSocketNetwork
+from draftcell.ports import Clock, Network
+from draftcell.protocol.phone import Finish, Request
+
+
+class Update(Struct):
+    final: list[int]  # the tokens that became final since the last update
+    draft: list[int]  # the phone's whole guess at what follows them
+
+
+class Reply(Listener):
+    """A reply under way. It advances whether or not anyone is reading, and has one reader."""
+
+    def __init__(self, clock: Clock, phone: Phone, request: Request, patience_s: float, wait_for_seat: bool) -> None:
+        self._clock = clock
+        self._phone = phone
+        self._patience_s = patience_s
+        self._wait_for_seat = wait_for_seat
+        self._news = asyncio.Event()
+        self._error: ClientError | None = None
+        self._refusal: RefusedError | None = None
+        self._read = 0
+        self._session = phone.ask(request, self)
+        self._watchdog = clock.call_at(clock.time() + patience_s, self._check_patience)
+
+    @property
+    def tokens(self) -> list[int]:
+        """All that is final so far."""
+        return list(self._session.tokens)
+
+    @property
+    def finish(self) -> Finish:
+        return self._session.finish
+
+    async def admission(self) -> None:
+        """Wait until the cell has given the reply a seat."""
+        while self._session.id is None:
+            if self._error is not None:
+                raise self._error
+            await self._wait()
+
+    async def updates(self) -> AsyncIterator[Update]:
+        """Every change to the final text or the draft. Changes that the reader was too slow for come as one."""
+        session = self._session
+        draft: list[int] = []
+        while True:
+            if self._read < len(session.tokens) or draft != session.chain.tokens:
+                final, draft = session.tokens[self._read :], list(session.chain.tokens)
+                self._read += len(final)
+                yield Update(final, list(draft))
+            elif self._error is not None:
+                raise self._error
+            elif session.over:
+                return
+            else:
+                await self._wait()
+
+    async def __aiter__(self) -> AsyncIterator[int]:
+        session = self._session
+        while self._read < len(session.tokens) or not session.over:
+            if self._read < len(session.tokens):
+                self._read += 1
+                yield session.tokens[self._read - 1]
+            else:
+                await self._wait()
+        if self._error is not None:
+            raise self._error
+
+    def cancel(self, error: ClientError | None = None) -> None:
+        """Give up the seat, unless the reply has ended. A reader gets an error, never a reply that looks whole."""
+        if not self._session.over:
+            self._phone.cancel()
+            self.ended(error or ClientError("the reply was cancelled"))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.cancel()
+
+    def admitted(self) -> None:
+        self._refusal = None
+        self._news.set()
+
+    def refused(self, reason: str, retry_s: float) -> None:
+        if self._session.id is None:
+            self._refusal = RefusedError(reason, retry_s)
+            if not self._wait_for_seat:
+                self.cancel(self._refusal)
+
+    def changed(self) -> None:
+        self._news.set()
+
+    def ended(self, error: ClientError | None) -> None:
+        self._error = error
+        self._watchdog.cancel()
+        self._news.set()
+
+    async def _wait(self) -> None:
+        self._news.clear()
+        await self._news.wait()
+
+    def _check_patience(self) -> None:
+        deadline = self._session.advanced_at + self._patience_s
+        if self._clock.time() < deadline:
+            self._watchdog = self._clock.call_at(deadline, self._check_patience)
+            return
+        links = self._phone.links
+        why = links.trouble if links.primary is None else f"{links.primary.url} is not sending any"
+        self.cancel(self._refusal or UnavailableError(f"no token for {self._patience_s:g} s: {why}"))
+
+
+class Client:
+    """One phone: one credential, one seat and one reply at a time. Create it inside the event loop.
+
+    `servers` needs only one live member of the cell, which names the rest. `credential` is the operator's token,
+    or any name if the cell has no secret. A reply fails once it has had no token for `patience_s`.
+    """
+
+    def __init__(
+        self,
+        servers: Sequence[str],
+        credential: str,
+        *,
+        cell: int = 0,
+        drafter: Drafter | None = None,
+        tls: ssl.SSLContext | None = None,
+        patience_s: float = 30.0,
+        network: Network | None = None,
+    ) -> None:
+        self._clock = RealClock()
+        self._patience_s = patience_s
+        self._reply: Reply | None = None
+        network = network or WebSocketNetwork(tls)
+        self._phone = Phone(self._clock, network, drafter or NoDrafter(), servers, cell, credential)
+
+    @property
+    def primary(self) -> str | None:
+        """The URL of the server in use, or None while the phone is looking for one."""
+        line = self._phone.links.primary
+        return None if line is None else line.url
+
+    def ask(self, request: Request, *, wait_for_seat: bool = True) -> Reply:
+        """Start a reply. In a full cell it asks again when told to, or without `wait_for_seat` fails at once."""
+        self._reply = Reply(self._clock, self._phone, request, self._patience_s, wait_for_seat)
+        return self._reply
+
+    def move(self, servers: Sequence[str], cell: int) -> None:
+        """The rider is now at another station. A reply under way continues there."""
+        self._phone.move(servers, cell)
+
+    def close(self) -> None:
+        if self._reply is not None:
+            self._reply.cancel()
+        self._phone.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()

@@ -1,0 +1,33 @@
+"""The ways in which a reply can fail. Failovers and lost links are not among them."""
+
+
+class ClientError(Exception):
+    """The reply will not go on. The tokens that it has shown are still final."""
+
+
+class DeniedError(ClientError):
+    """The cell does not take this phone: its token, tokenizer, protocol version or cell number is wrong."""
+
+
+class RequestError(ClientError):
+    """The request can never succeed. `code` is one of the protocol's error codes."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class RefusedError(ClientError):
+    """The cell has no seat now."""
+
+    def __init__(self, reason: str, retry_s: float) -> None:
+        super().__init__(f"{reason}; try again in {retry_s:.1f} s")
+        self.retry_s = retry_s
+
+
+class UnavailableError(ClientError):
+    """No token came for as long as the app was willing to wait."""
+
+
+class ContradictionError(ClientError):
+    """A server acknowledged tokens that differ from those already shown as final."""

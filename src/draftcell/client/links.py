@@ -1,0 +1,215 @@
+"""A phone's links to its cell: one to the primary, and a quiet spare to each other member.
+
+A weak phone sends 250 bytes a second over all its links together, so a handshake is the dearest thing that it
+does. Spares pay for it ahead of a failover. With no primary, servers are dialled one at a time, likeliest first.
+"""
+
+import random
+from collections.abc import Sequence
+from typing import Protocol
+
+import msgspec
+
+from draftcell.ports import Clock, Network, Timer
+from draftcell.protocol.phone import DENIED, Ack, Admit, Error, Hello, Refuse, Status, encode, to_phone
+
+TICK_S = 0.5
+SILENCE_S = 2.5
+STALL_S = 0.25  # a tick this late means that the silence was this process's own
+HANDSHAKE_S = 2.5  # how long an opening link has the uplink to itself
+OPEN_WITHIN_S = 12.0
+TAKEOVER_S = 1.5  # how long an open link is given to name the primary, before others are tried at a guess
+REDIAL_LIKELIEST_S = 0.4
+REDIAL_S = 1.2
+SPARE_GAP_S = 1.0
+MOST_MEMBERS = 16
+
+
+class Owner(Protocol):
+    def switched(self) -> None:
+        """There is a new primary link or epoch, which knows nothing of what was sent before."""
+
+    def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None: ...
+
+    def denied(self, reason: str) -> None: ...
+
+    def tick(self, now: float) -> None: ...
+
+
+class Line:
+    """One link, and what was last heard on it."""
+
+    def __init__(self, links: "Links", network: Network, url: str, now: float) -> None:
+        self.url = url
+        self.status: Status | None = None  # None while the link is opening
+        self.heard_at = now
+        self._links = links
+        self.link = network.dial(url, self)
+
+    def received(self, data: bytes) -> None:
+        self._links.received(self, data)
+
+    def closed(self, reason: str) -> None:
+        self._links.closed(self, reason)
+
+
+class Links:
+    def __init__(self, clock: Clock, network: Network, servers: Sequence[str], hello: Hello, owner: Owner) -> None:
+        self.primary: Line | None = None
+        self.epoch = 0  # the primary's
+        self.padding = 0
+        self.sent_at = 0.0
+        self.trouble = "no server has answered"  # the latest reason for having no primary
+        self.flowing = False  # a reply is under way, so a spare's handshake holds up nothing urgent
+        self._clock = clock
+        self._network = network
+        self._hello = encode(hello)
+        self._owner = owner
+        self._seeds = list(servers)
+        self._members = self._seeds
+        self._lines: dict[str, Line] = {}
+        self._redial_at: dict[str, float] = {}
+        self._unhurried_at = 0.0  # no spare is opened, and no guess dialled beside an open link, before this
+        self._needed = False
+        self._stopped = False
+        self._jitter = random.Random(hello.credential)
+        self._dial_timer: Timer | None = None
+        self._tick_at = clock.time() + self._about(TICK_S)
+        self._tick_timer = clock.call_at(self._tick_at, self._tick)
+
+    def need(self, needed: bool) -> None:
+        """A phone with no session keeps the links that it has, but dials none."""
+        self._needed, self.flowing = needed, False
+        if needed and self.primary is None:
+            self._dial_next()
+
+    def send(self, data: bytes) -> None:
+        if self.primary is not None:
+            self.sent_at = self._clock.time()
+            self.primary.link.send(data)
+
+    def stop(self) -> None:
+        """Fall silent and hear nothing more, leaving the links as they are."""
+        self._stopped, self._needed, self.primary = True, False, None
+        self._tick_timer.cancel()
+
+    def close(self) -> None:
+        self.stop()
+        for line in self._lines.values():
+            line.link.close()
+        self._lines.clear()
+
+    def received(self, line: Line, data: bytes) -> None:
+        if self._stopped:
+            return
+        line.heard_at = self._clock.time()
+        try:
+            message = to_phone.decode(data)
+        except (msgspec.DecodeError, UnicodeError):
+            line.link.close()
+            self.closed(line, "it sent a message that is not in the protocol")
+            return
+        if not isinstance(message, Status):
+            self._owner.answered(message, line is self.primary)
+        elif message != line.status or self.primary is None:
+            self._learn(line, message)
+
+    def closed(self, line: Line, reason: str) -> None:
+        if self._stopped:
+            return
+        self._forget(line, reason, REDIAL_LIKELIEST_S if line.url == self._members[0] else REDIAL_S)
+        if reason.startswith(DENIED) and self.primary is None:
+            self._owner.denied(reason.removeprefix(DENIED))
+        self._dial_next()
+
+    def _learn(self, line: Line, status: Status) -> None:
+        """Epochs are compared only among open links, so a cell that was set up afresh is followed too."""
+        opened = line.status is None
+        line.status = status
+        if opened:
+            self._hold_off(TAKEOVER_S if self.primary is None else SPARE_GAP_S)
+        switch = status.serving and (self.primary is None or status.epoch > self.epoch)
+        if switch:
+            self.primary, self.epoch, self.flowing = line, status.epoch, False
+            self._hold_off(SPARE_GAP_S)
+        if line is self.primary:
+            self.padding = status.padding
+            self._members = status.servers[:MOST_MEMBERS] or self._members
+            if not status.serving:
+                self._lose_primary(f"{line.url} has stopped serving")
+        elif status.epoch >= self._newest_epoch() and (self.primary is None or status.epoch > self.epoch):
+            self._members = status.servers[:MOST_MEMBERS] or self._members
+            self.trouble = "the cell has no serving primary"
+        if switch:
+            self._owner.switched()
+        self._dial_next()
+
+    def _newest_epoch(self) -> int:
+        return max((line.status.epoch for line in self._lines.values() if line.status), default=0)
+
+    def _lose_primary(self, why: str) -> None:
+        self.primary, self.flowing, self.trouble = None, False, why
+        self._hold_off(TAKEOVER_S)
+
+    def _forget(self, line: Line, why: str, redial_s: float) -> None:
+        del self._lines[line.url]
+        self._redial_at[line.url] = self._clock.time() + self._about(redial_s)
+        if line is self.primary:
+            self._lose_primary(f"{line.url}: {why}")
+        elif not self._lines:
+            self.trouble = f"{line.url}: {why}"
+
+    def _tick(self) -> None:
+        now = self._clock.time()
+        late_s = now - self._tick_at
+        self._tick_at = now + TICK_S
+        self._tick_timer = self._clock.call_at(self._tick_at, self._tick)
+        for line in list(self._lines.values()):
+            if late_s > STALL_S:
+                line.heard_at = min(now, line.heard_at + late_s)
+            elif now - line.heard_at > (SILENCE_S if line.status else OPEN_WITHIN_S):
+                line.link.close()
+                self._forget(line, "it fell silent", SILENCE_S)
+            elif self.flowing and line is not self.primary and line.url not in self._members:
+                line.link.close()
+                self._forget(line, "it is not a member", 0)
+        self._dial_next()
+        self._owner.tick(now)
+
+    def _dial_next(self) -> None:
+        """Dial the server that is due, or set a timer if one is due before the next tick."""
+        if self._dial_timer is not None:
+            self._dial_timer.cancel()
+            self._dial_timer = None
+        due = self._due_times() if self._needed else {}
+        if not due:
+            return
+        now = self._clock.time()
+        url = min(due, key=lambda url: max(due[url], now))
+        if due[url] <= now:
+            line = self._lines[url] = Line(self, self._network, url, now)
+            line.link.send(self._hello)
+        elif due[url] < self._tick_at:
+            self._dial_timer = self._clock.call_at(due[url], self._dial_next)
+
+    def _due_times(self) -> dict[str, float]:
+        """The servers worth dialling, best first, each with the earliest time to do it."""
+        lines = self._lines
+        searching = self.primary is None or self._newest_epoch() > self.epoch
+        urls = self._members + self._seeds if searching else self._members if self.flowing else []
+        due = {url: self._redial_at.get(url, 0.0) for url in urls if url not in lines}
+        if not due:
+            return due
+        free_at = max((line.heard_at + HANDSHAKE_S for line in lines.values() if not line.status), default=0.0)
+        advised = any(line.status for line in lines.values())
+        for url, at in due.items():
+            urgent = searching and (url == self._members[0] or not advised)
+            due[url] = max(at, free_at, 0.0 if urgent else self._unhurried_at)
+        return due
+
+    def _hold_off(self, seconds: float) -> None:
+        self._unhurried_at = self._clock.time() + self._about(seconds)
+
+    def _about(self, seconds: float) -> float:
+        """Spread out, so that a cell's phones do not all dial at once."""
+        return seconds * self._jitter.uniform(0.7, 1.3)

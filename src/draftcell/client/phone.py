@@ -1,0 +1,107 @@
+"""A phone: its links, its drafter and one session at a time. Plain callbacks, so the simulator runs it too."""
+
+from collections.abc import Callable, Sequence
+
+from draftcell.client.drafting import LARGEST_COUNT, Pace
+from draftcell.client.errors import DeniedError
+from draftcell.client.links import Links
+from draftcell.client.session import Listener, Session, check_request
+from draftcell.models.base import Drafter
+from draftcell.ports import Clock, Network
+from draftcell.protocol.phone import VERSION, Ack, Admit, Error, Hello, Leave, Refuse, Request, encode
+
+LEAVE = encode(Leave())
+
+
+class NoDrafter:
+    """For a phone with no model. It still gets the verifier's own token at every turn."""
+
+    tokenizer = 0
+
+    def begin(self, request: Request, tokens: Sequence[int], emit: Callable[[int], object]) -> None:
+        pass
+
+    def run_to(self, position: int) -> None:
+        pass
+
+
+class Phone:
+    def __init__(
+        self, clock: Clock, network: Network, drafter: Drafter, servers: Sequence[str], cell: int, credential: str
+    ) -> None:
+        self.cell = cell
+        self._clock = clock
+        self._network = network
+        self._drafter = drafter
+        self._credential = credential
+        self._pace = Pace()
+        self._ticket = 0
+        self._latest: Session | None = None
+        self.links = self._link_to(servers, cell)
+
+    @property
+    def session(self) -> Session | None:
+        """The unfinished session, if there is one."""
+        return None if self._latest is None or self._latest.over else self._latest
+
+    def ask(self, request: Request, listener: Listener) -> Session:
+        if self.session is not None:
+            raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
+        check_request(request)
+        self._ticket = self._ticket % LARGEST_COUNT + 1
+        session = Session(self._clock, self.links, self._drafter, self._pace, self._ticket, request, listener)
+        self._latest = session
+        self.links.need(True)
+        if self.links.primary is not None:
+            session.switched()
+        return session
+
+    def cancel(self) -> None:
+        """Give up the seat. The listener hears nothing more, and asking the same again continues the reply."""
+        if session := self.session:
+            session.stop()
+        self.links.send(LEAVE)
+
+    def move(self, servers: Sequence[str], cell: int) -> None:
+        """Go to another station's cell, taking the unfinished reply along."""
+        old_links, old_cell = self.links, self.cell
+        self.links, self.cell = self._link_to(servers, cell), cell
+        old_links.send(LEAVE)
+        old_links.close()
+        if session := self.session:
+            served_by = old_cell if session.from_cell is None else session.from_cell
+            session.from_cell = None if served_by == cell or session.id is None else served_by
+            session.use(self.links)
+            self.links.need(True)
+
+    def close(self) -> None:
+        self.cancel()
+        self.links.close()
+
+    def vanish(self) -> None:
+        """Stop as a phone with a flat battery does, without a word."""
+        self.links.stop()
+        self.cancel()
+
+    def switched(self) -> None:
+        if session := self.session:
+            session.switched()
+
+    def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None:
+        session = self._latest
+        if session is not None and message.ticket == session.ticket and not session.over:
+            session.answered(message, by_primary)
+
+    def denied(self, reason: str) -> None:
+        if session := self.session:
+            session.end(DeniedError(reason))
+
+    def tick(self, now: float) -> None:
+        if session := self.session:
+            session.tick(now)
+
+    def _link_to(self, servers: Sequence[str], cell: int) -> Links:
+        if isinstance(servers, str) or not servers:
+            raise ValueError("servers must be a list with at least one URL")
+        hello = Hello(VERSION, cell, self._credential, self._drafter.tokenizer)
+        return Links(self._clock, self._network, servers, hello, self)

@@ -1,0 +1,173 @@
+"""One request and its reply, as the phone sees them: asking, resuming, and joining acks into a gap-free text."""
+
+import msgspec
+
+from draftcell.client.drafting import LARGEST_COUNT, Chain, Pace
+from draftcell.client.errors import ClientError, ContradictionError, RequestError
+from draftcell.client.links import Links
+from draftcell.models.base import Drafter
+from draftcell.ports import Clock, Timer
+from draftcell.protocol import limits
+from draftcell.protocol.phone import Ack, Admit, Alive, Ask, Error, Finish, Refuse, Request, Resume, encode, from_phone
+
+ANSWER_WITHIN_S = 3.0
+SLOWEST_UPLINK_BYTES_S = 250
+LEAST_RETRY_S = 0.05
+ALIVE = encode(Alive())
+
+
+class Listener:
+    """What a session tells its app. Override what you need."""
+
+    def admitted(self) -> None:
+        """Called once, however often the session resumes."""
+
+    def refused(self, reason: str, retry_s: float) -> None:
+        """The session asks again after `retry_s`, unless it is cancelled."""
+
+    def acked(self, position: int, tokens: list[int]) -> None:
+        """Each ack that has tokens, as it arrived: repeats too, and before any check."""
+
+    def changed(self) -> None:
+        """The session's `tokens` or its draft grew."""
+
+    def ended(self, error: ClientError | None) -> None:
+        """The reply is whole, or has failed. The phone is free for another."""
+
+
+def check_request(request: Request) -> None:
+    """A server closes the link on a request that breaks the limits, and that would look like a fault to ride out."""
+    try:
+        from_phone.decode(encode(Ask(0, request)))
+    except (msgspec.DecodeError, UnicodeError, OverflowError, TypeError) as error:
+        raise RequestError("bad_request", f"the request is outside the protocol's limits: {error}") from error
+    if (size := len(request.prompt.encode())) > limits.MAX_PROMPT_BYTES:
+        raise RequestError("bad_request", f"the prompt has {size} bytes, and may have {limits.MAX_PROMPT_BYTES}")
+    if not 1 <= request.max_tokens <= limits.MAX_REPLY_TOKENS:
+        raise RequestError("bad_request", f"max_tokens must be from 1 to {limits.MAX_REPLY_TOKENS}")
+
+
+class Session:
+    def __init__(
+        self, clock: Clock, links: Links, drafter: Drafter, pace: Pace, ticket: int, request: Request, to: Listener
+    ) -> None:
+        self.ticket = ticket
+        self.request = request
+        self.id: bytes | None = None  # known once admitted
+        self.tokens: list[int] = []  # final
+        self.finish = Finish.NOT_YET
+        self.over = False
+        self.advanced_at = clock.time()
+        self.from_cell: int | None = None
+        self.chain = Chain(clock, drafter, pace, links, request, to.changed)
+        self._clock = clock
+        self._links = links
+        self._listener = to
+        self._answer_by: float | None = None  # set while an ask or a resume is unanswered
+        self._retry: Timer | None = None
+
+    def use(self, links: Links) -> None:
+        """Carry on in another cell."""
+        self._links = self.chain.links = links
+        self._cancel_retry()
+
+    def switched(self) -> None:
+        if self.id is not None or self._retry is None:
+            self._ask()
+
+    def tick(self, now: float) -> None:
+        if self._links.primary is None or self._retry is not None:
+            return
+        if self._answer_by is not None:
+            if now > self._answer_by:
+                self._ask()
+        elif now - self._links.sent_at > limits.SEAT_KEPT_S - 1:
+            self._ask()  # this process was suspended for so long that the seat may be gone
+        elif now - self._links.sent_at >= limits.ALIVE_EVERY_S - 0.5:
+            self._links.send(ALIVE)
+
+    def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None:
+        if isinstance(message, Ack):
+            self._take(message, by_primary)
+        elif isinstance(message, Admit):
+            self._admit(message, by_primary)
+        elif not by_primary:
+            return
+        elif isinstance(message, Refuse):
+            retry_s = max(message.retry_ms / 1000, LEAST_RETRY_S)
+            self._cancel_retry()
+            self._retry = self._clock.call_at(self._clock.time() + retry_s, self._ask)
+            self._listener.refused(message.reason, retry_s)
+        else:
+            self.end(RequestError(message.code, message.message))
+
+    def end(self, error: ClientError | None) -> None:
+        self.stop()
+        self._listener.ended(error)
+
+    def stop(self) -> None:
+        self.over = True
+        self._cancel_retry()
+        self.chain.stop()
+        self._links.need(False)
+
+    def _ask(self) -> None:
+        self._cancel_retry()
+        self.chain.unsend()
+        now = self._clock.time()
+        if self.id is None:
+            data = encode(Ask(self.ticket, self.request))
+        else:
+            waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
+            data = encode(Resume(self.ticket, self.id, len(self.tokens), waited_ms, self.from_cell))
+        self._answer_by = now + ANSWER_WITHIN_S + len(data) / SLOWEST_UPLINK_BYTES_S
+        self._links.send(data)
+
+    def _admit(self, admit: Admit, by_primary: bool) -> None:
+        if by_primary:
+            self._answer_by = self.from_cell = None
+            self._cancel_retry()
+            self.chain.unsend()
+        if self.id is None:
+            self.id = admit.session
+            self._listener.admitted()
+
+    def _take(self, ack: Ack, by_primary: bool) -> None:
+        """An ack is saved whoever sent it, so its tokens count. Only the primary's order does."""
+        tokens, new = self.tokens, ack.tokens
+        if new:
+            self._listener.acked(ack.position, new)
+        if ack.position != len(tokens):
+            if not 0 <= ack.position < len(tokens):
+                if by_primary and self._answer_by is None:
+                    self._ask()
+                return
+            known = tokens[ack.position : ack.position + len(new)]
+            if new[: len(known)] != known:
+                self.end(ContradictionError(f"the cell changed tokens that were final, from position {ack.position}"))
+                return
+            new = new[len(known) :]
+        tokens += new
+        if ack.finish:
+            self._complete(ack)
+            return
+        if new:
+            self.advanced_at = self._clock.time()
+            self.chain.advance(tokens, new)
+        if by_primary and self._answer_by is None:
+            self._links.flowing = bool(tokens)
+            self.chain.obey(ack)
+        if new:
+            self._listener.changed()
+
+    def _complete(self, ack: Ack) -> None:
+        if (end := ack.position + len(ack.tokens)) < len(self.tokens):
+            self.end(ContradictionError(f"the cell ended the reply at {end}, before tokens that were final"))
+        else:
+            self.finish = ack.finish
+            self.end(None)
+
+    def _cancel_retry(self) -> None:
+        if self._retry is not None:
+            self._retry.cancel()
+            self._retry = None
