@@ -9,6 +9,7 @@ from draftcell.errors import UserError
 
 COMMANDS = [
     "serve",
+    "check",
     "phones",
 ]
 

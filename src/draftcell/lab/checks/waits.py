@@ -1,0 +1,97 @@
+"""Resume and the 2 seconds of fair: how long admitted phones went without a new token."""
+
+from collections import defaultdict
+from math import inf
+
+from msgspec import Struct
+
+from draftcell.lab.checks.replies import Reply
+from draftcell.lab.checks.verdicts import Verdicts
+from draftcell.lab.events import Fault, Repair
+
+LONGEST_WAIT_S = 2.0
+RESUME_WITHIN_S = 5.0
+IN_FLIGHT_S = 0.25  # an ack sent just before a fault can arrive this long after it
+CUTS_PHONES = ("drop_phones", "restart_shaper")
+FROM_REPAIR = ("power_cut", "lose_record", *CUTS_PHONES)
+HARMLESS = ("drain", "clock_jump", "etcd_down")  # a healthy cell must not notice these
+
+
+class Wait(Struct, gc=False):
+    phone: int
+    start_s: float
+    end_s: float
+
+
+class Outage(Struct):
+    """A fault, and the waits that it ran into."""
+
+    fault: Fault
+    counted_from_s: float  # the fault or its repair; infinite until a repair that is needed comes
+    waits: list[Wait] = []
+
+    @property
+    def earns_time(self) -> bool:
+        return self.fault.kind in FROM_REPAIR or (self.fault.target == "primary" and self.fault.kind not in HARMLESS)
+
+
+class Waits:
+    def __init__(self, verdicts: Verdicts, cells: list[int], baseline: bool, clock_slack_s: float) -> None:
+        self.outages: list[Outage] = []
+        self.longest_s: defaultdict[int, float] = defaultdict(float)  # by cell
+        self.longest_without_fault_s = 0.0
+        self.excused = 0  # a baseline's waits of over 2 s
+        self._verdicts = verdicts
+        self._cells = cells
+        self._baseline = baseline
+        self._slack_s = clock_slack_s
+        self._by_cell: defaultdict[int, list[tuple[Outage, bool]]] = defaultdict(list)  # and whether it earns time
+
+    def fault(self, fault: Fault) -> None:
+        outage = Outage(fault, inf if fault.kind in FROM_REPAIR else fault.t)
+        self.outages.append(outage)
+        others = self._cells if fault.kind == "power_cut" else fault.leads
+        for cell in {fault.cell, *others}:
+            earns_time = outage.earns_time or (cell in others and fault.kind not in HARMLESS)
+            self._by_cell[cell].append((outage, earns_time))
+
+    def repair(self, repair: Repair) -> None:
+        for outage in self.outages:
+            if outage.counted_from_s == inf and (outage.fault.kind, outage.fault.cell) == (repair.kind, repair.cell):
+                outage.counted_from_s = repair.t
+                return
+
+    def cut_off_s(self, cell: int, start_s: float, end_s: float) -> float:
+        """The longest that the cell's phones were dropped by a fault that overlaps this span."""
+        dropped = (outage for outage, _ in self._by_cell[cell] if outage.fault.kind in CUTS_PHONES)
+        spans = ((outage.fault.t, outage.counted_from_s) for outage in dropped)
+        return max((up - down for down, up in spans if down <= end_s and start_s <= up + RESUME_WITHIN_S), default=0)
+
+    def judge(self, reply: Reply, end_s: float) -> None:
+        """The reply's wait is over: new tokens came, the phone left or the run ended."""
+        start_s = reply.progress_s
+        deadline_s = start_s + LONGEST_WAIT_S
+        if interrupted := start_s <= reply.moved_s <= deadline_s:
+            deadline_s = reply.moved_s + RESUME_WITHIN_S
+        for outage, earns_time in self._by_cell[reply.cell]:
+            if start_s > outage.fault.t + IN_FLIGHT_S + self._slack_s:
+                continue
+            outage.waits.append(Wait(reply.phone, start_s, end_s))
+            # A wait that was already too long when the fault came is not saved by it.
+            if earns_time and (self._baseline or outage.fault.t <= deadline_s + self._slack_s):
+                deadline_s = max(deadline_s, outage.counted_from_s + RESUME_WITHIN_S + self._slack_s)
+                interrupted = True
+        wait_s = end_s - start_s
+        if wait_s > self.longest_s[reply.cell]:
+            self.longest_s[reply.cell] = wait_s
+        if wait_s > self.longest_without_fault_s and not interrupted:
+            self.longest_without_fault_s = wait_s
+        if end_s <= deadline_s:
+            return
+        what = f"{reply} in cell {reply.cell} had waited {wait_s:.3f} s"
+        if interrupted:
+            self._verdicts.broken("resume", end_s, f"{what}, {end_s - deadline_s:.3f} s more than a fault allows")
+        elif self._baseline:
+            self.excused += 1
+        else:
+            self._verdicts.broken("fair", end_s, what)

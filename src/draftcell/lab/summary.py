@@ -1,0 +1,103 @@
+"""A report, as the few lines that a person wants after a run."""
+
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from draftcell.lab.report import GOOD_CHANNEL, Report, Times
+
+MOST_ROWS = 12
+EXAMPLES_SHOWN = 3
+
+
+def print_summary(report: Report, console: Console | None = None) -> None:
+    console = console or Console(highlight=False)
+    console.print(_figures(report))
+    if len(report.cells) > 1:
+        console.print(_cells(report))
+    if report.faults:
+        console.print(_faults(report))
+    console.print()
+    for promise, verdict in report.promises.items():
+        name = "Bench rules" if promise == "bench" else promise.capitalize()
+        outcome = ("held", "green") if verdict.held else (f"BROKEN (violations: {verdict.violations:,})", "bold red")
+        console.print(Text.assemble(f"{name:<12} ", outcome))
+        for example in verdict.examples[:EXAMPLES_SHOWN]:
+            console.print(Text(f"    {example}"), soft_wrap=True)
+    if report.baseline_waits_over_2_s:
+        console.print(f"{report.policy} is a baseline, and missed the 2 s {report.baseline_waits_over_2_s:,} times.")
+
+
+def _figures(report: Report) -> Table:
+    table = Table.grid(padding=(0, 2))
+    table.add_row("Goodput", f"[bold]{report.goodput_tokens_s:,.0f} tokens/s[/] under {report.policy}")
+    table.add_row("Slowest 5%", f"{report.slowest_5_percent_tokens_s:.2f} tokens/s")
+    calm = f" ({report.longest_wait_without_fault_s:.2f} s outside failovers)" if report.faults else ""
+    table.add_row("Longest wait", f"{report.longest_wait_s:.2f} s{calm}")
+    table.add_row("First token", _times(report.first_token_s))
+    table.add_row("Whole reply", _times(report.reply_s))
+    seats = sum(cell.seats_mean for cell in report.cells)
+    table.add_row(
+        "Phones", f"{len(report.phones):,}; {seats:,.0f} seated on average, {report.refused_phones:,} refused"
+    )
+    if report.verifiers:
+        busiest = max(report.verifiers, key=lambda verifier: verifier.busy)
+        table.add_row(
+            "Busiest verifier",
+            f"{busiest.busy:.1%} busy, batches {busiest.batch_fill:.1%} full, "
+            f"{busiest.drafted_per_sequence:.1f} drafted tokens a sequence",
+        )
+    if report.processes:
+        hottest = max(report.processes, key=lambda process: process.cpu_percent)
+        usage = f"{hottest.name}: {hottest.cpu_percent:.0f}% of a core, {hottest.peak_memory_mb:.0f} MB"
+        table.add_row("Busiest process", Text(usage))
+    if late := report.load_lateness_s:
+        table.add_row("Load ran late", f"p99 {late.p99 * 1000:.0f} ms, at most {late.max * 1000:.0f} ms")
+    return table
+
+
+def _cells(report: Report) -> Table:
+    cells = report.cells
+    if len(cells) > MOST_ROWS:
+        cells = sorted(cells, key=lambda cell: cell.goodput_tokens_s)[:MOST_ROWS]
+    title = f"The {MOST_ROWS} cells with the least goodput" if len(cells) < len(report.cells) else ""
+    table = _table(title, "cell", "phones", "tokens/s", "slowest 5%", "longest wait", "mean reply")
+    for cell in cells:
+        table.add_row(
+            str(cell.cell),
+            f"{cell.phones:,}",
+            f"{cell.goodput_tokens_s:,.0f}",
+            f"{cell.slowest_5_percent_tokens_s:.2f}",
+            f"{cell.longest_wait_s:.2f} s",
+            f"{cell.reply_s.mean:.2f} s",
+        )
+    return table
+
+
+def _faults(report: Report) -> Table:
+    faults = report.faults
+    if len(faults) > MOST_ROWS:
+        faults = sorted(faults, key=lambda fault: -fault.resume_s.max)[:MOST_ROWS]
+    title = f"The {MOST_ROWS} faults that were slowest to resume" if len(faults) < len(report.faults) else ""
+    table = _table(title, "at", "fault", "cell", "all resumed", f"channel >= {GOOD_CHANNEL}", "longest wait")
+    for fault in faults:
+        table.add_row(
+            f"{fault.at_s:.0f} s",
+            Text(f"{fault.kind} {fault.target}"),
+            str(fault.cell),
+            f"{fault.resume_s.max:.2f} s",
+            f"{fault.resume_good_channel_s.max:.2f} s",
+            f"{fault.longest_wait_s:.2f} s",
+        )
+    return table
+
+
+def _table(title: str, *headings: str) -> Table:
+    table = Table(title=f"\n{title}".rstrip(" "), title_justify="left", box=None, pad_edge=False)
+    for heading in headings:
+        table.add_column(heading, justify="right")
+    return table
+
+
+def _times(times: Times) -> str:
+    return f"median {times.p50:.2f} s, p99 {times.p99:.2f} s" if times.count else "none"

@@ -1,0 +1,62 @@
+"""Running totals for the report, gathered during the checker's pass."""
+
+from collections import Counter, defaultdict
+from math import ceil
+
+from msgspec import Struct
+
+from draftcell.lab.checks.replies import Reply
+from draftcell.lab.events import Batch
+from draftcell.lab.scenario import Scenario
+
+WINDOW_S = 5.0
+
+
+class Work(Struct):
+    """What one verifier did after the warm-up."""
+
+    batches: int = 0
+    sequences: int = 0
+    drafted: int = 0
+    busy_s: float = 0.0
+
+
+class Tally:
+    def __init__(self, scenario: Scenario) -> None:
+        self._from_s, self._to_s = scenario.warmup_s, scenario.duration_s
+        self._seconds = ceil(scenario.duration_s)
+        self.phone_tokens: Counter[int] = Counter()  # these two leave out the warm-up
+        self.cell_tokens: Counter[int] = Counter()
+        self.window_tokens = [0] * ceil(scenario.duration_s / WINDOW_S)
+        self.first_token_s: defaultdict[int, list[float]] = defaultdict(list)  # these two by cell
+        self.reply_times_s: defaultdict[int, list[float]] = defaultdict(list)
+        self.refusals: Counter[int] = Counter()
+        self.left_s: dict[int, float] = {}
+        self.cells_with_shares: set[int] = set()
+        self.work: defaultdict[int, Work] = defaultdict(Work)
+        # For each cell, how the number of admitted phones changed on the way to each whole second.
+        self.seat_changes: defaultdict[int, list[int]] = defaultdict(lambda: [0] * self._seconds)
+
+    def shown(self, reply: Reply, t: float, tokens: int, first: bool) -> None:
+        if first:
+            self.first_token_s[reply.cell].append(t - reply.asked_s)
+        if 0 <= t < self._to_s:
+            self.window_tokens[int(t / WINDOW_S)] += tokens
+            if t >= self._from_s:
+                self.phone_tokens[reply.phone] += tokens
+                self.cell_tokens[reply.cell] += tokens
+
+    def refused(self, reply: Reply) -> None:
+        self.refusals[reply.phone] += 1
+
+    def seat(self, cell: int, t: float, change: int) -> None:
+        if ceil(t) < self._seconds:
+            self.seat_changes[cell][max(ceil(t), 0)] += change
+
+    def batch(self, batch: Batch) -> None:
+        work = self.work[batch.server]
+        work.busy_s += max(min(batch.end, self._to_s) - max(batch.t, self._from_s), 0)
+        if self._from_s <= batch.t < self._to_s:
+            work.batches += 1
+            work.sequences += batch.sequences
+            work.drafted += batch.drafted

@@ -1,0 +1,260 @@
+"""A small honest history passes, and each violation planted in it is named."""
+
+import json
+
+import msgspec
+import pytest
+
+from draftcell.cli.check import check
+from draftcell.errors import UserError
+from draftcell.lab import events
+from draftcell.lab.checks.replies import Reply
+from draftcell.lab.events import Ack, Admit, Ask, Batch, Fault, Leave, Move, Refuse, Repair, Shares, Stored
+from draftcell.lab.report import assess
+from draftcell.lab.scenario import Scenario
+from draftcell.models import hashed
+from draftcell.protocol.phone import Request
+from draftcell.tomlfile import write_toml
+
+PROMPT = "Next train to Harrow?"
+GROUP = {"draft_tokens_s": 20, "agreement": 0.7, "round_trip_ms": 20, "prompt_bytes": 21, "reply_tokens": 100}
+SCENARIO = {
+    "seed": 1,
+    "duration_s": 20,
+    "warmup_s": 5,
+    "verifier": {"max_batch": 4, "fixed_ms": 30, "per_sequence_ms": 1, "per_token_ms": 1},
+    "uplink": {"capacity_mbit_s": 1},
+    "phones": [{**GROUP, "count": 1, "channel": 0.9}, {**GROUP, "count": 1, "channel": 0.1}],
+}
+
+
+def target(seed, length=100):
+    state, tokens = hashed.first_state(1, Request(PROMPT, seed, length)), []
+    while len(tokens) < length and tokens[-1:] != [0]:
+        tokens.append(hashed.next_token(state))
+        state = hashed.advance(state, tokens[-1:])
+    return tokens
+
+
+def honest(seconds=range(1, 20), seeds=(2, 3), max_tokens=100):
+    """Two phones, each shown two tokens in each of these seconds."""
+    history = [Shares(0.1, 0, 1, {"0": 0.5, "1": 0.5})]
+    history += [Batch(second - 0.1, 0, second - 0.05, 2, 2) for second in seconds]
+    for phone, seed in enumerate(seeds):
+        name, tokens = f"s{phone}", target(seed, max_tokens)[: 2 * len(seconds)]
+        history += [Ask(0, phone, 0, name, PROMPT, seed, max_tokens), Admit(0.2, phone, name), Stored(21, name, tokens)]
+        history += [Ack(t, phone, name, 2 * n, tokens[2 * n : 2 * n + 2]) for n, t in enumerate(seconds)]
+    return history
+
+
+def stalled(start, end):
+    return honest([*range(1, start + 1), *(end + n for n in range(20) if end + n < 20)])
+
+
+def report(history, policy="flow", slack_s=0.0, **changes):
+    scenario = msgspec.convert(SCENARIO | changes, Scenario)
+    return assess(sorted(history, key=lambda event: event.t), scenario, policy, slack_s)
+
+
+def broken(history, **options):
+    return {promise for promise, verdict in report(history, **options).promises.items() if not verdict.held}
+
+
+def nth(history, kind, index=0):
+    return [event for event in history if isinstance(event, kind)][index]
+
+
+def changed(kind, index, **keys):
+    history = honest()
+    for key, value in keys.items():
+        setattr(nth(history, kind, index), key, value)
+    return history
+
+
+def without(*kinds):
+    return [event for event in honest() if not isinstance(event, kinds)]
+
+
+def test_the_target_is_the_published_one():
+    assert Reply(Ask(0, 0, 0, "s", PROMPT, 2, 5), 1).target(0, 9) == [1102, 31688, 21140, 31551, 12641]
+
+
+def test_an_honest_history_passes_and_is_measured():
+    result = report([*honest(), Ack(7.5, 0, "s0", 2, target(2)[2:6]), Refuse(0.1, 1, "s1")])
+    assert result.held
+    assert result.goodput_tokens_s == result.cells[0].goodput_tokens_s == 4  # the repeat is not counted
+    assert result.goodput_by_5_s == [3.2, 4, 4, 4]
+    assert (result.slowest_5_percent_tokens_s, result.longest_wait_s, result.first_token_s.max) == (2, 1, 1)
+    assert (result.refusals, result.cells[0].seats_least) == (1, 2)
+    assert (result.verifiers[0].batch_fill, result.verifiers[0].busy) == (0.5, round(14 * 0.05 / 15, 4))
+
+
+RIGHT = target(2)
+PLANTED = {
+    "a wrong token": (changed(Ack, 3, tokens=[RIGHT[6], 7]), {"exact"}),
+    "swapped tokens": (changed(Ack, 3, tokens=[RIGHT[7], RIGHT[6]]), {"exact"}),
+    "another phone's ack": ([*honest(), Ack(5, 1, "s0", 0, RIGHT[:1])], {"exact"}),
+    "a wrong stored token": (changed(Stored, 0, tokens=[*RIGHT[:37], 7]), {"exact"}),
+    "a gap": (changed(Ack, 3, position=7, tokens=RIGHT[7:8]), {"saved"}),
+    "a shown token lost": (changed(Stored, 0, tokens=RIGHT[:37]), {"saved"}),
+    "a session lost": ([event for event in honest() if event != Stored(21, "s0", RIGHT[:38])], {"saved"}),
+    "a position shown twice, differently": ([*honest(), Ack(9.5, 0, "s0", 0, [7])], {"once", "exact"}),
+    "a draft stored twice": (changed(Stored, 0, tokens=RIGHT[:36] + RIGHT[34:36]), {"once", "exact"}),
+    "a long wait": (stalled(5, 7.01), {"fair"}),
+    "a wait that never ends": (honest(range(1, 18)), {"fair"}),
+    "a late first token": (honest(range(3, 20)), {"fair"}),
+    "repeats in place of progress": ([*stalled(5, 8), Ack(6.5, 0, "s0", 0, RIGHT[:2])], {"fair"}),
+    "shares over capacity": ([*honest(), Shares(4, 0, 1, {"9": 0.001})], {"fair"}),
+    "a negative share": ([*honest(), Shares(4, 0, 1, {"9": -0.1})], {"fair"}),
+    "a share under the floor": ([*honest(), Shares(4, 0, 1, {"0": 0.0009}), Shares(5, 0, 1, {"0": 0.1})], {"fair"}),
+    "a share taken away": ([*honest(), Shares(4, 0, 1, {"0": 0})], {"fair"}),
+    "a share never given": (changed(Shares, 0, set={"0": 0.5}), {"fair"}),
+    "shares from a deposed primary": ([*honest(), Shares(4, 0, 0, {"0": 0.4})], {"fair"}),
+    "a batch too big": (changed(Batch, 2, sequences=5), {"bench"}),
+    "a batch too quick": (changed(Batch, 2, end=2.935), {"bench"}),
+    "batches that overlap": ([*honest(), Batch(2.92, 0, 2.99, 1, 0)], {"bench"}),
+    "tokens from no batch": (changed(Batch, 2, drafted=1), {"bench"}),
+    "tokens before their batch": (changed(Batch, 2, end=3.02), {"bench"}),
+    "stored tokens from no batch": (changed(Stored, 0, tokens=RIGHT[:39]), {"bench"}),
+    "a seed used twice": (honest(seeds=(2, 2)), {"bench"}),
+    "no admissions": (without(Admit), {"bench"}),
+    "no batches": (without(Batch), {"bench"}),
+    "no shares": (without(Shares), {"bench", "fair"}),
+    "nothing read back": (without(Stored), {"bench", "saved"}),
+    "nobody served": (without(Admit, Ack, Stored), {"bench"}),
+    "a phone missing": (honest(seeds=(2,)), {"bench"}),
+    "an empty history": ([], {"bench"}),
+}
+
+
+@pytest.mark.parametrize("name", PLANTED)
+def test_a_planted_violation_is_named(name):
+    history, promises = PLANTED[name]
+    assert broken(history) == promises
+
+
+def test_nothing_may_follow_the_length_cap():
+    history = honest(max_tokens=6)
+    assert broken(history) == set()
+    assert broken([*history, Ack(4.5, 0, "s0", 6, RIGHT[6:7])]) == {"exact", "saved"}
+
+
+def test_nothing_may_follow_the_end_token():
+    seed = next(seed for seed in range(4, 10**5) if target(seed, 3)[2:] == [0])
+    history = honest(seeds=(seed, 3))
+    assert broken(history) == set()
+    assert broken([*history, Ack(4.5, 0, "s0", 3, [5])]) == {"exact", "saved"}
+
+
+def test_a_reply_may_not_be_abandoned_for_another():
+    history = [*honest(), Ask(19.2, 0, 0, "next", PROMPT, 9, 5), Admit(19.3, 0, "next"), Stored(21, "next", [])]
+    assert broken(history) == {"resume"}
+
+
+def test_a_planned_fault_must_happen():
+    assert broken(honest(), faults=[{"at_s": 3, "kind": "kill", "for_s": 1}]) == {"bench"}
+
+
+def fault(t, kind="kill", target="primary", cell=0, leads=()):
+    return Fault(t, kind, target, cell, 0, list(leads))
+
+
+@pytest.mark.parametrize(
+    ("faults", "resumed_s", "promises"),
+    [
+        ([fault(5.5)], 10.4, set()),
+        ([fault(5.5)], 10.6, {"resume"}),
+        ([fault(4.9)], 9.8, set()),  # the last ack was in flight
+        ([fault(4)], 8, {"fair"}),  # the wait began after the phone had resumed
+        ([fault(7.5)], 9, {"fair"}),  # the wait was too long before the fault
+        ([fault(5.5), fault(9)], 13.9, set()),
+        ([fault(5.5, target="standby")], 7.5, {"fair"}),
+        ([fault(5.5, cell=1)], 7.5, {"fair"}),
+        ([fault(5.5, target="standby", cell=1, leads=[0])], 10.4, set()),
+        ([fault(5.5, "drain")], 7.5, {"fair"}),
+        ([fault(5.5, "power_cut"), Repair(9, "power_cut", "primary", 0)], 13.9, set()),
+        ([fault(5.5, "power_cut"), Repair(9, "power_cut", "primary", 0)], 14.1, {"resume"}),
+        ([fault(5.5, "drop_phones"), Repair(9, "drop_phones", "primary", 0)], 13.9, set()),
+        ([fault(5.5, "pause"), Repair(9, "pause", "primary", 0)], 13.9, {"resume"}),
+    ],
+)
+def test_how_waits_are_judged(faults, resumed_s, promises):
+    assert broken(stalled(5, resumed_s) + faults) == promises
+
+
+def test_resume_times_skip_acks_in_flight_and_split_by_channel():
+    history = [*stalled(5, 6.5), fault(4.99)]
+    next(event for event in history if isinstance(event, Ack) and (event.t, event.phone) == (6.5, 1)).t = 7.25
+    (row,) = report(history).faults
+    assert (row.resume_good_channel_s.max, row.resume_weak_channel_s.max, row.resume_s.count) == (1.51, 2.26, 2)
+
+
+def test_a_baseline_may_miss_the_two_seconds_but_not_the_five():
+    result = report(stalled(5, 8), policy="naive")
+    assert (result.held, result.baseline_waits_over_2_s) == (True, 2)
+    assert broken([*stalled(5, 11), fault(5.5)], policy="naive") == {"resume"}
+
+
+def test_leaving_ends_the_wait_and_frees_the_share():
+    assert broken([*honest(range(1, 10)), Leave(10, 0), Leave(10, 1), Shares(11, 0, 1, {"0": 0})]) == set()
+    assert broken([*honest(range(1, 10)), Leave(10, 0), Leave(11.1, 1)]) == {"fair"}
+
+
+def test_a_rider_who_moves_needs_a_share_in_the_new_cell():
+    history = [*honest(), Move(5.5, 0, 1), Shares(5.6, 0, 1, {"0": 0}), Shares(5.6, 1, 1, {"9": 0.1})]
+    assert broken(history) == {"fair"}
+    assert broken([*history, Shares(5.9, 1, 1, {"0": 0.1})]) == set()
+
+
+def test_only_an_expired_session_may_be_missing():
+    history = [event for event in honest(max_tokens=4) if event != Stored(21, "s0", RIGHT[:4])]
+    assert broken(history, retention_s=15) == set()
+    assert broken(history, retention_s=30) == {"saved"}
+
+
+def test_clock_slack_covers_a_server_whose_clock_is_ahead():
+    assert broken(changed(Batch, 2, end=3.02), slack_s=0.05) == set()
+    assert broken(changed(Batch, 2, end=3.06), slack_s=0.05) == {"bench"}
+
+
+def write_machines(folder, history, start_s):
+    write_toml(folder / "run.toml", SCENARIO)
+    for event in history:
+        row = msgspec.to_builtins(event)
+        row = {"t": row.pop("t") + start_s} | row | ({"end": row["end"] + start_s} if "end" in row else {})
+        with (folder / f"{row['event']}.jsonl").open("ab") as file:
+            file.write(msgspec.json.encode(row) + b"\n")
+
+
+def run_check(folder, *histories, **options):
+    with pytest.raises(SystemExit) as stopped:
+        check(str(folder / "run.toml"), *histories, **options)
+    return stopped.value.code
+
+
+def test_check_merges_the_files_of_many_machines(tmp_path, monkeypatch, capsys):
+    monkeypatch.setattr(events, "LINES_SORTED_AT_ONCE", 7)
+    write_machines(tmp_path, honest(), 1.8e9)
+    batches = tmp_path / "batch.jsonl"
+    batches.write_bytes(b'{"t":1800000000.5,"ev' + batches.read_bytes() + b'{"t":1800000003,"event":"note"}\n{"t":18')
+    assert run_check(tmp_path, tmp_path, start=1.8e9, out=tmp_path / "out") == 0
+    assert "left out: 2" in capsys.readouterr().out
+    times = [json.loads(line)["t"] for line in (tmp_path / "out/history.jsonl").read_text().splitlines()]
+    assert (times, len(times)) == (sorted(times), len(honest()) + 1)
+    assert json.loads((tmp_path / "out/report.json").read_text())["goodput_tokens_s"] == 4
+
+
+def test_check_exits_with_1_and_names_the_promise(tmp_path, capsys):
+    write_machines(tmp_path, [*stalled(5, 11), fault(5.5)], 0)
+    assert run_check(tmp_path, tmp_path) == 1
+    assert "Resume       BROKEN" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(
+    ("text", "complaint"), [(b"not\njson\xff\n", "not a history"), (b'{"t":1,"event":"ack"}\n', "line 1.*phone")]
+)
+def test_check_refuses_what_is_not_a_history(tmp_path, text, complaint):
+    write_machines(tmp_path, [], 0)
+    (tmp_path / "bad.jsonl").write_bytes(text)
+    with pytest.raises(UserError, match=complaint):
+        check(str(tmp_path / "run.toml"), tmp_path / "bad.jsonl")
