@@ -10,6 +10,7 @@ from draftcell.errors import UserError
 COMMANDS = [
     "serve",
     "check",
+    "shaper",
     "phones",
 ]
 

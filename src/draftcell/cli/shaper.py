@@ -1,0 +1,55 @@
+"""`draftcell shaper`"""
+
+import asyncio
+import gc
+import logging
+import signal
+from pathlib import Path
+
+import uvloop
+
+from draftcell.errors import UserError
+from draftcell.lab.preamble import Address, parse_address
+from draftcell.lab.shaper import Shaper
+from draftcell.net.process import prepare, stop_signal
+from draftcell.settings import load_fleet
+
+
+def shaper(*, fleet: Path, listen: str, cell: int = 0, history: Path | None = None) -> None:
+    """Stand in for one cell's radio: carry its simulated phones' traffic, and enforce their uplink shares.
+
+    SIGUSR1 cuts every phone connection and fails new ones, until SIGUSR2. SIGHUP reads the servers again.
+
+    Example: `draftcell shaper --fleet fleet.toml --cell 0 --listen 127.0.0.1:7500`
+
+    Parameters
+    ----------
+    fleet
+        The fleet file. The cell's `shaper` there is where its primary sends shares.
+    listen
+        HOST:PORT for phones. Any host but loopback needs `secret_file` in the fleet file.
+    cell
+        The cell's id.
+    history
+        Append each share change to this file.
+    """
+    prepare()
+    uvloop.run(_run(fleet, cell, parse_address(listen), history))
+
+
+async def _run(fleet: Path, cell: int, listen: Address, history: Path | None) -> None:
+    process = Shaper(load_fleet(fleet), cell, history)
+
+    def reload() -> None:
+        try:
+            process.reload(load_fleet(fleet))
+        except UserError as error:
+            logging.warning("keeping the old servers: %s", error)
+
+    loop, stop = asyncio.get_running_loop(), stop_signal()
+    loop.add_signal_handler(signal.SIGUSR1, process.go_dark)
+    loop.add_signal_handler(signal.SIGUSR2, process.restore)
+    loop.add_signal_handler(signal.SIGHUP, reload)
+    gc.freeze()
+    async with process.serving(listen):
+        await stop.wait()

@@ -1,0 +1,140 @@
+"""Child processes that cannot outlive this one, and ports that stay free for them."""
+
+import asyncio
+import random
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+from draftcell.errors import UserError
+from draftcell.lab.preamble import Address
+
+LOOPBACK = "127.0.0.1"
+DRAFTCELL = (sys.executable, "-m", "draftcell")
+POLL_S = 0.02
+START_WITHIN_S = 60.0
+# Below the range that the system hands to outgoing connections, any of which could take a killed server's port.
+PORT_RANGE = (10_000, 32_000)
+PORT_TRIES = 1000
+# Waits for its input to close, which happens however this process ends, then kills its whole process group.
+WARDEN = "trap '' HUP INT TERM; read line; kill -9 0"
+
+
+class Ports:
+    """Free TCP ports. Each is claimed by holding the UDP port of the same number, which other runs respect."""
+
+    def __init__(self) -> None:
+        self._claims: list[socket.socket] = []
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> int:
+        for _ in range(PORT_TRIES):
+            port = random.SystemRandom().randrange(*PORT_RANGE)
+            if self.claim(port):
+                return port
+        raise UserError(f"found no free port from {PORT_RANGE[0]} to {PORT_RANGE[1]}")
+
+    def claim(self, port: int) -> bool:
+        claim = socket.socket(type=socket.SOCK_DGRAM)
+        try:
+            claim.bind((LOOPBACK, port))
+            socket.create_server((LOOPBACK, port)).close()
+        except OSError:
+            claim.close()
+            return False
+        self._claims.append(claim)
+        return True
+
+    def close(self) -> None:
+        for claim in self._claims:
+            claim.close()
+
+
+class Child:
+    """One named program, which can be started again after it has ended. Its output is added to its log."""
+
+    def __init__(self, name: str, command: Sequence[object], log: Path, group: int) -> None:
+        self.name = name
+        self.command = [str(word) for word in command]
+        self.log = log
+        self.wanted = False  # whether it is meant to be running
+        self._group = group
+        self.start()
+
+    def start(self) -> None:
+        with self.log.open("ab") as log:
+            self.process = subprocess.Popen(
+                self.command, stdin=subprocess.PIPE, stdout=log, stderr=log, process_group=self._group, bufsize=0
+            )
+        self.wanted = True
+
+    @property
+    def running(self) -> bool:
+        return self.process.poll() is None
+
+    def tell(self, line: bytes) -> None:
+        if self.process.stdin is not None:
+            with suppress(BrokenPipeError):
+                self.process.stdin.write(line + b"\n")
+
+    def kill(self) -> None:
+        self.wanted = False
+        self.process.kill()
+
+    async def ended(self, within_s: float = START_WITHIN_S) -> None:
+        """Wait for it to end, and kill it if it takes too long."""
+        self.wanted = False
+        deadline = time.monotonic() + within_s
+        while self.running:
+            if time.monotonic() > deadline:
+                self.process.kill()
+            await asyncio.sleep(POLL_S)
+        self.reap()
+
+    async def stop(self, within_s: float) -> None:
+        self.process.terminate()
+        await self.ended(within_s)
+
+    def reap(self) -> None:
+        self.process.wait()
+        if self.process.stdin is not None:
+            self.process.stdin.close()
+
+    async def listening(self, address: Address) -> None:
+        deadline = time.monotonic() + START_WITHIN_S
+        while self.running and time.monotonic() < deadline:
+            with suppress(OSError), socket.create_connection(address, timeout=1):
+                return
+            await asyncio.sleep(POLL_S)
+        raise UserError(f"{self.name} did not start: {self.last_words()}")
+
+    def last_words(self) -> str:
+        lines = self.log.read_text(errors="replace").strip().splitlines() or ["it wrote nothing"]
+        return f"{lines[-1].removeprefix('draftcell: ')} (see {self.log})"
+
+
+class Children:
+    """They share a process group of their own, so Ctrl-C reaches only their parent, and a warden ends them all."""
+
+    def __init__(self, logs: Path) -> None:
+        logs.mkdir(parents=True, exist_ok=True)
+        self.all: list[Child] = []
+        self._logs = logs
+        self._warden = subprocess.Popen(["/bin/sh", "-c", WARDEN], stdin=subprocess.PIPE, process_group=0)
+
+    def start(self, name: str, *command: object) -> Child:
+        self.all.append(Child(name, command, self._logs / f"{name}.log", self._warden.pid))
+        return self.all[-1]
+
+    def close(self) -> None:
+        self._warden.communicate()
+        for child in self.all:
+            child.kill()
+            child.reap()

@@ -1,0 +1,25 @@
+"""What every long-running process does first."""
+
+import asyncio
+import logging
+import resource
+import signal
+
+MOST_FILES = 65_536
+
+
+def prepare() -> None:
+    """Log to standard error, and allow enough sockets: the usual 1,024 is a third of what a full cell needs."""
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    wanted = MOST_FILES if hard == resource.RLIM_INFINITY else min(hard, MOST_FILES)
+    if soft != resource.RLIM_INFINITY and soft < wanted:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
+
+
+def stop_signal() -> asyncio.Event:
+    """An event that Ctrl-C or SIGTERM sets."""
+    stop = asyncio.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    return stop
