@@ -1,0 +1,61 @@
+"""What a batch costs on one verifier, learnt from the batches that it has run."""
+
+import numpy as np
+
+MEMORY_BATCHES = 400
+REFIT_EVERY = 16
+GUESS_S = 0.03  # until the first batch ends
+ROUND_ROBIN_S = 1.2  # serving every seat once may take this long, which leaves slack for a fault
+LONGEST_BATCH_S = 0.8  # a newcomer waits for the running batch and then for its own
+
+
+class VerifierCost:
+    """Fits `fixed_s + per_sequence_s * sequences + per_token_s * drafted` by fading least squares."""
+
+    def __init__(self, max_batch: int) -> None:
+        self.max_batch = max_batch
+        self.fixed_s = GUESS_S
+        self.per_sequence_s = 0.0
+        self.per_token_s = 0.0
+        self._batches = 0
+        self._largest = 0
+        self._fresh: list[tuple[int, int, int, float]] = []
+        self._moments = np.zeros((4, 4))
+
+    def observe(self, sequences: int, drafted: int, seconds: float) -> None:
+        self._fresh.append((1, sequences, drafted, seconds))
+        self._batches += 1
+        if len(self._fresh) >= REFIT_EVERY or self._batches < 4 * REFIT_EVERY or sequences > self._largest:
+            self._largest = max(self._largest, sequences)
+            self._refit()
+
+    def predict(self, sequences: int, drafted: int) -> float:
+        return self.fixed_s + self.per_sequence_s * sequences + self.per_token_s * drafted
+
+    def seats(self) -> int:
+        """How many phones this verifier can keep the promises for.
+
+        No batch is assumed to hold more than the largest yet run, so a cold burst cannot outrun the measurement.
+        """
+        if not self._largest:
+            return self.max_batch
+        size = self._largest
+        while size > 1 and self.predict(size, 0) > LONGEST_BATCH_S:
+            size -= 1
+        return size * max(1, int(ROUND_ROBIN_S / self.predict(size, 0)))
+
+    def _refit(self) -> None:
+        rows = np.array(self._fresh)
+        self._fresh.clear()
+        self._moments = self._moments * (1 - 1 / MEMORY_BATCHES) ** len(rows) + rows.T @ rows
+        # Full batches cannot tell the fixed cost from the cost of a sequence, so the slopes are held gently in place.
+        hold = np.array([0.0, 0.05, 0.05])
+        left = self._moments[:3, :3] + np.diag(hold)
+        right = self._moments[:3, 3] + hold * (0.0, self.per_sequence_s, self.per_token_s)
+        terms = [0, 1, 2]
+        while (fit := np.linalg.solve(left[np.ix_(terms, terms)], right[terms])).min() < 0:
+            del terms[int(fit.argmin())]
+        costs = np.zeros(3)
+        costs[terms] = fit
+        costs[0] = max(costs[0], 1e-5)
+        self.fixed_s, self.per_sequence_s, self.per_token_s = costs.tolist()

@@ -1,0 +1,65 @@
+"""The arithmetic of drafting that all planners share. Arrays have a column for each phone."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from draftcell.protocol.limits import FLOOR_SHARE, WHOLE_UPLINK
+from draftcell.settings import CellSettings
+
+Floats = NDArray[np.float64]
+Ints = NDArray[np.int64]
+
+FLOOR = FLOOR_SHARE / WHOLE_UPLINK
+PACKET_BYTES = 1400
+FRAME_BYTES = 6  # a masked WebSocket frame's header
+DRAFT_BYTES = 17  # a draft message without its tokens
+TOKEN_BYTES = 3
+
+
+@dataclass(frozen=True)
+class Uplink:
+    bytes_s: float
+    token_bytes: float
+    message_bytes: float
+    packet_overhead_bytes: float
+
+    @classmethod
+    def of(cls, cell: CellSettings) -> "Uplink":
+        token_bytes = TOKEN_BYTES + cell.bytes_per_draft_token
+        return cls(cell.capacity_mbit_s * 1e6 / 8, token_bytes, FRAME_BYTES + DRAFT_BYTES, cell.packet_overhead_bytes)
+
+    def airtime_s(self, size: Floats) -> Floats:
+        """How long messages of these sizes take on the whole uplink, over a perfect channel."""
+        return (size + np.ceil(size / PACKET_BYTES) * self.packet_overhead_bytes) / self.bytes_s
+
+    def draft_airtime_s(self, length: Ints) -> Floats:
+        return self.airtime_s(np.where(length > 0, self.message_bytes + self.token_bytes * length, 0.0))
+
+
+@dataclass(frozen=True)
+class Crowd:
+    """What is believed about some phones."""
+
+    agreement: Floats
+    pace_s: Floats  # to draft one token
+    round_trip_s: Floats
+    channel: Floats
+
+    def __len__(self) -> int:
+        return len(self.agreement)
+
+    def __getitem__(self, which: Ints | NDArray[np.bool_]) -> "Crowd":
+        return Crowd(self.agreement[which], self.pace_s[which], self.round_trip_s[which], self.channel[which])
+
+    def tokens(self, length: Ints) -> Floats:
+        """Expected tokens from verifying drafts of these lengths, the verifier's own included."""
+        return (1 - self.agreement ** (length + 1)) / (1 - self.agreement)
+
+
+def fill_uplink(shares: Floats, budget: float) -> Floats:
+    """Scale what lies above the floor, so that the shares add up to the budget."""
+    spare = max(budget - FLOOR * len(shares), 0.0)
+    extra = np.maximum(shares - FLOOR, 0.0) + 1e-12
+    return FLOOR + extra * (spare / max(float(extra.sum()), 1e-12))

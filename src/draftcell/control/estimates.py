@@ -1,0 +1,96 @@
+"""Each seat's agreement, drafting pace, round trip and channel, from what the server sees of it."""
+
+import numpy as np
+
+from draftcell.control.crowd import FRAME_BYTES, Crowd, Floats, Ints, Uplink
+from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.phone import STAMP_MS, Draft
+
+PRIOR_AGREEMENT = 0.65
+PRIOR_TRIALS = 8.0  # how much the cell's mean counts for in a phone's agreement
+MEMORY_TRIALS = 300.0
+MEMORY_S = 120.0  # so that a phone that is asked for no drafts drifts back to the prior, and is tried again
+MEMORY_MESSAGES = 40.0
+
+PRIOR_PACE_S = 0.05
+PACE_LIMITS_S = 0.002, 2.0
+PRIOR_ROUND_TRIP_S, ROUND_TRIP_SPREAD_S = 0.04, 0.05
+PRIOR_SLOWNESS, SLOWNESS_SPREAD = 1.4, 1.5  # slowness is one over the channel
+JITTER_S, UPLOAD_JITTER = 0.005, 0.1
+LONGEST_TRANSIT_S = 10.0
+MOST_MESSAGES = 20_000  # kept between refreshes
+
+
+class Estimates:
+    """Evidence is only noted as it comes, and is folded in by `refresh`, many phones at a time."""
+
+    def __init__(self, uplink: Uplink) -> None:
+        self.crowd = Crowd(*np.zeros((4, MAX_SEATS)))
+        self.timed = np.zeros(MAX_SEATS, dtype=bool)  # whether a draft has come from the seat
+        self._uplink = uplink
+        self._prior = PRIOR_AGREEMENT
+        self._matches = np.zeros(MAX_SEATS)
+        self._trials = np.zeros(MAX_SEATS)
+        self._link = np.zeros((5, MAX_SEATS))  # the normal equations of transit = round trip + upload * slowness
+        self._heard_at = [0.0] * MAX_SEATS
+        self._messages: list[float] = []
+        self._refreshed_at = 0.0
+
+    def reset(self, seat: int) -> None:
+        self.timed[seat] = False
+        self._matches[seat] = self._trials[seat] = self._link[:, seat] = 0
+        self.crowd.agreement[seat] = self._prior
+        self.crowd.pace_s[seat] = PRIOR_PACE_S
+        self.crowd.round_trip_s[seat] = PRIOR_ROUND_TRIP_S
+        self.crowd.channel[seat] = 1 / PRIOR_SLOWNESS
+
+    def heard(self, seat: int, now: float, draft: Draft, size: int) -> None:
+        if len(self._messages) < 5 * MOST_MESSAGES:
+            transit_ms = (now * 1000 - draft.stamp - draft.held_ms) % STAMP_MS
+            self._messages += seat, transit_ms, now - self._heard_at[seat], size, draft.pace_us
+        self._heard_at[seat] = now
+
+    def checked(self, seats: Ints, checked: Ints, gained: Ints, remaining: Ints) -> None:
+        """Only matches and the first mismatch are trials. A reply's last turn may be cut short, so it is left out."""
+        trials = np.minimum(gained, checked) * (remaining > 0)
+        keep = 1 - trials / MEMORY_TRIALS
+        self._matches[seats] = self._matches[seats] * keep + np.minimum(gained - 1, trials)
+        self._trials[seats] = self._trials[seats] * keep + trials
+
+    def refresh(self, now: float, seated: Ints, shares: Floats) -> None:
+        """`shares` are those in force since the last refresh."""
+        keep = np.exp(-max(now - self._refreshed_at, 0.0) / MEMORY_S)
+        self._refreshed_at = now
+        self._matches *= keep
+        self._trials *= keep
+        matches, trials = self._matches[seated], self._trials[seated]
+        weight = 1 / (trials + PRIOR_TRIALS)
+        self._prior = float((matches @ weight + PRIOR_AGREEMENT) / (trials @ weight + 1))
+        self.crowd.agreement[seated] = np.clip((matches + PRIOR_TRIALS * self._prior) * weight, 0.01, 0.99)
+        if self._messages:
+            self._fold_messages(shares)
+
+    def _fold_messages(self, shares: Floats) -> None:
+        rows = np.array(self._messages).reshape(-1, 5)
+        self._messages.clear()
+        seat_column, transit_ms, gap_s, size, pace_us = rows.T
+        seats = seat_column.astype(np.int64)
+        self.timed[seats] = True
+        self.crowd.pace_s[seats] = np.clip(pace_us / 1e6, *PACE_LIMITS_S)
+
+        transit_s = transit_ms / 1000
+        upload_s = self._uplink.airtime_s(size + FRAME_BYTES) / shares[seats]
+        # A message that queued behind the one before shows the channel alone, in the gap between the two.
+        alone = transit_s - self.crowd.round_trip_s[seats] < gap_s
+        took_s = np.where(alone, transit_s, gap_s)
+        weight = (transit_s < LONGEST_TRANSIT_S) / (JITTER_S**2 + (UPLOAD_JITTER * upload_s) ** 2)
+        terms = (alone, alone * upload_s, upload_s**2, alone * took_s, upload_s * took_s)
+        self._link *= np.exp(-np.bincount(seats, minlength=MAX_SEATS) / MEMORY_MESSAGES)
+        self._link += [np.bincount(seats, weight * term, MAX_SEATS) for term in terms]
+
+        ones, cross, squares, times, products = self._link
+        ones, times = ones + ROUND_TRIP_SPREAD_S**-2, times + PRIOR_ROUND_TRIP_S * ROUND_TRIP_SPREAD_S**-2
+        squares, products = squares + SLOWNESS_SPREAD**-2, products + PRIOR_SLOWNESS * SLOWNESS_SPREAD**-2
+        slowness = np.clip((ones * products - cross * times) / (ones * squares - cross**2), 1, 100)
+        self.crowd.channel[:] = 1 / slowness
+        self.crowd.round_trip_s[:] = np.clip((times - cross * slowness) / ones, 0.0, 2.0)

@@ -1,0 +1,22 @@
+"""The policies, by name."""
+
+from draftcell.control.base import Controller
+from draftcell.control.cost import VerifierCost
+from draftcell.control.policy import Policy
+from draftcell.control.rounds import Lockstep, Loose, Naive
+from draftcell.control.verifier_only import VerifierOnly
+from draftcell.errors import UserError
+from draftcell.settings import CellSettings, ControlSettings
+
+POLICIES: dict[str, type[Policy]] = {
+    "lockstep": Lockstep,
+    "loose": Loose,
+    "naive": Naive,
+    "verifier-only": VerifierOnly,
+}
+
+
+def make_controller(settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> Controller:
+    if settings.policy not in POLICIES:
+        raise UserError(f"policy: must be one of {', '.join(POLICIES)}")
+    return POLICIES[settings.policy](settings, cell, cost)

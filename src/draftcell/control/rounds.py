@@ -1,0 +1,161 @@
+"""Cell-wide rounds, as in Multi-SPIN: every phone drafts and uploads, then every phone is verified."""
+
+from abc import abstractmethod
+from math import ceil
+
+import numpy as np
+
+from draftcell.control.base import Room
+from draftcell.control.cost import VerifierCost
+from draftcell.control.crowd import FLOOR, Ints, fill_uplink
+from draftcell.control.policy import NO_DRAFT, Policy
+from draftcell.control.windows import Plan, Round, one_length, own_lengths
+from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
+from draftcell.protocol.phone import Draft, Order
+from draftcell.settings import CellSettings, ControlSettings
+
+LONGEST_ROUND_S = 1.35
+GRACE_S = 0.01  # past the planned window, before the deadline
+NAIVE_LENGTH = 4
+SEARCH_EVERY = 64  # rounds between searches of all windows
+
+
+class Rounds(Policy):
+    """A round drafts until its drafts are in or its deadline passes, and then verifies until all have had a turn."""
+
+    def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
+        super().__init__(settings, cell, cost)
+        self._owed = np.zeros(MAX_SEATS, dtype=bool)  # in this round, and not yet verified
+        self._awaited: set[int] = set()
+        self._lengths = np.zeros(MAX_SEATS, dtype=np.int64)
+        self._deadline = -np.inf
+        self._verifying_since: float | None = None
+        self._predicted_s = 0.0
+        self._stretch = 1.0  # verifying takes longer than predicted on a shared verifier, and less with lenders
+
+    def stop(self, seat: int, now: float) -> None:
+        super().stop(seat, now)
+        self._owed[seat] = False
+        self._awaited.discard(seat)
+
+    def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
+        super().drafted(seat, now, held, draft, size)
+        if held:
+            self._awaited.discard(seat)
+
+    def ready(self, now: float) -> int:
+        return 0 if self._drafting(now) else int(np.count_nonzero(self._owed & self.waiting))
+
+    def orders(self, now: float) -> list[tuple[int, Order]]:
+        if self._owed.any():
+            return []
+        if self._verifying_since is not None:
+            self._stretch = (self._stretch + (now - self._verifying_since) / self._predicted_s) / 2
+            self._verifying_since = None
+        if not self.active.any():
+            return []
+        seats = self._refresh(now)
+        plan = self._plan(seats, self._problem(now, seats))
+        self._lengths[seats] = plan.lengths
+        self._owed[:] = self.active
+        self._deadline = now + plan.window_s + GRACE_S
+        members = np.flatnonzero(self.active)
+        self._predicted_s = self._verify_s(len(members)) + self.cost.per_token_s * int(self._lengths[members].sum())
+        # The orders that have furthest to go leave first.
+        members = members[np.argsort(-self._lengths[members] * self.estimates.crowd.pace_s[members], kind="stable")]
+        orders = [(seat, self._order(seat)) for seat in members.tolist()]
+        return [(seat, order) for seat, order in orders if order.send_at]
+
+    @abstractmethod
+    def _plan(self, seats: Ints, problem: Round) -> Plan: ...
+
+    def _drafting(self, now: float) -> bool:
+        return bool(self._awaited) and now < self._deadline
+
+    def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        seats = self._longest_waiting(np.flatnonzero(self._owed & self.waiting), room.slots * (not self._drafting(now)))
+        if len(seats) and self._verifying_since is None:
+            self._verifying_since = now
+            self.estimates.timed[list(self._awaited)] = False  # their pace may have changed
+            self._awaited.clear()
+        return seats, np.minimum(self.held[seats], self._lengths[seats])
+
+    def _orders(self, now: float, seats: Ints, gained: Ints) -> list[Order]:
+        self._owed[seats] = False
+        return [NO_DRAFT] * len(seats)
+
+    def _first_order(self, seat: int, now: float) -> Order:
+        """A session that starts while a round is drafting joins it, with what it can draft in the time left."""
+        if not self._owed.any():
+            return NO_DRAFT
+        if not self._drafting(now):
+            self._owed[seat] |= self.served_at[seat] < self._deadline
+            return NO_DRAFT
+        self._owed[seat] = True
+        crowd = self.estimates.crowd
+        reach = (self._deadline - now - 2 * crowd.round_trip_s[seat]) / crowd.pace_s[seat]
+        self._lengths[seat] = min(self._lengths[seat], max(int(reach), 0))
+        return self._order(seat)
+
+    def _order(self, seat: int) -> Order:
+        length = min(int(self._lengths[seat]), int(self.remaining[seat]) - 1)
+        if length <= 0:
+            return NO_DRAFT
+        self._awaited.add(seat)
+        return Order(length, 0, length, length)
+
+    def _verify_s(self, count: int) -> float:
+        return ceil(count / self.cost.max_batch) * self.cost.fixed_s + count * self.cost.per_sequence_s
+
+    def _problem(self, now: float, seats: Ints) -> Round:
+        verify_s = self._verify_s(int(np.count_nonzero(self.active))) * self._stretch
+        # After a failover the phones have already waited, so the first round is short.
+        waited_s = max(now - float(self.served_at[self.active].min()) - verify_s, 0.0)
+        longest_s = max(LONGEST_ROUND_S - waited_s, verify_s + 0.02)
+        crowd = self.estimates.crowd[seats]
+        return Round(crowd, self.uplink, 1.0, verify_s, self.cost.per_token_s * self._stretch, longest_s)
+
+
+class Naive(Rounds):
+    """One fixed length, equal shares, and no deadline short of the time for which a silent phone keeps its seat."""
+
+    def _plan(self, seats: Ints, problem: Round) -> Plan:
+        return Plan(SEAT_KEPT_S, np.full(len(seats), NAIVE_LENGTH), self.share[seats])
+
+
+class Planned(Rounds):
+    """Rounds whose lengths and shares are planned together, from the estimates."""
+
+    @abstractmethod
+    def _solve(self, problem: Round) -> Plan: ...
+
+    def _plan(self, seats: Ints, problem: Round) -> Plan:
+        plan = self._solve(problem)
+        equal = self.settings.equal_shares
+        self._set_shares(seats, fill_uplink(np.full(len(seats), FLOOR) if equal else plan.shares, 1.0))
+        # A phone that has not been timed drafts one token, which is the surest to arrive and tell its pace.
+        lengths = np.where(self.estimates.timed[seats], plan.lengths, np.minimum(plan.lengths, 1))
+        return Plan(plan.window_s, lengths, plan.shares)
+
+    def _tick(self, now: float) -> None:
+        """Shares change only between rounds."""
+
+
+class Lockstep(Planned):
+    def _solve(self, problem: Round) -> Plan:
+        return one_length(problem)
+
+
+class Loose(Planned):
+    _window_s: float | None = None
+    _rounds = 0
+    _searched_for = 0
+
+    def _solve(self, problem: Round) -> Plan:
+        count = len(problem.crowd)
+        self._rounds += 1
+        if self._rounds >= SEARCH_EVERY or not 0.7 * count <= self._searched_for <= 1.4 * count:
+            self._window_s, self._rounds, self._searched_for = None, 0, count
+        plan = own_lengths(problem, self._window_s)
+        self._window_s = plan.window_s if plan.lengths.any() else None
+        return plan

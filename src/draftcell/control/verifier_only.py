@@ -1,0 +1,23 @@
+"""The baseline with no drafts: the phones that have waited longest each get the verifier's own token."""
+
+import numpy as np
+
+from draftcell.control.base import Room
+from draftcell.control.crowd import Ints
+from draftcell.control.policy import NO_DRAFT, Policy
+from draftcell.protocol.phone import Order
+
+
+class VerifierOnly(Policy):
+    def ready(self, now: float) -> int:
+        return int(np.count_nonzero(self.waiting))
+
+    def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        seats = self._longest_waiting(np.flatnonzero(self.waiting), room.slots)
+        return seats, np.zeros_like(seats)
+
+    def _orders(self, now: float, seats: Ints, gained: Ints) -> list[Order]:
+        return [NO_DRAFT] * len(seats)
+
+    def _first_order(self, seat: int, now: float) -> Order:
+        return NO_DRAFT

@@ -1,0 +1,137 @@
+"""Lengths and shares for a round, in which every draft must be made and uploaded within one window."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from draftcell.control.crowd import FLOOR, Crowd, Floats, Ints, Uplink
+
+LONGEST_DRAFT = 32
+LENGTHS = np.arange(LONGEST_DRAFT + 1)[:, None]
+OUT_OF_REACH = 1e3  # stands for the share of a draft that no share would get there in time
+SHORTEST_WINDOW_S = 0.01
+
+
+@dataclass(frozen=True)
+class Plan:
+    window_s: float
+    lengths: Ints
+    shares: Floats  # the least that will do; they may leave some of the uplink over
+
+
+@dataclass(frozen=True)
+class Round:
+    """The problem: some phones, their part of the uplink, and what verifying them all will cost."""
+
+    crowd: Crowd
+    uplink: Uplink
+    budget: float
+    verify_s: float  # with no drafts
+    per_token_s: float
+    longest_s: float  # for the window and the verifying together
+
+    def needed(self, lengths: Ints, window_s: float) -> Floats:
+        """The share with which each draft arrives just as the window ends."""
+        left_s = window_s - self.crowd.round_trip_s - lengths * self.crowd.pace_s
+        share = self.uplink.draft_airtime_s(lengths) / (self.crowd.channel * np.maximum(left_s, 1e-9))
+        return np.clip(share, FLOOR, OUT_OF_REACH)
+
+    def seconds(self, plan: Plan) -> float:
+        return plan.window_s + self.verify_s + self.per_token_s * float(plan.lengths.sum())
+
+    def goodput(self, plan: Plan) -> float:
+        return float(self.crowd.tokens(plan.lengths).sum()) / self.seconds(plan)
+
+    def merit(self, plan: Plan) -> float:
+        """Goodput, but any round that is too long ranks below every round that is not."""
+        over_s = self.seconds(plan) - self.longest_s
+        return self.goodput(plan) if over_s <= 1e-9 else -over_s
+
+
+def one_length(problem: Round) -> Plan:
+    """The best common length, with the shares that make all uploads finish together.
+
+    Phones that would make even a round of length 1 too long are left to the verifier's own token.
+    """
+    drafting = _can_keep_up(problem)
+    best = _shortest_window(problem, drafting)
+    for common in range(2, LONGEST_DRAFT + 1):
+        plan = _shortest_window(problem, drafting * common)
+        if problem.merit(plan) <= problem.merit(best):
+            break
+        best = plan
+    return best
+
+
+def own_lengths(problem: Round, near_s: float | None = None) -> Plan:
+    """The best window, and in it each phone's best length and share. With `near_s`, only that window's neighbours."""
+    widest_s = max(problem.longest_s - problem.verify_s, SHORTEST_WINDOW_S)
+    if near_s is None:
+        windows = np.geomspace(SHORTEST_WINDOW_S, widest_s, 24)
+    else:
+        windows = np.unique(np.clip(near_s * np.array([0.93, 1.0, 1.07]), SHORTEST_WINDOW_S, widest_s))
+    plans = []
+    for window_s in windows.tolist():
+        # A drafted token must earn the verifier time that it takes, at the round's own goodput.
+        plan = within(problem, window_s, len(problem.crowd) / (window_s + problem.verify_s))
+        for _ in range(2 if problem.per_token_s > 1e-6 else 0):
+            plan = within(problem, window_s, problem.goodput(plan))
+        plans.append(plan)
+    return max(plans, key=problem.merit)
+
+
+def within(problem: Round, window_s: float, tokens_s: float) -> Plan:
+    """Each phone's best length for a window, when a second of the verifier is worth `tokens_s`.
+
+    The uplink gets a price, raised until the shares fit. What is then left over buys the best upgrades that remain.
+    """
+    reach = int(np.clip(window_s / problem.crowd.pace_s.min(), 1, LONGEST_DRAFT))
+    lengths = LENGTHS[: reach + 1]
+    needed = problem.needed(lengths, window_s)
+    worth = problem.crowd.tokens(lengths) - tokens_s * problem.per_token_s * lengths
+    worth[needed > problem.budget] = -np.inf
+    worth[0] = 1.0
+    phones = np.arange(len(problem.crowd))
+
+    def choice(log_price: float) -> Ints:
+        chosen: Ints = (worth - np.exp(log_price) * needed).argmax(axis=0)
+        return chosen
+
+    def fits(log_price: float) -> bool:
+        return bool(needed[choice(log_price), phones].sum() <= problem.budget + 1e-9)
+
+    low, high = (-4.0, -4.0) if fits(-4.0) else _bisect(fits, -4.0, 14.0, 10)
+    chosen, wanted = choice(high), choice(low)
+    extra = needed[wanted, phones] - needed[chosen, phones]
+    cheapest = np.argsort(extra, kind="stable")
+    upgraded = cheapest[extra[cheapest].cumsum() <= problem.budget - needed[chosen, phones].sum()]
+    chosen[upgraded] = wanted[upgraded]
+    return Plan(window_s, chosen, needed[chosen, phones])
+
+
+def _can_keep_up(problem: Round) -> Ints:
+    count = len(problem.crowd)
+    needed = problem.needed(
+        np.ones(count, np.int64), problem.longest_s - problem.verify_s - problem.per_token_s * count
+    )
+    cheapest = np.argsort(needed, kind="stable")
+    drafting = np.zeros(count, np.int64)
+    drafting[cheapest] = (needed[cheapest] - FLOOR).cumsum() <= problem.budget - FLOOR * count + 1e-9
+    return drafting
+
+
+def _shortest_window(problem: Round, lengths: Ints) -> Plan:
+    def fits(window_s: float) -> bool:
+        return bool(problem.needed(lengths, window_s).sum() <= problem.budget + 1e-9)
+
+    _, window_s = _bisect(fits, 0.0, 2 * problem.longest_s, 14)
+    return Plan(window_s, lengths, problem.needed(lengths, window_s))
+
+
+def _bisect(holds: Callable[[float], bool], low: float, high: float, steps: int) -> tuple[float, float]:
+    """Close in on the least value for which something holds."""
+    for _ in range(steps):
+        middle = (low + high) / 2
+        low, high = (low, middle) if holds(middle) else (middle, high)
+    return low, high
