@@ -1,0 +1,102 @@
+"""Cell records in a SQLite file, for servers that share a machine.
+
+A server that is stopped while it holds the file's lock would block the very takeover that should replace it.
+So servers never open the file. Each has a clerk process do it, in a session of its own that job control misses.
+"""
+
+import asyncio
+import itertools
+import json
+import socket
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from draftcell.errors import UserError
+from draftcell.storage.store import TRY_FOR_S, StoreError
+
+CLERK = Path(__file__).with_name("sqlite_clerk.py")
+MOST_LINE_BYTES = 1 << 20
+
+
+class SqliteStore:
+    def __init__(self, path: str) -> None:
+        self.name = path
+        file = Path(path).absolute()
+        if file.is_dir() or not file.parent.is_dir():
+            raise UserError(f"records.sqlite: {path} must be a file in a folder that exists")
+        self._clerk = Clerk(file)
+
+    async def read(self, cell: int) -> bytes | None:
+        value = await self._ask(cell=cell)
+        return None if value is None else bytes.fromhex(value)
+
+    async def swap(self, cell: int, old: bytes | None, new: bytes) -> bool:
+        return bool(await self._ask(cell=cell, old=None if old is None else old.hex(), new=new.hex()))
+
+    async def close(self) -> None:
+        await self._clerk.close()
+
+    async def _ask(self, **question: object) -> Any:
+        try:
+            if self._clerk.listening.done():
+                self._clerk = Clerk(self._clerk.file)
+            return await self._clerk.ask(question)
+        except OSError as error:
+            raise StoreError(f"cannot reach the clerk process: {error}") from error
+
+
+class Clerk:
+    """One clerk process. It exits when its socket closes, so it never outlives the server."""
+
+    def __init__(self, file: Path) -> None:
+        self.file = file
+        ours, theirs = socket.socketpair()
+        with theirs:
+            command = [sys.executable, "-I", "-S", str(CLERK), str(file)]
+            end = theirs.fileno()
+            self.process = subprocess.Popen(command, stdin=end, stdout=end, start_new_session=True)
+        self._numbers = itertools.count()
+        self._waiting: dict[int, asyncio.Future[dict[str, Any]]] = {}
+        self._streams = asyncio.create_task(asyncio.open_unix_connection(sock=ours, limit=MOST_LINE_BYTES))
+        self.listening = asyncio.create_task(self._listen())
+
+    async def ask(self, question: dict[str, object]) -> Any:
+        number = next(self._numbers)
+        self._waiting[number] = waiting = asyncio.get_running_loop().create_future()
+        try:
+            _, writer = await asyncio.shield(self._streams)
+            if writer.is_closing() or writer.transport.get_write_buffer_size() > MOST_LINE_BYTES:
+                raise StoreError("the clerk process is not listening")
+            line = json.dumps({"number": number, "until": time.monotonic() + TRY_FOR_S, **question})
+            writer.write(line.encode() + b"\n")
+            answer = await waiting
+        finally:
+            del self._waiting[number]
+        if "error" in answer:
+            raise StoreError(answer["error"])
+        return answer["value"]
+
+    async def close(self) -> None:
+        _, writer = await self._streams
+        writer.transport.abort()
+        await self.listening
+
+    async def _listen(self) -> None:
+        reader, writer = await self._streams
+        with suppress(OSError, ValueError):
+            async for line in reader:
+                answer = json.loads(line)
+                self._settle(answer["number"], answer)
+        writer.close()
+        for number in self._waiting:
+            self._settle(number, {"error": "the clerk process ended"})
+        self.process.kill()  # SQLite rolls back whatever this cuts short
+        await asyncio.to_thread(self.process.wait)
+
+    def _settle(self, number: int, answer: dict[str, Any]) -> None:
+        if (waiting := self._waiting.get(number)) is not None and not waiting.done():
+            waiting.set_result(answer)

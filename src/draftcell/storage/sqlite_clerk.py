@@ -1,0 +1,64 @@
+"""The only process that locks the records file: one JSON line in, one out. It needs the standard library alone.
+
+No lock is held while it waits for its server. The file is opened afresh for each question, and keeps no
+write-ahead log, so a file that was deleted or replaced is seen for what it now is.
+"""
+
+import json
+import os
+import signal
+import sqlite3
+import sys
+import time
+from contextlib import closing
+
+BUSY_RETRY_S = 0.002
+
+
+def current(db: sqlite3.Connection, cell: int) -> str | None:
+    if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'records'").fetchone() is None:
+        return None
+    row = db.execute("SELECT lower(hex(value)) FROM records WHERE cell = ?", (cell,)).fetchone()
+    return None if row is None else str(row[0])
+
+
+def transact(path: str, cell: int, old: str | None, new: str | None) -> str | bool | None:
+    with closing(sqlite3.connect(path, isolation_level=None, timeout=0)) as db:
+        if new is None:
+            return current(db, cell)
+        # EXTRA also syncs the folder after the journal is deleted, which is the moment of commit.
+        db.executescript("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; BEGIN EXCLUSIVE")
+        if current(db, cell) != old:
+            return False
+        db.execute("CREATE TABLE IF NOT EXISTS records (cell INTEGER PRIMARY KEY, value BLOB NOT NULL)")
+        db.execute("INSERT OR REPLACE INTO records VALUES (?, ?)", (cell, bytes.fromhex(new)))
+        db.execute("COMMIT")
+        return True
+
+
+def answer(path: str, until: float, cell: int, old: str | None = None, new: str | None = None) -> dict[str, object]:
+    # SQLite's own waiting backs off to 100 ms, which a takeover would feel.
+    while time.monotonic() < until:
+        try:
+            return {"value": transact(path, cell, old, new)}
+        except sqlite3.Error as error:
+            if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY:
+                return {"error": str(error)}
+        time.sleep(BUSY_RETRY_S)
+    return {"error": "the file stayed locked or the disk is slow"}
+
+
+def main(path: str) -> None:
+    os.umask(0o077)
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # a server that is told to stop needs its records to drain
+    try:
+        for line in sys.stdin.buffer:
+            question = json.loads(line)
+            number = question.pop("number")
+            print(json.dumps({"number": number, **answer(path, **question)}), flush=True)
+    except (OSError, ValueError):
+        os._exit(0)  # the server died in the middle of a line
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])
