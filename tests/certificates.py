@@ -1,14 +1,3 @@
-import trustme
+from draftcell.lab.certificates import local_tls
 
-from draftcell.settings import TlsSettings
-
-
-def local_tls(folder):
-    """A new authority, and a certificate from it for loopback."""
-    folder.mkdir(parents=True, exist_ok=True)
-    authority = trustme.CA()
-    issued = authority.issue_cert("127.0.0.1", "localhost")
-    authority.cert_pem.write_to_path(folder / "ca.pem")
-    issued.cert_chain_pems[0].write_to_path(folder / "cert.pem")
-    issued.private_key_pem.write_to_path(folder / "key.pem")
-    return TlsSettings(ca=str(folder / "ca.pem"), cert=str(folder / "cert.pem"), key=str(folder / "key.pem"))
+__all__ = ["local_tls"]

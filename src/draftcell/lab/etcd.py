@@ -2,16 +2,16 @@
 
 import asyncio
 import shutil
-import socket
 import subprocess
 import time
-from contextlib import ExitStack
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
 import aiohttp
 
 from draftcell.errors import UserError
+from draftcell.lab.processes import Ports
 from draftcell.net.tls import client_context
 from draftcell.settings import RecordSettings, TlsSettings
 
@@ -25,18 +25,19 @@ class LocalEtcd:
     With `tls`, the members show that certificate and let in only clients that have one from its authority.
     """
 
-    def __init__(self, folder: Path, members: int = 1, tls: TlsSettings | None = None) -> None:
+    def __init__(
+        self, folder: Path, members: int = 1, tls: TlsSettings | None = None, process_group: int | None = None
+    ) -> None:
         if shutil.which("etcd") is None:
             raise UserError(MISSING)
-        with ExitStack() as held:
-            ports = [
-                held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(2 * members)
-            ]
+        self._ports = Ports()
+        ports = list(islice(self._ports, 2 * members))
         urls = tuple(f"{'https' if tls else 'http'}://127.0.0.1:{port}" for port in ports[:members])
         self.settings = RecordSettings(etcd=urls, tls=tls)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self._peer_urls = [f"http://127.0.0.1:{port}" for port in ports[members:]]
         self._folder = folder
+        self._process_group = process_group
 
     async def __aenter__(self) -> "LocalEtcd":
         try:
@@ -69,7 +70,9 @@ class LocalEtcd:
         self._folder.mkdir(parents=True, exist_ok=True)
         with (self._folder / f"e{member}.log").open("ab") as log:
             command = ["etcd", *(f"--{flag}={value}" for flag, value in flags.items())]
-            self.processes[member] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self.processes[member] = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=self._process_group
+            )
 
     def kill(self, member: int) -> None:
         process = self.processes.pop(member)
@@ -96,6 +99,7 @@ class LocalEtcd:
     def close(self) -> None:
         for member in list(self.processes):
             self.kill(member)
+        self._ports.close()
 
     async def _ask(self, member: int, call: str, body: str) -> Any:
         url, tls = f"{self.settings.etcd[member]}/v3/{call}", client_context(self.settings.tls, identify=True)

@@ -128,9 +128,10 @@ class Children:
         self.all: list[Child] = []
         self._logs = logs
         self._warden = subprocess.Popen(["/bin/sh", "-c", WARDEN], stdin=subprocess.PIPE, process_group=0)
+        self.group = self._warden.pid
 
     def start(self, name: str, *command: object) -> Child:
-        self.all.append(Child(name, command, self._logs / f"{name}.log", self._warden.pid))
+        self.all.append(Child(name, command, self._logs / f"{name}.log", self.group))
         return self.all[-1]
 
     def close(self) -> None:

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Annotated, Literal, cast
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from draftcell.errors import UserError
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
@@ -23,11 +24,13 @@ from draftcell.tomlfile import read_toml
 
 PACKAGED = Path(__file__).parent / "scenarios"
 LONGEST_S = 1_000_000
+MOST_SEED = 2**63 - 1
+SPREAD_FORMS = "a number, [low, high], or [percentile, value] points from 0 to 100"
 
-# A number, [low, high], or [percentile, value] points joined by straight lines.
-Spread = float | tuple[float | tuple[float, float], ...]
+Spread = Annotated[float | tuple[float | tuple[float, float], ...], Meta(description=SPREAD_FORMS)]
 Seconds = Annotated[float, Meta(ge=0, le=LONGEST_S)]
 CellId = Annotated[int, Meta(ge=0)]
+Target = Literal["primary", "standby"]
 FaultKind = Literal[
     "kill",
     "pause",
@@ -61,6 +64,8 @@ _SPREAD_RANGES = {
     "prompt_bytes": (0, MAX_PROMPT_BYTES),
     "reply_tokens": (1, MAX_REPLY_TOKENS),
     "think_s": (0, LONGEST_S),
+    "gap_s": (1, LONGEST_S),
+    "for_s": (0, LONGEST_S),
 }
 
 
@@ -82,6 +87,16 @@ def draw(spread: Spread, rng: random.Random) -> float:
     percentile = rng.random() * 100
     (x0, y0), (x1, y1) = next(pair for pair in pairwise(points(spread)) if percentile < pair[1][0])
     return y0 + (y1 - y0) * (percentile - x0) / (x1 - x0)
+
+
+def _check_spreads(table: Table) -> None:
+    for key, (least, most) in _SPREAD_RANGES.items():
+        if (spread := getattr(table, key, None)) is None:
+            continue
+        if not points(spread):
+            raise ValueError(f"{key}: must be {SPREAD_FORMS}")
+        if not all(least <= value <= most for _, value in points(spread)):
+            raise ValueError(f"{key}: every value must be from {least} to {most}")
 
 
 class VerifierSpec(Table, frozen=True, kw_only=True):
@@ -112,25 +127,30 @@ class Group(Table, frozen=True, kw_only=True):
     think_s: Spread = 0.0
 
     def __post_init__(self) -> None:
-        for key, (least, most) in _SPREAD_RANGES.items():
-            if (spread := getattr(self, key)) is None:
-                continue
-            if not points(spread):
-                raise ValueError(f"{key}: must be a number, [low, high], or [percentile, value] points from 0 to 100")
-            if not all(least <= value <= most for _, value in points(spread)):
-                raise ValueError(f"{key}: every value must be from {least} to {most}")
+        _check_spreads(self)
 
 
 class Fault(Table, frozen=True, kw_only=True):
     at_s: Seconds
     kind: FaultKind
-    target: Literal["primary", "standby"] = "primary"
+    target: Target = "primary"
     cell: CellId = 0
     for_s: Seconds
 
 
+class RandomFaults(Table, frozen=True, kw_only=True):
+    """Faults one after another, drawn from the scenario's seed. Each kind comes once before any comes again."""
+
+    kinds: Annotated[tuple[FaultKind, ...], Meta(min_length=1)]
+    gap_s: Spread  # from one repair to the next fault
+    for_s: Spread
+
+    def __post_init__(self) -> None:
+        _check_spreads(self)
+
+
 class Scenario(Table, frozen=True, kw_only=True):
-    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)]
+    seed: Annotated[int, Meta(ge=0, le=MOST_SEED)]
     duration_s: Annotated[float, Meta(gt=0, le=LONGEST_S)]
     warmup_s: Seconds = 0.0
     servers: Annotated[int, Meta(ge=2, le=1000)] = 3
@@ -142,6 +162,7 @@ class Scenario(Table, frozen=True, kw_only=True):
     uplink: UplinkSpec
     phones: Annotated[tuple[Group, ...], Meta(min_length=1)]
     faults: tuple[Fault, ...] = ()
+    random_faults: RandomFaults | None = None
 
     def __post_init__(self) -> None:
         if self.warmup_s >= self.duration_s:
@@ -187,8 +208,29 @@ def scenario_path(source: str | Path) -> Path:
     return Path(source)
 
 
-def load_scenario(source: str | Path) -> Scenario:
-    return read_toml(scenario_path(source), Scenario)
+def load_scenario(source: str | Path, seed: int | None = None) -> Scenario:
+    """Read a scenario, with another seed if one is given. Its random faults come back drawn, among `faults`."""
+    scenario = read_toml(scenario_path(source), Scenario)
+    if seed is not None:
+        if not 0 <= seed <= MOST_SEED:
+            raise UserError(f"--seed: must be from 0 to {MOST_SEED}")
+        scenario = replace(scenario, seed=seed)
+    return replace(scenario, faults=(*scenario.faults, *_draw_faults(scenario)), random_faults=None)
+
+
+def _draw_faults(scenario: Scenario) -> Iterator[Fault]:
+    if (plan := scenario.random_faults) is None:
+        return
+    rng = random.Random(f"{scenario.seed}/faults")
+    at_s = scenario.warmup_s
+    while True:
+        for kind in rng.sample(plan.kinds, len(plan.kinds)):
+            for_s, gap_s = round(draw(plan.for_s, rng), 1), round(draw(plan.gap_s, rng), 1)
+            if at_s + for_s + gap_s > scenario.duration_s:
+                return
+            target: Target = "primary" if rng.random() < 0.5 else "standby"
+            yield Fault(at_s=round(at_s, 1), kind=kind, target=target, cell=rng.choice(scenario.cells), for_s=for_s)
+            at_s += for_s + gap_s
 
 
 def draw_phones(scenario: Scenario) -> list[PhoneSpec]:
