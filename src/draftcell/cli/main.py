@@ -2,21 +2,34 @@
 
 import sys
 from importlib.metadata import version
+from pathlib import Path
 
-from cyclopts import App, CycloptsError
+from cyclopts import App, CycloptsError, config
 
 from draftcell.errors import UserError
+from draftcell.tomlfile import read_toml
 
 COMMANDS = [
     "serve",
+    "secret",
+    "token",
     "check",
     "shaper",
     "phones",
 ]
 
+FLAGS_FILE = Path("draftcell.toml")
+HELP = """Let hundreds of weak phones share one strong verifier.
+
+Start with `draftcell demo`. Each command's `--help` has examples.
+
+Any flag can also come from the environment, as `DRAFTCELL_FLEET` for `--fleet`, or from the command's table in
+`./draftcell.toml`, as `fleet = "..."` under `[status]`. A flag beats the environment, which beats the file.
+"""
+
 app = App(
     name="draftcell",
-    help="Let hundreds of weak phones share one strong verifier.",
+    help=HELP,
     version=lambda: version("draftcell"),
 )
 for name in COMMANDS:
@@ -25,9 +38,9 @@ for name in COMMANDS:
 
 def main() -> None:
     try:
-        app(exit_on_error=False)
-    except CycloptsError:
-        sys.exit(2)
-    except UserError as error:
-        print(f"draftcell: {error}", file=sys.stderr)
+        flags = read_toml(FLAGS_FILE, dict) if FLAGS_FILE.exists() else {}
+        app.config = [config.Env("DRAFTCELL_", command=False, show=False), config.Dict(flags, source=str(FLAGS_FILE))]
+        app(exit_on_error=False, print_error=False)
+    except (CycloptsError, UserError) as error:
+        print("draftcell:", *str(error).splitlines(), file=sys.stderr)
         sys.exit(2)

@@ -1,0 +1,41 @@
+"""`draftcell token`"""
+
+from pathlib import Path
+from typing import Literal
+
+from draftcell.errors import UserError
+from draftcell.net.credentials import Credentials
+from draftcell.protocol.limits import MAX_NAME_CHARS
+from draftcell.settings import load_fleet
+
+MOST_DAYS = 3650
+
+
+def token(kind: Literal["phone", "admin", "metrics"], /, *names: str, fleet: Path, days: float = 30) -> None:
+    """Print a signed token for each name, one a line.
+
+    Examples: `draftcell token phone rider-17 rider-18 --fleet fleet.toml`, or
+    `draftcell token metrics prometheus --days 365 --fleet fleet.toml > metrics.token`
+
+    Parameters
+    ----------
+    kind
+        A phone token holds one seat. A metrics token reads status, metrics and the live page. An admin token also
+        drains, reloads, recovers and reads sessions.
+    names
+        Whose token it is. Phone tokens with one name share a seat and its sessions.
+    fleet
+        The fleet file, which must have a `secret_file`.
+    days
+        How long the token is good for.
+    """
+    secret_file = load_fleet(fleet).secret_file
+    if secret_file is None:
+        raise UserError(f"{fleet}: secret_file: missing, so no token is needed; `draftcell secret FILE` makes one")
+    if not names or not all(0 < len(name) <= MAX_NAME_CHARS and name.isprintable() for name in names):
+        raise UserError(f"give at least one name, each of 1 to {MAX_NAME_CHARS} printable characters")
+    if not 0 < days <= MOST_DAYS:
+        raise UserError(f"--days: must be above 0 and at most {MOST_DAYS}")
+    credentials = Credentials(secret_file)
+    for name in names:
+        print(credentials.issue(kind, name, days * 86_400))

@@ -1,0 +1,65 @@
+import os
+import subprocess
+import sys
+from importlib.metadata import version
+
+import pytest
+
+from draftcell.net.credentials import Credentials
+
+FLEET = 'servers = [{name = "a"}, {name = "b", host = "localhost"}]\ncells = []\n'
+
+
+@pytest.fixture
+def draftcell(tmp_path):
+    def run(*arguments, **environment):
+        command = [sys.executable, "-c", "from draftcell.cli.main import main; main()", *arguments]
+        return subprocess.run(command, cwd=tmp_path, env=os.environ | environment, capture_output=True, text=True)
+
+    for name in ("file", "environment", "flag"):
+        (tmp_path / f"{name}.secret").write_text(name * 10)
+        (tmp_path / f"{name}.toml").write_text(f'secret_file = "{name}.secret"\n{FLEET}')
+    (tmp_path / "open.toml").write_text(FLEET)
+    return run
+
+
+def test_a_flag_beats_the_environment_which_beats_the_file(draftcell, tmp_path):
+    (tmp_path / "draftcell.toml").write_text('[token]\nfleet = "file.toml"')
+    tokens = {
+        "file": draftcell("token", "phone", "x"),
+        "environment": draftcell("token", "phone", "x", DRAFTCELL_FLEET="environment.toml"),
+        "flag": draftcell("token", "phone", "x", "--fleet", "flag.toml", DRAFTCELL_FLEET="environment.toml"),
+    }
+    for name, result in tokens.items():
+        credentials = Credentials(str(tmp_path / f"{name}.secret"))
+        assert credentials.subject("phone", result.stdout.strip()) == "x"
+        assert credentials.subject("admin", result.stdout.strip()) is None
+
+
+def test_a_secret_is_private_and_never_overwritten(draftcell, tmp_path):
+    assert draftcell("secret", "new").returncode == 0
+    made = (tmp_path / "new").read_text()
+    assert (tmp_path / "new").stat().st_mode & 0o777 == 0o600
+    assert Credentials(str(tmp_path / "new")).issue("phone", "x") != "x"
+    assert draftcell("secret", "new").returncode == 2
+    assert (tmp_path / "new").read_text() == made
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        ("token phone x --fleet open.toml", "secret_file: missing"),
+        ("token phone --fleet flag.toml", "at least one name"),
+        ("token phone x --fleet flag.toml --days nan", "--days: must be"),
+        ("token peer x --fleet flag.toml", '"phone", "admin", "metrics"'),
+        ("token phone x", "--fleet"),
+    ],
+)
+def test_bad_input_gets_one_line(draftcell, arguments, expected):
+    result = draftcell(*arguments.split())
+    assert (result.returncode, result.stdout, result.stderr.count("\n")) == (2, "", 1)
+    assert expected in result.stderr
+
+
+def test_version(draftcell):
+    assert draftcell("--version").stdout.strip() == version("draftcell")
