@@ -1,0 +1,186 @@
+"""A phone on a scripted clock, network and drafter. `play` runs one of the scripts in tests/vectors."""
+
+import heapq
+from itertools import count
+
+import msgspec
+
+from draftcell.client.errors import ContradictionError, DeniedError
+from draftcell.client.phone import Phone
+from draftcell.client.session import Listener
+from draftcell.protocol import phone as wire
+
+SERVERS = ["ws://a", "ws://b", "ws://c"]
+BINARY_FIELDS = ("session", "padding")
+
+
+def to_message(named):
+    kind = getattr(wire, named["type"])
+    fields = {key: value for key, value in named.items() if key != "type"}
+    for key, value in fields.items():
+        if key in BINARY_FIELDS and isinstance(value, str):
+            fields[key] = bytes.fromhex(value)
+        elif key == "order":
+            fields[key] = wire.Order(**value)
+        elif key == "request":
+            fields[key] = wire.Request(**value | {"seed": int(value["seed"]), "stop": tuple(value["stop"])})
+    return kind(**fields)
+
+
+def to_named(message):
+    fields = msgspec.structs.asdict(message)
+    return {"type": type(message).__name__} | {k: v.hex() if isinstance(v, bytes) else v for k, v in fields.items()}
+
+
+class Timer:
+    def __init__(self, callback):
+        self.callback = callback
+
+    def cancel(self):
+        self.callback = None
+
+
+class Clock:
+    def __init__(self, late_s=0.0):
+        self.now = 0.0
+        self._late_s = late_s
+        self._timers = []
+        self._serial = count()
+
+    def time(self):
+        return self.now
+
+    def call_at(self, when, callback):
+        timer = Timer(callback)
+        heapq.heappush(self._timers, (when, next(self._serial), timer))
+        return timer
+
+    def run(self, seconds):
+        end = self.now + seconds
+        while self._timers and self._timers[0][0] + self._late_s <= end:
+            when, _, timer = heapq.heappop(self._timers)
+            if timer.callback:
+                self.now = max(self.now, when + self._late_s)
+                timer.callback()
+        self.now = end
+
+
+class Link:
+    def __init__(self, world, url, receiver):
+        self.world, self.url, self.receiver = world, url, receiver
+        self.open, self.muted, self.status = True, False, None
+
+    def send(self, data):
+        self.world.sent.append({"url": self.url, "at": self.world.clock.now} | to_named(wire.from_phone.decode(data)))
+
+    def close(self, reason=""):
+        self.open = False
+
+    def beat(self):
+        if self.open and not self.muted:
+            self.receiver.received(self.status)
+            self.world.clock.call_at(self.world.clock.now + 1, self.beat)
+
+
+class Drafter:
+    tokenizer = 0
+
+    def begin(self, request, tokens, emit):
+        self.after, self.position, self.limit, self.emit = list(tokens), len(tokens), 0, emit
+
+    def run_to(self, position):
+        self.limit = position
+
+
+class World(Listener):
+    def __init__(self):
+        self.clock, self.drafter = Clock(), Drafter()
+        self.links, self.dialled, self.sent = {}, [], []
+        self.phone = Phone(self.clock, self, self.drafter, SERVERS, 0, "ada")
+
+    def dial(self, url, receiver):
+        self.dialled.append(url)
+        self.links[url] = Link(self, url, receiver)
+        return self.links[url]
+
+    def ended(self, error):
+        names = {type(None): "finished", ContradictionError: "contradiction", DeniedError: "denied"}
+        self.outcome = names.get(type(error)) or error.code
+
+    def play(self, steps):
+        for number, step in enumerate(steps):
+            name = step.get("do") or f"check {step['check']}"
+            arguments = [value for key, value in step.items() if key not in ("do", "check")]
+            try:
+                getattr(self, name.replace(" ", "_"))(*arguments)
+            except AssertionError as error:
+                error.add_note(f"step {number}: {step}")
+                raise
+
+    def ask(self, request):
+        self.outcome = "running"
+        self.session = self.phone.ask(wire.Request(**request), self)
+
+    def cancel(self):
+        self.phone.cancel()
+
+    def move(self, servers, cell):
+        self.phone.move(servers, cell)
+
+    def receive(self, url, message):
+        link, data = self.links[url], wire.encode(to_message(message))
+        assert link.open
+        if message["type"] == "Status":
+            if link.status is None:
+                self.clock.call_at(self.clock.now + 1, link.beat)
+            link.status = data
+        link.receiver.received(data)
+
+    def close(self, url, reason):
+        self.links[url].open = False
+        self.links[url].receiver.closed(reason)
+
+    def mute(self, url):
+        self.links[url].muted = True
+
+    def wait(self, ms):
+        self.clock.run(ms / 1000)
+
+    def draft(self, tokens):
+        for token in tokens:
+            assert self.drafter.position < self.drafter.limit, "the drafter was told to stop sooner"
+            self.drafter.position += 1
+            self.drafter.emit(token)
+
+    def check_dials(self, url, within_ms):
+        for _ in range(within_ms // 10):
+            if not self.dialled:
+                self.wait(10)
+        assert self.dialled == [url], self.dialled
+        assert [message for message in self.sent if message["url"] == url][-1]["type"] == "Hello"
+        self.dialled.clear()
+
+    def check_no_dial(self, within_ms):
+        self.wait(within_ms)
+        assert not self.dialled, self.dialled
+
+    def check_sent(self, messages):
+        sent = [message for message in self.sent if message["type"] not in ("Hello", "Alive")]
+        self.sent = [message for message in self.sent if message["type"] == "Hello"]
+        assert len(sent) == len(messages), sent
+        for real, expected in zip(sent, messages, strict=True):
+            for key, value in expected.items():
+                assert abs(real[key] - value) <= 1 if key.endswith("_ms") else real[key] == value, real
+
+    def check_tokens(self, final, draft=None):
+        assert self.session.tokens == final, self.session.tokens
+        assert draft in (None, self.session.chain.tokens), self.session.chain.tokens
+
+    def check_outcome(self, outcome):
+        assert self.outcome == outcome, self.outcome
+
+    def check_drafter_stopped(self):
+        assert self.drafter.position >= self.drafter.limit
+
+    def check_drafter_after(self, tokens):
+        assert self.drafter.after == tokens, self.drafter.after

@@ -1,0 +1,143 @@
+from itertools import pairwise
+
+import pytest
+from client.scripted import SERVERS, World
+
+from draftcell.client import RequestError
+from draftcell.protocol import limits
+
+A, B, C = SERVERS
+REQUEST = {"prompt": "Next train?", "seed": 1, "max_tokens": 100}
+
+
+def status(world, url, epoch=1, serving=False, servers=SERVERS):
+    world.receive(url, {"type": "Status", "epoch": epoch, "serving": serving, "servers": servers, "padding": 0})
+
+
+def ack(world, tokens, finish=0):
+    message = {"type": "Ack", "ticket": 1, "position": len(world.session.tokens), "stamp": 0, "order": {}}
+    world.receive(A, message | {"tokens": tokens, "finish": finish})
+
+
+def admitted(servers=SERVERS):
+    world = World()
+    world.ask(REQUEST)
+    world.check_dials(A, 0)
+    status(world, A, serving=True, servers=servers)
+    world.receive(A, {"type": "Admit", "ticket": 1, "session": "00" * 12})
+    world.check_sent([{"type": "Ask"}])
+    return world
+
+
+def test_spares_wait_for_the_first_token_and_open_one_at_a_time():
+    world = admitted()
+    world.check_no_dial(2000)
+    ack(world, [5])
+    world.check_dials(B, 1000)
+    world.check_no_dial(2000)
+    status(world, B)
+    world.check_dials(C, 2000)
+
+
+def test_a_phone_with_no_session_neither_dials_nor_speaks():
+    world = admitted()
+    ack(world, [0], finish=1)
+    world.sent.clear()
+    world.wait(8000)
+    world.close(A, "")
+    world.check_no_dial(8000)
+    assert world.sent == []
+
+
+def test_a_quiet_session_says_that_it_is_alive():
+    world = admitted([A])
+    world.wait(20_000)
+    times = [0.0, *(message["at"] for message in world.sent if message["type"] == "Alive"), 20.0]
+    assert max(later - earlier for earlier, later in pairwise(times)) <= limits.ALIVE_EVERY_S
+    assert len(times) < 12
+
+
+def test_a_stall_of_its_own_does_not_cost_the_phone_its_link():
+    world = admitted([A])
+    world.mute(A)
+    world.clock.now += 4
+    world.wait(1000)
+    assert world.links[A].open
+    world.wait(2500)
+    assert not world.links[A].open
+
+
+def test_a_phone_that_slept_past_its_seat_resumes():
+    world = admitted([A])
+    world.clock.now += 30
+    world.wait(600)
+    world.check_sent([{"type": "Resume"}])
+
+
+def test_an_unanswered_ask_is_repeated():
+    world = World()
+    world.ask(REQUEST)
+    status(world, A, serving=True)
+    world.wait(4000)
+    world.check_sent([{"type": "Ask"}, {"type": "Ask"}])
+
+
+def test_a_cell_that_starts_again_from_epoch_one_is_followed():
+    world = admitted([A])
+    status(world, A, epoch=9, serving=True, servers=[A])
+    world.close(A, "")
+    world.check_dials(B, 0)
+    status(world, B, epoch=1, serving=True)
+    assert world.phone.links.primary.url == B
+
+
+def test_while_every_server_is_down_the_likeliest_is_tried_most():
+    world = World()
+    world.ask(REQUEST)
+    dials = dict.fromkeys(SERVERS, 0)
+    for _ in range(1000):
+        while world.dialled:
+            url = world.dialled.pop()
+            dials[url] += 1
+            world.close(url, "connection refused")
+        world.wait(10)
+    assert 20 <= dials[A] <= 35
+    assert 5 <= dials[B] <= 12
+    assert 5 <= dials[C] <= 12
+
+
+def test_garbage_from_a_server_costs_only_that_link():
+    world = admitted()
+    world.links[A].receiver.received(b"\xc1")
+    assert not world.links[A].open
+    world.check_dials(B, 0)
+    world.check_outcome("running")
+
+
+def test_a_vanished_phone_sends_and_closes_nothing():
+    world = admitted()
+    ack(world, [5])
+    world.sent.clear()
+    world.phone.vanish()
+    ack(world, [6])
+    world.check_no_dial(20_000)
+    assert (world.sent, world.links[A].open, world.session.tokens) == ([], True, [5])
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"prompt": "é" * limits.MAX_PROMPT_BYTES},
+        {"prompt": "\ud800"},
+        {"seed": -1},
+        {"seed": 2**64},
+        {"max_tokens": 0},
+        {"temperature": float("nan")},
+        {"stop": ("",)},
+    ],
+)
+def test_a_request_beyond_the_limits_fails_before_it_is_sent(change):
+    world = World()
+    with pytest.raises(RequestError):
+        world.ask(REQUEST | change)
+    assert not world.dialled
