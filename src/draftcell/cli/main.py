@@ -16,6 +16,8 @@ COMMANDS = [
     "check",
     "shaper",
     "phones",
+    "chat",
+    "gateway",
 ]
 
 FLAGS_FILE = Path("draftcell.toml")

@@ -1,9 +1,6 @@
 """draftcell phones"""
 
-import asyncio
 import re
-import resource
-import signal
 import time
 from contextlib import closing
 from pathlib import Path
@@ -17,9 +14,8 @@ from draftcell.history import History
 from draftcell.lab.load import run_phones
 from draftcell.lab.preamble import Address, parse_address
 from draftcell.lab.scenario import draw_phones, load_scenario
+from draftcell.net.process import prepare, stop_signal
 from draftcell.settings import load_fleet
-
-SPARE_FILES = 64
 
 
 def phones(
@@ -64,17 +60,15 @@ def phones(
             raise UserError(f"--shaper: cell {needed} has phones, so it needs {needed}=HOST:PORT")
         if all(known.id != needed for known in settings.cells):
             raise UserError(f"{fleet}: cells: the scenario needs cell {needed}")
-    _allow_files(len(specs) * (settings.standbys + 2) + SPARE_FILES)
+    prepare()
     try:
         events = History(history)
     except OSError as error:
         raise UserError(f"{history}: cannot write the history: {error.strerror}") from error
 
     async def run() -> None:
-        stop = asyncio.Event()
-        for number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(number, stop.set)
-        await run_phones(plan, specs, settings, shapers, time.time() if start_at is None else start_at, events, stop)
+        start = time.time() if start_at is None else start_at
+        await run_phones(plan, specs, settings, shapers, start, events, stop_signal())
 
     with closing(events):
         uvloop.run(run())
@@ -92,10 +86,3 @@ def _parse_part(text: str) -> tuple[int, int]:
     if match is None or int(match[1]) >= int(match[2]):
         raise UserError(f"--part {text}: must be I/N, with I from 0 to N - 1")
     return int(match[1]), int(match[2])
-
-
-def _allow_files(needed: int) -> None:
-    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if hard != resource.RLIM_INFINITY and hard < needed:
-        raise UserError(f"these phones need {needed} open files and the limit is {hard}: split them with --part")
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, needed), hard))

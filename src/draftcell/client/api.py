@@ -34,6 +34,7 @@ class Reply(Listener):
         self._error: ClientError | None = None
         self._refusal: RefusedError | None = None
         self._read = 0
+        self._drafts_wanted = False
         self._session = phone.ask(request, self)
         self._watchdog = clock.call_at(clock.time() + patience_s, self._check_patience)
 
@@ -53,12 +54,12 @@ class Reply(Listener):
                 raise self._error
             await self._wait()
 
-    async def updates(self) -> AsyncIterator[Update]:
+    async def updates(self, *, drafts: bool = True) -> AsyncIterator[Update]:
         """Every change to the final text or the draft. Changes that the reader was too slow for come as one."""
-        session = self._session
+        session, self._drafts_wanted = self._session, drafts
         draft: list[int] = []
         while True:
-            if self._read < len(session.tokens) or draft != session.chain.tokens:
+            if self._read < len(session.tokens) or (drafts and draft != session.chain.tokens):
                 final, draft = session.tokens[self._read :], list(session.chain.tokens)
                 self._read += len(final)
                 yield Update(final, list(draft))
@@ -102,8 +103,12 @@ class Reply(Listener):
             if not self._wait_for_seat:
                 self.cancel(self._refusal)
 
-    def changed(self) -> None:
+    def advanced(self) -> None:
         self._news.set()
+
+    def drafted(self) -> None:
+        if self._drafts_wanted:
+            self._news.set()
 
     def ended(self, error: ClientError | None) -> None:
         self._error = error
@@ -145,6 +150,7 @@ class Client:
         self._clock = RealClock()
         self._patience_s = patience_s
         self._reply: Reply | None = None
+        self._closed = False
         network = network or WebSocketNetwork(tls)
         self._phone = Phone(self._clock, network, drafter or NoDrafter(), servers, cell, credential)
 
@@ -156,6 +162,8 @@ class Client:
 
     def ask(self, request: Request, *, wait_for_seat: bool = True) -> Reply:
         """Start a reply. In a full cell it asks again when told to, or without `wait_for_seat` fails at once."""
+        if self._closed:
+            raise UnavailableError("the client is closed")
         self._reply = Reply(self._clock, self._phone, request, self._patience_s, wait_for_seat)
         return self._reply
 
@@ -164,8 +172,9 @@ class Client:
         self._phone.move(servers, cell)
 
     def close(self) -> None:
+        self._closed = True
         if self._reply is not None:
-            self._reply.cancel()
+            self._reply.cancel(UnavailableError("the client was closed"))
         self._phone.close()
 
     async def __aenter__(self) -> Self:

@@ -28,8 +28,11 @@ class Listener:
     def acked(self, position: int, tokens: list[int]) -> None:
         """Each ack that has tokens, as it arrived: repeats too, and before any check."""
 
-    def changed(self) -> None:
-        """The session's `tokens` or its draft grew."""
+    def advanced(self) -> None:
+        """The session's `tokens` grew, and the reply goes on."""
+
+    def drafted(self) -> None:
+        """The session's draft grew."""
 
     def ended(self, error: ClientError | None) -> None:
         """The reply is whole, or has failed. The phone is free for another."""
@@ -59,7 +62,7 @@ class Session:
         self.over = False
         self.advanced_at = clock.time()
         self.from_cell: int | None = None
-        self.chain = Chain(clock, drafter, pace, links, request, to.changed)
+        self.chain = Chain(clock, drafter, pace, links, request, to.drafted)
         self._clock = clock
         self._links = links
         self._listener = to
@@ -158,7 +161,7 @@ class Session:
             self._links.flowing = bool(tokens)
             self.chain.obey(ack)
         if new:
-            self._listener.changed()
+            self._listener.advanced()
 
     def _complete(self, ack: Ack) -> None:
         if (end := ack.position + len(ack.tokens)) < len(self.tokens):

@@ -1,0 +1,91 @@
+"""The options that `chat` and `gateway` share: where the cell is, who is asking, and with which models."""
+
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter, validators
+
+from draftcell.client import Client
+from draftcell.errors import UserError
+from draftcell.lab.drafter import HashDrafter
+from draftcell.lab.rider import cell_urls
+from draftcell.models.base import Drafter
+from draftcell.models.load import STAND_IN, load_drafter
+from draftcell.net.clock import RealClock
+from draftcell.net.credentials import Credentials
+from draftcell.net.tls import client_context
+from draftcell.settings import ModelSettings, TlsSettings, load_fleet
+
+LOCAL_SERVERS = ["ws://127.0.0.1:7400", "ws://127.0.0.1:7403", "ws://127.0.0.1:7406"]
+STAND_IN_TOKENS_S = 60.0
+STAND_IN_AGREEMENT = 0.8
+
+
+@Parameter(name="*")
+@dataclass(kw_only=True)
+class Connection:
+    server: Annotated[list[str] | None, Parameter(negative=())] = None
+    """A server of the cell, as ws://HOST:PORT or wss://HOST:PORT; may be repeated. Default: those of `draftcell up`."""
+    fleet: Path | None = None
+    """A fleet file to take the servers, the model, TLS and credentials from."""
+    cell: Annotated[int, Parameter(validator=validators.Number(gte=0, lt=2**31))] = 0
+    """The cell's number."""
+    token_file: Path | None = None
+    """A file of phone tokens from the operator, one a line."""
+    ca: Path | None = None
+    """The certificate authority for wss://, if the system does not know it."""
+    model: str | None = None
+    """The cell's model, for its tokenizer and chat template. Default: the stand-in."""
+    drafter: str | None = None
+    """A small model with the same tokenizer that drafts here, or "none". Only the stand-in has one by default."""
+    patience_s: Annotated[float, Parameter(validator=validators.Number(gt=0, lte=86_400))] = 15.0
+    """Give a reply up after this long without a token."""
+
+
+class Phones:
+    """The options, checked and filled in, as a source of clients."""
+
+    def __init__(self, options: Connection) -> None:
+        fleet = None if options.fleet is None else load_fleet(options.fleet)
+        self._options = options
+        self._target = fleet.model if fleet else ModelSettings()
+        self.model = options.model or self._target.name
+        self.drafter = options.drafter or (STAND_IN if self.model == STAND_IN else "none")
+        self._servers = options.server or (cell_urls(fleet, options.cell) if fleet else LOCAL_SERVERS)
+        if not self._servers:
+            raise UserError(f"{options.fleet}: cells: there is no cell {options.cell}")
+        for url in self._servers:
+            if not url.startswith(("ws://", "wss://")):
+                raise UserError(f"--server {url}: must be ws://HOST:PORT or wss://HOST:PORT")
+        self._tls = client_context(TlsSettings(ca=str(options.ca)) if options.ca else fleet.tls if fleet else None)
+        self.tokens = None if options.token_file is None else _read_tokens(options.token_file)
+        self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
+
+    def client(self, number: int = 0) -> Client:
+        """Call inside the event loop. With a token file, `number` picks the token."""
+        credential = self.tokens[number] if self.tokens else self._issuer.issue("phone", secrets.token_hex(4))
+        return Client(
+            self._servers,
+            credential,
+            cell=self._options.cell,
+            drafter=self._new_drafter(number),
+            tls=self._tls,
+            patience_s=self._options.patience_s,
+        )
+
+    def _new_drafter(self, number: int) -> Drafter | None:
+        if self.drafter == STAND_IN:
+            return HashDrafter(RealClock(), self._target.seed, number, STAND_IN_TOKENS_S, STAND_IN_AGREEMENT)
+        return None if self.drafter == "none" else load_drafter(self.drafter)
+
+
+def _read_tokens(path: Path) -> list[str]:
+    try:
+        tokens = list(dict.fromkeys(path.read_text(encoding="utf-8-sig").split()))
+    except (OSError, UnicodeError) as error:
+        raise UserError(f"{path}: cannot read the tokens: {error}") from error
+    if not tokens:
+        raise UserError(f"{path}: there is no token in it")
+    return tokens

@@ -1,0 +1,1 @@
+"""A local OpenAI-compatible endpoint in front of a few phones."""

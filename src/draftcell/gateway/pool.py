@@ -1,0 +1,50 @@
+"""The gateway's phones. A credential holds one seat, so each request under way has a phone to itself."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from http import HTTPStatus
+
+from draftcell.client import Client
+from draftcell.gateway.errors import ApiError
+
+RETRY_BUSY_S = 1.0
+
+
+class Pool:
+    def __init__(self, clients: Sequence[Client], most_waiting: int, wait_s: float) -> None:
+        self._clients = clients
+        # The phone used last goes first: its links are open and it may still have its seat.
+        self._idle = list(reversed(clients))
+        self._free = asyncio.Semaphore(len(clients))
+        self._most_waiting = most_waiting
+        self._wait_s = wait_s
+        self._waiting = 0
+
+    @asynccontextmanager
+    async def lease(self) -> AsyncIterator[Client]:
+        if self._free.locked() and self._waiting >= self._most_waiting:
+            raise self._busy("its queue is full")
+        self._waiting += 1
+        try:
+            async with asyncio.timeout(self._wait_s):
+                await self._free.acquire()
+        except TimeoutError:
+            raise self._busy(f"none came free in {self._wait_s:g} s") from None
+        finally:
+            self._waiting -= 1
+        client = self._idle.pop()
+        try:
+            yield client
+        finally:
+            self._idle.append(client)
+            self._free.release()
+
+    def close(self) -> None:
+        """Replies under way end with an error, and so do the requests that were waiting."""
+        for client in self._clients:
+            client.close()
+
+    def _busy(self, why: str) -> ApiError:
+        message = f"the gateway's phones ({len(self._clients)}) are all in use, and {why}"
+        return ApiError(HTTPStatus.TOO_MANY_REQUESTS, "gateway_busy", message, RETRY_BUSY_S)

@@ -1,0 +1,85 @@
+import asyncio
+
+import pytest
+from client.stub_cell import StubCell, in_loop
+
+from draftcell.client import Client, ClientError, DeniedError, Finish, RefusedError, Request, UnavailableError
+from draftcell.lab.drafter import HashDrafter
+from draftcell.net.clock import RealClock
+from draftcell.protocol import phone as wire
+
+REQUEST = Request("Next train to Harrow?", 2, 100)
+REPLY = list(range(100, 120))
+
+
+@in_loop
+async def test_a_failover_does_not_show():
+    async with StubCell(REPLY) as cell, Client(cell.urls[:1], "ada") as client:
+        cell.stall_at, tokens = 6, []
+        reply = client.ask(REQUEST)
+        async for token in reply:
+            tokens.append(token)
+            if len(tokens) == 6:
+                cell.crash()
+        assert (tokens, reply.finish, client.primary) == (REPLY, Finish.LENGTH, cell.urls[1])
+
+
+@in_loop
+async def test_a_stream_that_breaks_for_good_raises_after_its_final_tokens():
+    async with StubCell(REPLY) as cell, Client(cell.urls, "ada", patience_s=0.5) as client:
+        cell.stall_at, tokens = 6, []
+        with pytest.raises(UnavailableError, match=r"no token for 0\.5 s"):
+            async for token in client.ask(REQUEST):
+                tokens.append(token)
+                if len(tokens) == 6:
+                    cell.crash()
+                    cell.crash()
+        assert tokens == REPLY[:6]
+
+
+@in_loop
+async def test_drafts_can_be_watched():
+    async with StubCell([1102, 31688, 21140, 31551, 12641, 7]) as cell:
+        cell.stall_at, final = 1, []
+        async with Client(cell.urls, "ada", drafter=HashDrafter(RealClock(), 1, 0, 200, 1.0)) as client:
+            async for update in client.ask(REQUEST).updates():
+                final += update.final
+                if (final, update.draft) == ([1102], cell.reply[1:5]):
+                    cell.stall_at = None
+        assert final == cell.reply
+
+
+@in_loop
+async def test_leaving_the_block_gives_up_the_seat_and_the_reader_gets_an_error():
+    async with StubCell(REPLY) as cell, Client(cell.urls, "ada") as client:
+        cell.stall_at = 0
+        with client.ask(REQUEST) as reply:
+            await reply.admission()
+            with pytest.raises(RuntimeError, match="one session at a time"):
+                client.ask(REQUEST)
+        await cell.hears(wire.Leave)
+        with pytest.raises(ClientError, match="cancelled"):
+            await anext(aiter(reply))
+        cell.stall_at = None
+        assert [token async for token in client.ask(REQUEST)] == REPLY
+
+
+@in_loop
+async def test_a_refusal_is_waited_out_or_raised():
+    async with StubCell(REPLY) as cell, Client(cell.urls, "ada") as client:
+        cell.answer = lambda ticket: wire.Refuse(ticket, 100, "the cell is full")
+        with pytest.raises(RefusedError, match="the cell is full") as caught:
+            await client.ask(REQUEST, wait_for_seat=False).admission()
+        assert caught.value.retry_s == 0.1
+        reply = client.ask(REQUEST)
+        await cell.hears(wire.Ask, times=3)
+        cell.answer = None
+        assert [token async for token in reply] == REPLY
+
+
+@in_loop
+async def test_a_denial_is_raised_at_once():
+    async with StubCell(REPLY) as cell, Client(cell.urls, "ada") as client, asyncio.timeout(5):
+        cell.denial = "the token has expired"
+        with pytest.raises(DeniedError, match=r"^the token has expired$"):
+            await client.ask(REQUEST).admission()
