@@ -94,9 +94,9 @@ async def test_a_character_split_by_a_failover_appears_once_and_whole():
 @in_loop
 async def test_no_part_of_a_stop_string_that_spans_two_acks_is_streamed():
     async with serving(REPLY[:3]) as (_, sdk):
-        stop = text_of([101])[-2:] + text_of([102])[:2]
+        stop = text_of([101])[-3:] + text_of([102])[:2]
         stream = await sdk.chat.completions.create(**CHAT, stream=True, stop=[stop])
-        assert "".join([chunk.choices[0].delta.content async for chunk in stream]) == text_of(REPLY[:2])[:-2]
+        assert "".join([chunk.choices[0].delta.content async for chunk in stream]) == text_of(REPLY[:2])[:-3]
 
 
 @in_loop

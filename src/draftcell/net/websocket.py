@@ -75,7 +75,7 @@ class WebSocketLink(picows.WSListener):
                 data, self._parts = bytes(self._parts), bytearray()
                 self._receiver.received(data)
         elif kind == WSMsgType.CLOSE:
-            self._reason = frame.get_close_message().decode(errors="replace") or "the other end closed the link"
+            self._reason = (frame.get_close_message() or b"the other end closed the link").decode(errors="replace")
             self._hang_up("")
         else:
             self._hang_up("messages must be binary")
