@@ -10,9 +10,12 @@ from draftcell.errors import UserError
 from draftcell.tomlfile import read_toml
 
 COMMANDS = [
+    "demo",
+    "up",
     "serve",
     "secret",
     "token",
+    "bench",
     "check",
     "shaper",
     "phones",

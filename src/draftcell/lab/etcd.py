@@ -1,6 +1,7 @@
 """A local etcd cluster on free ports, for benchmarks and tests."""
 
 import asyncio
+import json
 import shutil
 import subprocess
 import time
@@ -95,6 +96,14 @@ class LocalEtcd:
             if status and status.get("leader") == status["header"]["member_id"]:
                 return member
         raise UserError("etcd has no leader")
+
+    async def call(self, call: str, body: object) -> Any:
+        """The answer of the first running member that gives one."""
+        await self.ready()
+        for member in self.processes:
+            if answer := await self._ask(member, call, json.dumps(body)):
+                return answer
+        raise UserError(f"no etcd member answered {call}")
 
     def close(self) -> None:
         for member in list(self.processes):

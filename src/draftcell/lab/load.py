@@ -36,10 +36,14 @@ class Lateness:
     def stop(self) -> dict[str, float]:
         self._timer.cancel()
         late_ms = sorted(self._counts)
-        below = accumulate(self._counts[value] for value in late_ms)
-        most = 0.99 * self._counts.total()
-        p99 = next((value for value, count in zip(late_ms, below, strict=True) if count >= most), 0.0)
-        return {"late_p99_ms": p99, "late_max_ms": max(late_ms, default=0.0)}
+        below = list(zip(late_ms, accumulate(self._counts[value] for value in late_ms), strict=True))
+        probes = self._counts.total()
+        figures = {
+            f"late_{name}_ms": next((value for value, count in below if count >= fraction * probes), 0.0)
+            for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1))
+        }
+        mean_ms = sum(value * count for value, count in self._counts.items()) / max(probes, 1)
+        return {"probes": probes, "late_mean_ms": round(mean_ms, 2), **figures}
 
     def _probe(self) -> None:
         # Probes keep to a fixed grid, so a long stall counts once for each that it held up.

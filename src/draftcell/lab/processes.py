@@ -1,7 +1,9 @@
 """Child processes that cannot outlive this one, and ports that stay free for them."""
 
 import asyncio
+import os
 import random
+import signal
 import socket
 import subprocess
 import sys
@@ -15,7 +17,8 @@ from draftcell.errors import UserError
 from draftcell.lab.preamble import Address
 
 LOOPBACK = "127.0.0.1"
-DRAFTCELL = (sys.executable, "-m", "draftcell")
+MODULE = (sys.executable, "-P", "-m")
+DRAFTCELL = (*MODULE, "draftcell")
 POLL_S = 0.02
 START_WITHIN_S = 60.0
 # Below the range that the system hands to outgoing connections, any of which could take a killed server's port.
@@ -23,6 +26,12 @@ PORT_RANGE = (10_000, 32_000)
 PORT_TRIES = 1000
 # Waits for its input to close, which happens however this process ends, then kills its whole process group.
 WARDEN = "trap '' HUP INT TERM; read line; kill -9 0"
+
+
+def interruptible() -> None:
+    """Make SIGTERM a Ctrl-C, and hear that even in a shell's background, so that folders are cleared away too."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
 
 
 class Ports:
@@ -69,9 +78,17 @@ class Child:
         self.start()
 
     def start(self) -> None:
+        # A flag that the environment gives to this command is not meant for the commands that it starts.
+        env = {key: value for key, value in os.environ.items() if not key.startswith("DRAFTCELL_")}
         with self.log.open("ab") as log:
             self.process = subprocess.Popen(
-                self.command, stdin=subprocess.PIPE, stdout=log, stderr=log, process_group=self._group, bufsize=0
+                self.command,
+                stdin=subprocess.PIPE,
+                stdout=log,
+                stderr=log,
+                process_group=self._group,
+                bufsize=0,
+                env=env,
             )
         self.wanted = True
 
@@ -88,6 +105,10 @@ class Child:
         self.wanted = False
         self.process.kill()
 
+    def terminate(self) -> None:
+        self.wanted = False
+        self.process.terminate()
+
     async def ended(self, within_s: float = START_WITHIN_S) -> None:
         """Wait for it to end, and kill it if it takes too long."""
         self.wanted = False
@@ -97,10 +118,6 @@ class Child:
                 self.process.kill()
             await asyncio.sleep(POLL_S)
         self.reap()
-
-    async def stop(self, within_s: float) -> None:
-        self.process.terminate()
-        await self.ended(within_s)
 
     def reap(self) -> None:
         self.process.wait()

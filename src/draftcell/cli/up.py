@@ -1,0 +1,40 @@
+"""`draftcell up`"""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter, validators
+
+from draftcell.lab.local_cell import PORTS, prepare_fleet, run_cell
+from draftcell.lab.processes import interruptible
+from draftcell.settings import PolicyName
+
+
+def up(
+    *,
+    data: Path = Path("draftcell-data"),
+    phones: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=5000))] = 0,
+    model: str | None = None,
+    policy: PolicyName | None = None,
+    port: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=65_536 - PORTS))] = None,
+) -> None:
+    """Start a whole cell on this machine, and keep it running until Ctrl-C. A server that dies is started again.
+
+    Examples: `draftcell up`, `draftcell up --phones 600`, `draftcell up --model HuggingFaceTB/SmolLM2-360M-Instruct`
+
+    Parameters
+    ----------
+    data
+        The folder for the fleet file, the saved sessions and the logs. A second run carries on from it.
+    phones
+        Keep this many simulated phones asking.
+    model
+        A Hugging Face model's name or folder. The default is the hash stand-in.
+    policy
+        Who decides lengths, shares and batches. The default is flow.
+    port
+        The first of ten ports in a row. The default is 7400.
+    """
+    interruptible()
+    asyncio.run(run_cell(data, prepare_fleet(data, model, policy, port), phones))

@@ -1,0 +1,62 @@
+"""Reads every session back from the cluster, as `stored` events."""
+
+import asyncio
+
+from draftcell.history import History
+from draftcell.lab.cluster import Cluster
+from draftcell.net.admin_client import AdminError
+from draftcell.ports import Clock
+
+READS_A_RETENTION = 3
+LAST_READ_WITHIN_S = 30.0
+RETRY_S = 0.25
+
+
+class Readback:
+    """A session is recorded once, as it last was: after the run, or when a read finds that it has expired."""
+
+    def __init__(self, cluster: Cluster, clock: Clock, history: History) -> None:
+        self._cluster = cluster
+        self._clock = clock
+        self._history = history
+        self._seen: dict[int, dict[str, list[int]]] = {cell.id: {} for cell in cluster.fleet.cells}
+
+    async def keep_up(self, duration_s: float) -> None:
+        """If sessions could expire before the last read, read often enough that none does so unseen."""
+        retention_s = self._cluster.fleet.retention_s
+        while duration_s + LAST_READ_WITHIN_S > retention_s:
+            every_s = retention_s / READS_A_RETENTION
+            await asyncio.sleep(every_s)
+            await self._read_all(every_s)
+
+    async def finish(self) -> list[str]:
+        """The last read. Returns what kept any cell from being read."""
+        problems = await self._read_all(LAST_READ_WITHIN_S)
+        for cell, sessions in self._seen.items():
+            if cell not in problems:
+                self._record(sessions)
+        return [f"cell {cell} could not be read back: {problem}" for cell, problem in problems.items()]
+
+    async def _read_all(self, within_s: float) -> dict[int, str]:
+        cluster, deadline = self._cluster, self._clock.time() + within_s
+        problems = dict.fromkeys(self._seen, "it has no serving primary")
+        while True:
+            for cell, lead in (await cluster.look()).items():
+                if cell in problems and (server := cluster.fleet.server(lead.server)):
+                    try:
+                        now = {each.session: each.tokens for each in await cluster.admin.sessions(server, cell)}
+                    except AdminError as error:
+                        problems[cell] = str(error)
+                    else:
+                        self._record(
+                            {session: kept for session, kept in self._seen[cell].items() if session not in now}
+                        )
+                        self._seen[cell] = now
+                        del problems[cell]
+            if not problems or self._clock.time() > deadline:
+                return problems
+            await asyncio.sleep(RETRY_S)
+
+    def _record(self, sessions: dict[str, list[int]]) -> None:
+        for session, tokens in sessions.items():
+            self._history.add(self._clock.time(), "stored", session=session, tokens=tokens)
