@@ -141,3 +141,14 @@ def test_a_request_beyond_the_limits_fails_before_it_is_sent(change):
     with pytest.raises(RequestError):
         world.ask(REQUEST | change)
     assert not world.dialled
+
+
+@pytest.mark.parametrize(("padding", "kept"), [(0, True), (4000, False)])
+def test_the_link_to_a_deposed_primary_is_dropped_if_it_may_be_clogged(padding, kept):
+    world = admitted()
+    world.receive(A, {"type": "Status", "epoch": 1, "serving": True, "servers": SERVERS, "padding": padding})
+    ack(world, [5])
+    world.check_dials(B, 2000)
+    status(world, B, epoch=2, serving=True)
+    assert world.links[A].open == kept
+    world.check_sent([{"url": B, "type": "Resume"}])

@@ -1,6 +1,8 @@
 import json
+import re
 from pathlib import Path
 
+import msgspec
 import pytest
 from client.scripted import World, to_message
 
@@ -36,3 +38,14 @@ def test_hash_target(vector):
 @pytest.mark.parametrize("name", SCRIPTS)
 def test_script(name):
     World().play(SCRIPTS[name])
+
+
+def test_the_protocol_pages_examples_are_true():
+    page = (VECTORS.parents[1] / "docs" / "protocol.md").read_text(encoding="utf-8")
+    examples = re.findall(r"^\| `(\[.*\])` \| `([0-9a-f ]+)` \|$", page, re.MULTILINE)
+    assert len(examples) >= 8
+    for written, in_hex in examples:
+        data = bytes.fromhex(in_hex)
+        fields = ["session" if isinstance(field, bytes) else field for field in msgspec.msgpack.decode(data)]
+        assert fields == json.loads(written.replace("session", '"session"'))
+        msgspec.msgpack.decode(data, type=wire.FromPhone | wire.ToPhone)

@@ -68,6 +68,7 @@ class Links:
         self._seeds = list(servers)
         self._members = self._seeds
         self._lines: dict[str, Line] = {}
+        self._last_primary: Line | None = None
         self._redial_at: dict[str, float] = {}
         self._unhurried_at = 0.0  # no spare is opened, and no guess dialled beside an open link, before this
         self._needed = False
@@ -130,6 +131,7 @@ class Links:
             self._hold_off(TAKEOVER_S if self.primary is None else SPARE_GAP_S)
         switch = status.serving and (self.primary is None or status.epoch > self.epoch)
         if switch:
+            self._drop_backlog(line)
             self.primary, self.epoch, self.flowing = line, status.epoch, False
             self._hold_off(SPARE_GAP_S)
         if line is self.primary:
@@ -143,6 +145,13 @@ class Links:
         if switch:
             self._owner.switched()
         self._dial_next()
+
+    def _drop_backlog(self, successor: Line) -> None:
+        """A padded draft that is still going up to the last primary would hold a resume up for seconds."""
+        last, self._last_primary = self._last_primary, successor
+        if self.padding and last is not None and last is not successor and self._lines.get(last.url) is last:
+            last.link.close()
+            self._forget(last, "it was succeeded", REDIAL_S)
 
     def _newest_epoch(self) -> int:
         return max((line.status.epoch for line in self._lines.values() if line.status), default=0)
