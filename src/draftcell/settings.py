@@ -121,6 +121,13 @@ class Fleet(Table, frozen=True, kw_only=True):
         home = names.index(cell.home)
         return (names[home:] + names[:home])[: self.standbys + 6]
 
+    def neighbours(self, name: str) -> list[str]:
+        """The servers that may lend to this one: the two before it in the file, and the two after."""
+        names = [server.name for server in self.servers]
+        at = names.index(name) if name in names else 0
+        nearest = dict.fromkeys(names[(at + step) % len(names)] for step in (1, -1, 2, -2))
+        return [other for other in nearest if other != name]
+
 
 def load_fleet(path: Path) -> Fleet:
     """Read a fleet file. The paths in it count from its folder, and come back absolute."""

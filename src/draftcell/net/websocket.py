@@ -62,6 +62,13 @@ class WebSocketLink(picows.WSListener):
         self._early.clear()
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
+        try:
+            self._take(frame)
+        except Exception as error:  # picows would only close the link, and hide the fault from the process
+            _report(error)
+            self._hang_up("internal error")
+
+    def _take(self, frame: WSFrame) -> None:
         kind = frame.msg_type
         if self._closed or self._receiver is None:
             return
@@ -82,8 +89,11 @@ class WebSocketLink(picows.WSListener):
 
     def on_ws_disconnected(self, transport: WSTransport) -> None:
         receiver, self._receiver, self._transport, self._closed = self._receiver, None, None, True
-        if receiver is not None:
-            receiver.closed(self._reason)
+        try:
+            if receiver is not None:
+                receiver.closed(self._reason)
+        except Exception as error:
+            _report(error)
 
     def pause_writing(self) -> None:
         transport, self._transport, self._closed = self._transport, None, True
@@ -99,6 +109,10 @@ class WebSocketLink(picows.WSListener):
             transport.send_close(WSCloseCode.POLICY_VIOLATION if reason else WSCloseCode.OK, text)
             transport.disconnect()
             asyncio.get_running_loop().call_later(CLOSE_WITHIN_S, transport.disconnect, False)
+
+
+def _report(error: Exception) -> None:
+    asyncio.get_running_loop().call_exception_handler({"message": "a link's receiver failed", "exception": error})
 
 
 class WebSocketNetwork:

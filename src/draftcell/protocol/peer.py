@@ -1,0 +1,216 @@
+"""Messages between servers. Any may be lost, so each exchange is numbered and can start again."""
+
+import msgspec
+from msgspec import Struct
+
+from draftcell.protocol.phone import Finish, Request
+
+VERSION = 1
+
+
+class Member(Struct, array_like=True, frozen=True, gc=False):
+    """One process start of one server."""
+
+    name: str
+    start: int
+
+
+class Record(Struct, frozen=True, gc=False):
+    """Who holds a cell. Every process that it lists has all that phones have been shown, unless `quorum` is set."""
+
+    epoch: int
+    version: int  # counts every swap, so that no value comes twice
+    primary: Member
+    standbys: tuple[Member, ...]
+    quorum: int = 0  # during a recovery: the whole copies that the primary must merge, short of all
+
+    @property
+    def members(self) -> tuple[Member, ...]:
+        return (self.primary, *self.standbys)
+
+    @property
+    def names(self) -> list[str]:
+        return [member.name for member in self.members]
+
+    def newer_than(self, other: "Record | None") -> bool:
+        return other is None or (self.epoch, self.version) > (other.epoch, other.version)
+
+
+class Head(Struct, array_like=True, frozen=True, gc=False):
+    phone: str
+    request: Request
+
+
+class Piece(Struct, array_like=True, gc=False):
+    """Part of a session, from position `start` to the sender's end. A piece that starts at 0 has the head."""
+
+    session: bytes
+    touched: int
+    start: int
+    tokens: bytes  # four bytes each, little-endian
+    finish: Finish
+    head: Head | None
+
+
+class Condition(Struct, array_like=True, frozen=True, gc=False):
+    """How fit a server is to lead a cell."""
+
+    healthy: bool
+    draining: bool
+    seats: int  # in the cells that it leads
+    phones: int  # of this cell, that have a link to it
+
+    @property
+    def willing(self) -> bool:
+        return self.healthy and not self.draining
+
+
+class Greeting(Struct, array_like=True):
+    """The first message on a link."""
+
+    version: int
+    sender: Member
+    model: str
+
+
+class Message(Struct, array_like=True, tag=True, gc=False):
+    cell: int
+
+
+class Step(Message):
+    """Between a primary and one standby. `sync` numbers the attempts to bring that standby into step."""
+
+    epoch: int
+    sync: int
+
+
+class Lead(Step):
+    record: Record
+    deaf: bool  # the primary hears no standby, so this is no sign that the cell is served
+
+
+class Join(Step):
+    """The epoch and its primary are on the standby's disk."""
+
+    condition: Condition
+
+
+class Compare(Step):
+    """Every write after `seq` follows this."""
+
+    seq: int
+    sums: dict[int, int]
+
+
+class Holdings(Step):
+    whole: bool
+    clock: int
+    mark: int
+    seconds: list[int]  # whose sums differ
+    sessions: dict[bytes, tuple[int, int]]  # of those seconds: each one's length, and when it was touched
+
+
+class Fill(Step):
+    seq: int
+    pieces: list[Piece]
+    wanted: list[tuple[bytes, int]]  # sessions that the standby has more of, and from where
+
+
+class Filled(Step):
+    pieces: list[Piece]
+
+
+class Write(Step):
+    seq: int
+    sent_at: float
+    record: Record
+    deaf: bool
+    in_step: bool  # with this write, the standby has everything
+    clock: int
+    mark: int
+    pieces: list[Piece]
+
+
+class Confirm(Step):
+    """Everything up to `seq` is on the standby's disk."""
+
+    seq: int
+    sent_at: float
+    condition: Condition
+
+
+class Decline(Step):
+    """The standby has lost the thread, or follows the later primary that `known` names."""
+
+    known: Record | None
+
+
+class Handover(Step):
+    reason: str
+
+
+class Canvass(Message):
+    poll: int
+
+
+class Witness(Message):
+    poll: int
+    known: Record | None
+    lost: bool  # it neither leads the cell nor hears a primary
+    whole: bool  # its copy once completed a catch-up
+    condition: Condition
+
+
+class Fetch(Message):
+    """Another cell's primary asks for the session of a rider who has moved there."""
+
+    session: bytes
+    for_cell: int
+    phone: str
+
+
+class Fetched(Message):
+    session: bytes
+    phone: str
+    piece: Piece | None
+    final: bool  # from a serving primary, so nobody has more
+
+
+class Need(Message):
+    """The cell has more waiting than its own verifier can take."""
+
+
+class Offer(Message):
+    """Room in the lender's next batch."""
+
+    slots: int
+    drafted_tokens: int
+    within_s: float  # when to expect the verdicts
+    sent_at: float
+
+
+class Loan(Struct, array_like=True, gc=False):
+    session: bytes
+    request: Request
+    tokens: bytes
+    draft: list[int]
+
+
+class Borrow(Message):
+    serial: int
+    offered_at: float
+    loans: list[Loan]
+
+
+class Lent(Message):
+    serial: int
+    verdicts: list[tuple[list[int], Finish]]  # for the first loans; the lender had no room for any others
+
+
+FromPrimary = Lead | Compare | Fill | Write | Handover
+FromStandby = Join | Holdings | Filled | Confirm | Decline
+PeerMessage = FromPrimary | FromStandby | Canvass | Witness | Fetch | Fetched | Need | Offer | Borrow | Lent
+
+encode = msgspec.msgpack.Encoder().encode
+greetings = msgspec.msgpack.Decoder(Greeting)
+messages: msgspec.msgpack.Decoder[PeerMessage] = msgspec.msgpack.Decoder(PeerMessage)

@@ -1,0 +1,48 @@
+"""What every role in one cell on one server works with."""
+
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+
+from draftcell.ports import Clock, Records
+from draftcell.protocol.peer import Condition, Member, PeerMessage, Record
+from draftcell.replication.copy import Copy
+
+logger = logging.getLogger("draftcell")
+
+
+@dataclass
+class Context:
+    cell: int
+    me: Member
+    candidates: list[str]  # the servers that may hold the cell, its home first
+    standbys: int  # how many it should have
+    retention_s: int
+    copy: Copy
+    clock: Clock
+    records: Records
+    send: Callable[[str, PeerMessage], object]
+    condition: Callable[[], Condition]
+
+    def log(self, sentence: str) -> None:
+        logger.info("%s, cell %d: %s", self.me.name, self.cell, sentence)
+
+    def read_record(
+        self, done: Callable[[Record | None, bytes | None], object], failed: Callable[[str], object]
+    ) -> None:
+        """Passes on the record and its stored value. One that cannot be decoded counts as missing."""
+
+        def decode(value: bytes | None) -> None:
+            try:
+                record = None if value is None else msgspec.json.decode(value, type=Record)
+            except msgspec.DecodeError:
+                record = None
+            done(record, value)
+
+        self.records.read(self.cell, decode, failed)
+
+
+def stored_value(record: Record) -> bytes:
+    return msgspec.json.encode(record)

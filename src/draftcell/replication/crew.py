@@ -1,0 +1,89 @@
+"""Which standbys a primary calls, awaits and lists."""
+
+from draftcell.protocol.peer import Member
+from draftcell.replication.context import Context
+from draftcell.replication.follower import Follower, Stage
+
+ANSWER_WITHIN_S = 1.0  # or the next candidate is called as well
+LATE_S = 0.3  # behind another standby
+CURRENT_S = 0.15  # close enough to the others to be awaited
+RECENT_S = 1.5
+
+
+class Crew:
+    def __init__(self, context: Context) -> None:
+        self.followers: dict[str, Follower] = {}
+        self.joining: list[Member] = []  # awaited so that they can be listed
+        self._context = context
+        self._preferred: list[str] = []
+
+    def of(self, member: Member) -> Follower | None:
+        follower = self.followers.get(member.name)
+        return follower if follower is not None and follower.member == member else None
+
+    def muster(self, now: float, bound: list[Member]) -> None:
+        """Follow the first candidates that answer, keep calling those before them, and keep all who are listed."""
+        context = self._context
+        names = [member.name for member in bound]
+        self._preferred = []
+        for name in context.candidates:
+            if name != context.me.name and len(self._preferred) < context.standbys:
+                names.append(name)
+                if self._may_serve(self.followers.get(name), now):
+                    self._preferred.append(name)
+        self.followers = {name: self.followers.get(name) or Follower(name, now) for name in names}
+
+    def choose(
+        self, now: float, bound: list[Member], released: int, blocked: tuple[int, float] | None
+    ) -> tuple[Member, ...] | None:
+        """The standbys that the record should list, or None while none is confirming.
+
+        `blocked` is the oldest write that is still held, and when it was sent. Lateness is judged against another
+        standby and never against the clock, so a primary that is cut off or was paused evicts nobody.
+        """
+        confirming = [f for f in self.followers.values() if f.confirming and now - f.fresh_at < RECENT_S]
+        freshest = max((follower.fresh_at for follower in confirming), default=-float("inf"))
+
+        def failing(member: Member) -> bool:
+            follower = self.of(member)
+            if follower is None:
+                other = self.followers.get(member.name)
+                if other is not None and other.member is not None:
+                    return True  # its server has restarted
+                follower = other
+            if follower is not None and follower.lost_at is not None and freshest > follower.lost_at:
+                return True
+            confirmed = follower.confirmed if follower else 0
+            return blocked is not None and confirmed < blocked[0] and freshest - blocked[1] > LATE_S
+
+        self.joining = [
+            follower.member
+            for follower in confirming
+            if follower.member is not None
+            and follower.member not in bound
+            and follower.name in self._preferred
+            and (follower.member in self.joining or freshest - follower.fresh_at < CURRENT_S)
+            and not failing(follower.member)
+        ]
+        # A newcomer is awaited first, and listed only once it has all that was shown before that.
+        ready = [f.member for f in confirming if f.member in self.joining and f.confirmed >= released]
+        kept = [member for member in (*bound, *ready) if member is not None and not failing(member)]
+        steady = [f.name for f in confirming if f.member in kept]
+        if not steady:
+            return None
+        if self._preferred and all(name in steady for name in self._preferred):
+            spare = max(0, self._context.standbys - len(self._preferred))
+            others = [member for member in kept if member.name not in self._preferred]
+            staying = [member for member in others if not _draining(self.of(member))][:spare]
+            kept = [member for member in kept if member.name in self._preferred] + staying
+        return tuple(kept)
+
+    def _may_serve(self, follower: Follower | None, now: float) -> bool:
+        if follower is None:
+            return True
+        silent = follower.stage == Stage.CALLING and now - follower.heard_at > ANSWER_WITHIN_S
+        return not silent and not _draining(follower)
+
+
+def _draining(follower: Follower | None) -> bool:
+    return follower is not None and follower.condition is not None and follower.condition.draining

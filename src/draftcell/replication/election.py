@@ -1,0 +1,115 @@
+"""What a server does while it hears no primary: read the record, canvass the others, and claim the cell if it may."""
+
+from collections.abc import Callable
+
+from draftcell.protocol.peer import Canvass, Member, Record, Witness
+from draftcell.replication.claims import YIELD_S, Claim, Poll, decide
+from draftcell.replication.context import Context, stored_value
+
+QUICK_POLL_S = 0.06
+POLL_S = 0.25
+SPARE_POLL_S = 5.0
+ANSWERS_KEPT_S = 0.5
+EXPLAIN_AFTER_S = 3.0
+
+
+class Election:
+    """Lasts until the server hears a primary or becomes one."""
+
+    def __init__(
+        self, context: Context, testify: Callable[[int], Witness], won: Callable[[Claim], object], handover: str = ""
+    ) -> None:
+        self.stored: Record | None = None
+        self.waiting_for = "the cell record has not been read yet"
+        self.spare_since: float | None = None  # when the record was found not to name this server
+        self.recover = False
+        self.handover = handover
+        self._context = context
+        self._testify = testify
+        self._won = won
+        self._began_at = self._poll_at = context.clock.time()
+        self._value: bytes | None = None
+        self._answers: dict[str, tuple[float, Member, Witness]] = {}
+        self._current = False  # `stored` is from the latest read
+        self._busy = False
+        self.explained = ""
+
+    def tick(self, now: float) -> None:
+        if self._busy:
+            return
+        if now >= self._poll_at:
+            self._busy = True
+            self._context.read_record(self._read, self._failed)
+        elif self.spare_since is None:
+            self._decide(now)
+
+    def hurry(self) -> None:
+        self._poll_at = 0.0
+
+    def witnessed(self, sender: Member, witness: Witness) -> None:
+        asked_at = witness.poll / 1000
+        if asked_at >= self._began_at - 0.001:
+            self._answers[sender.name] = (asked_at, sender, witness)
+            self._decide(self._context.clock.time())
+
+    def _read(self, record: Record | None, value: bytes | None) -> None:
+        context = self._context
+        now = context.clock.time()
+        if record is not None and self.stored is not None and record.epoch != self.stored.epoch:
+            # A new primary needs a moment to call, and what was said of the old one no longer counts.
+            self._began_at, self.handover = now + YIELD_S, ""
+            self._answers.clear()
+        self.stored, self._value, self._busy, self._current = record, value, False, True
+        known = context.copy.record
+        newest = known if known is not None and known.newer_than(record) else record
+        names = newest.names if newest is not None else context.candidates[: context.standbys + 1]
+        if context.me.name not in names and not self.recover:
+            self.spare_since = self.spare_since or now
+            self.waiting_for = ""
+            self._poll_at = now + SPARE_POLL_S
+            return
+        if self.spare_since is not None:
+            self.spare_since, self._began_at = None, now
+        waited_s = now - self._began_at
+        self._poll_at = now + (QUICK_POLL_S if waited_s < EXPLAIN_AFTER_S else POLL_S)
+        if waited_s > YIELD_S or self.recover:
+            names = [*names, *context.candidates]
+        for name in dict.fromkeys(names):
+            if name != context.me.name:
+                context.send(name, Canvass(context.cell, int(now * 1000)))
+        self._decide(now)
+
+    def _decide(self, now: float) -> None:
+        context = self._context
+        if self._busy or not self._current or now < self._began_at:
+            return
+        answers = {member: witness for at, member, witness in self._answers.values() if now - at < ANSWERS_KEPT_S}
+        answers[context.me] = self._testify(0)
+        waited_s = now - self._began_at
+        ours = (context.me, context.candidates, context.standbys)
+        verdict = decide(Poll(*ours, self.stored, answers, waited_s, self.handover, self.recover))
+        if isinstance(verdict, Claim):
+            self._claim(verdict)
+        else:
+            self._wait_for(verdict, now)
+
+    def _claim(self, claim: Claim) -> None:
+        def answered(landed: bool) -> None:
+            self._busy = self._current = False
+            if landed:
+                self._won(claim)
+
+        self._busy = True
+        self._context.records.swap(self._context.cell, self._value, stored_value(claim.record), answered, self._failed)
+
+    def _failed(self, reason: str) -> None:
+        now = self._context.clock.time()
+        self._busy = self._current = False
+        self._poll_at = now + POLL_S
+        self._wait_for(f"the record store does not answer ({reason})", now)
+
+    def _wait_for(self, reason: str, now: float) -> None:
+        self.waiting_for = reason
+        if reason and reason != self.explained and now - self._began_at > EXPLAIN_AFTER_S:
+            self.explained = reason
+            self._context.log(f"waiting: {reason}")

@@ -1,0 +1,131 @@
+"""One server's part in one cell, and every change between its roles.
+
+A server is a standby until it wins an election, and a primary until it learns of a later epoch. Safety never rests on
+time: a primary shows a token only when every listed standby has confirmed it, and only a listed process, or one that
+has merged the listed disks, can win the next epoch. A deposed primary therefore waits for ever on its successor.
+"""
+
+from typing import Protocol
+
+from draftcell.protocol import peer
+from draftcell.protocol.peer import Member, Piece, Record, Witness
+from draftcell.replication.claims import Claim
+from draftcell.replication.context import Context
+from draftcell.replication.election import Election
+from draftcell.replication.primary import Primary
+from draftcell.replication.standby import Standby
+
+HANDOVER_WITHIN_S = 1.0
+
+
+class Service(Protocol):
+    """What serves the phones while this server is the primary."""
+
+    def begin(self, primary: Primary) -> None: ...
+
+    def end(self) -> None: ...
+
+    def adopted(self, pieces: list[Piece]) -> None: ...
+
+    def expiring(self) -> None: ...
+
+
+class Replica:
+    def __init__(self, context: Context, service: Service) -> None:
+        self.context = context
+        self.role: Primary | Standby = Standby(context)
+        self.election: Election | None = None
+        self.adopted = service.adopted
+        self.expiring = service.expiring
+        self._service = service
+        self._handover_until = 0.0
+        self._closed = False
+
+    @property
+    def record(self) -> Record | None:
+        """The newest record that this server has seen, whether from a primary or from the store."""
+        known = self.context.copy.record
+        stored = self.election.stored if self.election else None
+        return stored if stored is not None and stored.newer_than(known) else known
+
+    @property
+    def spare(self) -> bool:
+        return self.election is not None and self.election.spare_since is not None
+
+    def close(self) -> None:
+        self._closed = True
+        self.deposed("the cell has left the fleet file")
+
+    def tick(self, now: float, elapsed_s: float) -> None:
+        role = self.role
+        if isinstance(role, Primary):
+            role.tick(now)
+            return
+        role.silent_s += elapsed_s
+        if not role.lost and now >= self._handover_until:
+            self.election = None
+            return
+        election = self.election = self.election or Election(self.context, self._testify, self._won)
+        election.tick(now)
+        copy, since = self.context.copy, election.spare_since
+        if since is not None and role.lost and copy.table.sessions and now - since > self.context.retention_s:
+            copy.discard()
+
+    def peer_lost(self, name: str) -> None:
+        self.role.peer_lost(name)
+
+    def receive(self, sender: Member, message: peer.PeerMessage) -> None:
+        role = self.role
+        if isinstance(message, peer.FromStandby):
+            if isinstance(role, Primary):
+                role.receive(sender, message)
+        elif isinstance(message, peer.FromPrimary):
+            self._from_primary(sender, message)
+        elif isinstance(message, peer.Canvass):
+            self.context.send(sender.name, self._testify(message.poll))
+        elif isinstance(message, Witness) and self.election is not None:
+            self.election.witnessed(sender, message)
+
+    def deposed(self, reason: str) -> None:
+        if isinstance(self.role, Primary):
+            self.context.log(f"no longer the primary: {reason}")
+            self.role.close()
+            self.role = Standby(self.context)
+            self._service.end()
+
+    def _from_primary(self, sender: Member, message: peer.FromPrimary) -> None:
+        context = self.context
+        if isinstance(self.role, Primary) and message.epoch > self.role.epoch:
+            self.deposed(f"{sender.name} leads epoch {message.epoch}")
+        role = self.role
+        if isinstance(role, Primary):
+            context.send(sender.name, peer.Decline(message.cell, message.epoch, message.sync, role.listing.record))
+        elif not isinstance(message, peer.Handover):
+            was_in_step, was_lost = role.in_step, role.lost
+            role.receive(sender, message)
+            if was_lost and not role.lost:
+                self.election = None
+            if role.in_step and not was_in_step:
+                context.log(f"standby of {sender.name} in epoch {message.epoch}: caught up")
+        elif role.follows(sender, message.epoch) and self.election is None:
+            now = context.clock.time()
+            self._handover_until = now + HANDOVER_WITHIN_S
+            reason = f"{sender.name} handed over, as {message.reason}"
+            self.election = Election(context, self._testify, self._won, reason)
+            self.election.tick(now)
+
+    def _testify(self, poll: int) -> Witness:
+        context = self.context
+        lost = isinstance(self.role, Standby) and self.role.lost
+        return Witness(context.cell, poll, context.copy.record, lost, context.copy.whole, context.condition())
+
+    def _won(self, claim: Claim) -> None:
+        known = self.context.copy.record
+        if self._closed or (known is not None and known.epoch >= claim.record.epoch):
+            return
+        self.deposed("it has won a later epoch")
+        self.context.log(f"primary in epoch {claim.record.epoch}: {claim.reason}")
+        self.election, self._handover_until = None, 0.0
+        self.role = Primary(self.context, claim.record, self)
+        self._service.begin(self.role)
+        self.role.tick(self.context.clock.time())

@@ -1,0 +1,119 @@
+"""A server that follows a primary: it merges and syncs what it is sent, and only then confirms."""
+
+from collections import deque
+
+from draftcell.protocol import peer
+from draftcell.protocol.peer import Member, Piece, Record
+from draftcell.replication.context import Context
+
+SILENCE_S = 0.8
+STALLED_S = 2.0  # with a disk this far behind, nothing more is taken on
+
+
+class Standby:
+    def __init__(self, context: Context) -> None:
+        self.in_step = False
+        self.silent_s = float("inf")  # counted in ticks, so that this process's own pauses are left out
+        self._context = context
+        self._copy = context.copy
+        self._following = (0, 0)  # epoch and sync
+        self._seq: int | None = None  # the last write taken; None outside a stream
+        self._replies: deque[tuple[int, str, peer.FromStandby]] = deque()
+        self._copy.on_synced = self._send_replies
+
+    @property
+    def lost(self) -> bool:
+        return self.silent_s > SILENCE_S
+
+    def peer_lost(self, name: str) -> None:
+        if self._copy.record is not None and self._copy.record.primary.name == name:
+            self.silent_s = float("inf")
+
+    def follows(self, sender: Member, epoch: int) -> bool:
+        record = self._copy.record
+        return record is not None and (record.epoch, record.primary) == (epoch, sender)
+
+    def receive(self, sender: Member, message: peer.Lead | peer.Compare | peer.Fill | peer.Write) -> None:
+        copy = self._copy
+        if isinstance(message, peer.Lead) and (copy.record is None or message.epoch > copy.record.epoch):
+            copy.record = message.record
+        if not self.follows(sender, message.epoch):
+            self._decline(sender, message)
+            return
+        if isinstance(message, peer.Lead | peer.Write):
+            self._heard(message.record, message.deaf)
+        attempt = (message.epoch, message.sync)
+        if attempt < self._following or copy.stalled_s(self._context.clock.time()) > STALLED_S:
+            return
+        if isinstance(message, peer.Lead):
+            if attempt > self._following:
+                self._following, self._seq, self.in_step = attempt, None, False
+            self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition()))
+        elif attempt != self._following or not self._take(sender, message):
+            self._seq, self.in_step = None, False
+            self._decline(sender, message)
+
+    def _heard(self, record: Record, deaf: bool) -> None:
+        if record.newer_than(self._copy.record):
+            self._copy.record = record
+        if not deaf:
+            self.silent_s = 0.0
+
+    def _take(self, sender: Member, message: peer.Compare | peer.Fill | peer.Write) -> bool:
+        """False if something before this message went missing."""
+        if isinstance(message, peer.Write):
+            return self._write(sender, message)
+        if isinstance(message, peer.Fill):
+            return self._fill(sender, message)
+        table = self._copy.table
+        self._seq = message.seq
+        sums = table.sums()
+        seconds = {second for second in sums.keys() | message.sums if sums.get(second) != message.sums.get(second)}
+        sessions = {s.id: (len(s.tokens), s.touched) for s in table.sessions.values() if s.touched in seconds}
+        epoch, sync = self._following
+        standing = (self._copy.whole, table.clock, table.mark)
+        self._reply(sender, [], peer.Holdings(message.cell, epoch, sync, *standing, sorted(seconds), sessions))
+        return True
+
+    def _write(self, sender: Member, write: peer.Write) -> bool:
+        if self._seq != write.seq - 1:
+            return False
+        self._seq = write.seq
+        table = self._copy.table
+        table.clock = max(table.clock, write.clock)
+        merged = [piece for piece in write.pieces if table.merge(piece)]
+        if write.in_step:
+            if len(merged) < len(write.pieces):
+                self._copy.save(merged)
+                return False
+            # Before this, a session here may look expired only because its news is still to come.
+            table.expire(write.mark)
+            self.in_step = self._copy.whole = True
+        confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, self._context.condition())
+        self._reply(sender, merged, confirm)
+        return True
+
+    def _fill(self, sender: Member, fill: peer.Fill) -> bool:
+        table = self._copy.table
+        if self._seq != fill.seq:
+            return False
+        table.clock = max([table.clock, *(piece.touched for piece in fill.pieces)])
+        merged = [piece for piece in fill.pieces if table.merge(piece)]
+        if len(merged) < len(fill.pieces):
+            self._copy.save(merged)
+            return False
+        extras = [table.sessions[session_id].piece(start) for session_id, start in fill.wanted]
+        self._reply(sender, merged, peer.Filled(fill.cell, fill.epoch, fill.sync, extras))
+        return True
+
+    def _decline(self, sender: Member, message: peer.Step) -> None:
+        self._context.send(sender.name, peer.Decline(message.cell, message.epoch, message.sync, self._copy.record))
+
+    def _reply(self, primary: Member, pieces: list[Piece], message: peer.FromStandby) -> None:
+        self._replies.append((self._copy.save(pieces), primary.name, message))
+        self._send_replies()
+
+    def _send_replies(self) -> None:
+        while self._replies and self._replies[0][0] <= self._copy.synced:
+            _, name, message = self._replies.popleft()
+            self._context.send(name, message)

@@ -1,0 +1,63 @@
+"""Whether a request may have a seat."""
+
+import zlib
+from collections.abc import Callable
+
+from draftcell.protocol import limits
+from draftcell.protocol.phone import Request
+
+RETRY_S = 1.0
+RETRY_RESUME_S = 0.25
+LINE_KEPT_S = 1.5  # a refused phone counts as waiting for this long
+REQUEST_COST_S = 0.04  # each request uses up some of its phone's allowance, since the cell must store it
+PROMPT_BYTES_PER_S = 40_000
+BURST_S = 5.0
+
+Refusal = tuple[float, str]  # when to retry, and why
+
+
+def objection(request: Request) -> str:
+    if len(request.prompt.encode()) > limits.MAX_PROMPT_BYTES:
+        return f"a prompt may have {limits.MAX_PROMPT_BYTES} bytes at most"
+    if not 1 <= request.max_tokens <= limits.MAX_REPLY_TOKENS:
+        return f"max_tokens must be from 1 to {limits.MAX_REPLY_TOKENS}"
+    return ""
+
+
+class Admission:
+    """Sessions that resume go ahead of new ones. While a cell is full, its phones take turns at the seats."""
+
+    def __init__(self, most_seats: Callable[[], int]) -> None:
+        self._most_seats = most_seats
+        self._busy_until: dict[str, float] = {}
+        self._resuming: dict[str, float] = {}
+        self._line_until = 0.0
+
+    def forget(self, now: float) -> None:
+        self._busy_until = {phone: until for phone, until in self._busy_until.items() if until > now}
+        self._resuming = {phone: until for phone, until in self._resuming.items() if until > now}
+
+    def pace(self, phone: str, prompt_bytes: int, now: float) -> Refusal | None:
+        until = max(self._busy_until.get(phone, now), now)
+        if until - now > BURST_S:
+            return until - now - BURST_S + REQUEST_COST_S, "this phone is asking too often"
+        self._busy_until[phone] = until + REQUEST_COST_S + prompt_bytes / PROMPT_BYTES_PER_S
+        return None
+
+    def resume(self, phone: str, others: int, now: float) -> Refusal | None:
+        """For a phone without a seat. `others` is the number of seats that other phones hold."""
+        if others >= self._most_seats():
+            self._resuming[phone] = now + LINE_KEPT_S
+            return RETRY_RESUME_S, "the cell is full; the next free seat is for sessions that resume"
+        self._resuming.pop(phone, None)
+        return None
+
+    def ask(self, phone: str, seated: bool, others: int, now: float) -> Refusal | None:
+        self._resuming.pop(phone, None)
+        free = self._most_seats() - others - len(self._resuming)
+        if free > (seated and now < self._line_until):
+            return None
+        if not seated:
+            self._line_until = now + LINE_KEPT_S
+        spread = zlib.crc32(f"{phone} {now}".encode()) / 2**32  # so that a refused crowd does not return as one
+        return RETRY_S * (0.5 + spread), "the cell is full"

@@ -1,0 +1,110 @@
+"""A phone's link to this server: who it is, and the limits that it is held to."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+import msgspec
+
+from draftcell.ports import Clock, Link
+from draftcell.protocol import limits
+from draftcell.protocol.phone import DENIED, VERSION, FromPhone, Hello, from_phone
+
+
+class Host(Protocol):
+    """The cell that a caller has said hello to."""
+
+    def arrived(self, caller: "Caller") -> None: ...
+
+    def heard(self, caller: "Caller", message: FromPhone, size: int, now: float) -> None: ...
+
+    def departed(self, caller: "Caller") -> None: ...
+
+
+class Door:
+    """Lets phones in. A link that has not said hello is a stranger, and strangers are few and short-lived."""
+
+    def __init__(
+        self, clock: Clock, identify: Callable[[str], str | None], tokenizer: int, find: Callable[[int], Host | None]
+    ) -> None:
+        self.clock = clock
+        self.strangers: dict[Caller, float] = {}
+        self._identify = identify
+        self._tokenizer = tokenizer
+        self._find = find
+
+    def accept(self, link: Link) -> "Caller":
+        if len(self.strangers) >= limits.MAX_STRANGERS:
+            next(iter(self.strangers)).close("too many connections have not said hello")
+        caller = Caller(self, link)
+        self.strangers[caller] = self.clock.time()
+        return caller
+
+    def tick(self, now: float) -> None:
+        while self.strangers:
+            caller, since = next(iter(self.strangers.items()))
+            if now - since < limits.HELLO_WITHIN_S:
+                break
+            caller.close(f"no hello within {limits.HELLO_WITHIN_S:.0f} s")
+
+    def greet(self, caller: "Caller", hello: Hello) -> None:
+        host = self._find(hello.cell)
+        if hello.version != VERSION:
+            caller.close(f"{DENIED}this server speaks version {VERSION} of the protocol")
+        elif (phone := self._identify(hello.credential)) is None:
+            caller.close(f"{DENIED}the token is missing, expired or not signed by this operator")
+        elif hello.tokenizer not in (0, self._tokenizer):
+            caller.close(f"{DENIED}the drafter's tokenizer is not the one that this server's model uses")
+        elif host is None:
+            caller.close(f"this server does not hold cell {hello.cell}")
+        else:
+            del self.strangers[caller]
+            caller.phone, caller.host = phone, host
+            host.arrived(caller)
+
+
+class Caller:
+    __slots__ = ("_allowance", "_counted_at", "_door", "_link", "host", "phone", "quiet")
+
+    def __init__(self, door: Door, link: Link) -> None:
+        self.phone = ""
+        self.host: Host | None = None
+        self.quiet = False  # nothing has been sent since the last round of heartbeats
+        self._door = door
+        self._link: Link | None = link
+        self._allowance = float(limits.MESSAGE_BURST)
+        self._counted_at = door.clock.time()
+
+    def send(self, data: bytes) -> None:
+        if self._link is not None:
+            self.quiet = False
+            self._link.send(data)
+
+    def close(self, reason: str) -> None:
+        if self._link is not None:
+            self._link.close(reason)
+            self.closed(reason)
+
+    def received(self, data: bytes) -> None:
+        now = self._door.clock.time()
+        allowance = min(self._allowance + (now - self._counted_at) * limits.MESSAGES_PER_S, limits.MESSAGE_BURST) - 1
+        self._allowance, self._counted_at = allowance, now
+        if allowance < 0:
+            self.close(f"a phone may send {limits.MESSAGES_PER_S} messages a second at most")
+            return
+        try:
+            message = from_phone.decode(data)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            self.close(f"malformed message: {error}")
+            return
+        if self.host is not None:
+            self.host.heard(self, message, len(data), now)
+        elif isinstance(message, Hello):
+            self._door.greet(self, message)
+        else:
+            self.close("the first message must be hello")
+
+    def closed(self, reason: str) -> None:
+        host, self.host, self._link = self.host, None, None
+        self._door.strangers.pop(self, None)
+        if host is not None:
+            host.departed(self)

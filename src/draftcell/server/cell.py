@@ -1,0 +1,181 @@
+"""One cell on one server: its phones' links, its replica, and the service while this server is the primary."""
+
+import math
+from collections import deque
+
+from draftcell.protocol import peer
+from draftcell.protocol.admin import CellStatus, Role
+from draftcell.protocol.limits import LINKS_PER_PHONE, STATUS_EVERY_S
+from draftcell.protocol.peer import Condition, Member, Piece
+from draftcell.protocol.phone import FromPhone, Status, encode
+from draftcell.replication.context import Context
+from draftcell.replication.primary import Primary
+from draftcell.replication.replica import Replica
+from draftcell.server.callers import Caller
+from draftcell.server.handover import successor
+from draftcell.server.service import STALLED_DISK_S, Premises, Service
+from draftcell.settings import CellSettings
+
+HANDOVER_EVERY_S = 0.3
+
+
+class Cell:
+    def __init__(self, settings: CellSettings, context: Context, premises: Premises) -> None:
+        self.settings = settings
+        self.context = context
+        self.replica = Replica(context, self)
+        self.service: Service | None = None
+        self.callers: dict[str, list[Caller]] = {}
+        self._premises = premises
+        self._standing: tuple[peer.Record | None, bool] = (None, False)
+        self._status = self._encode_status()
+        self._beat: deque[Caller] = deque()  # those still to be looked at in this round of heartbeats
+        self._beat_ends_at = self._handover_at = 0.0
+
+    def close(self) -> None:
+        self.replica.close()
+        for caller in self._links():
+            caller.close(f"this server no longer holds cell {self.settings.id}")
+
+    def tick(self, now: float, elapsed_s: float) -> None:
+        self.replica.tick(now, elapsed_s)
+        if (service := self.service) is not None:
+            service.tick(now, elapsed_s)
+            if now >= self._handover_at:
+                self._handover_at = now + HANDOVER_EVERY_S / 3
+                choice = successor(service.primary, now, self.settings.home, self.condition(), service.trouble(now))
+                if choice is not None:
+                    self._handover_at = now + HANDOVER_EVERY_S
+                    service.primary.hand_over(*choice)
+        standing = (self.replica.record, self.serving)
+        if standing != self._standing:
+            self._standing = standing
+            self.announce()
+        if self.callers:
+            self._heartbeat(now, elapsed_s)
+
+    @property
+    def serving(self) -> bool:
+        return self.service is not None and self.service.reception.open
+
+    def announce(self) -> None:
+        """Tell every phone who leads. A new primary speaks first, on the links that phones keep spare."""
+        before, self._status = self._status, self._encode_status()
+        if self._status != before:
+            for caller in self._links():
+                caller.send(self._status)
+
+    def condition(self) -> Condition:
+        premises, now = self._premises, self.context.clock.time()
+        station = premises.station
+        healthy = station.measured and not station.hung(now) and self.context.copy.stalled_s(now) < STALLED_DISK_S
+        return Condition(healthy, premises.draining, premises.seats(), len(self.callers))
+
+    def status(self) -> CellStatus:
+        replica, record, service = self.replica, self.replica.record, self.service
+        role: Role = "spare" if replica.spare else "catching up"
+        waiting_for = replica.election.waiting_for if replica.election else ""
+        standbys = []
+        if isinstance(replica.role, Primary):
+            role, primary = "primary", replica.role
+            followers = [(member, primary.crew.of(member)) for member in primary.listing.record.standbys]
+            standbys = [member.name for member, follower in followers if follower and follower.confirming]
+            if not self.serving:
+                awaited = ", ".join(member.name for member in primary.listing.bound if member.name not in standbys)
+                waiting_for = f"a standby in step; {awaited} is not" if awaited else "its own disk or verifier"
+                waiting_for += f"; the record store: {primary.listing.trouble}" if primary.listing.trouble else ""
+        elif replica.role.in_step and not replica.spare:
+            role = "standby"
+        return CellStatus(
+            cell=self.settings.id,
+            role=role,
+            epoch=record.epoch if record else 0,
+            serving=self.serving,
+            primary=record.primary.name if record else None,
+            standbys=standbys,
+            waiting_for=waiting_for,
+            phones=len(service.desk.seats) if service else 0,
+            sessions=len(self.context.copy.table.sessions),
+            goodput_tokens_s=service.goodput_tokens_s() if service else 0.0,
+        )
+
+    # From the other servers.
+
+    def receive(self, sender: Member, message: peer.PeerMessage) -> None:
+        service, now = self.service, self.context.clock.time()
+        if isinstance(message, peer.Fetch):
+            session = self.context.copy.table.sessions.get(message.session)
+            piece = session.piece(0) if session is not None and session.head.phone == message.phone else None
+            answer = peer.Fetched(message.for_cell, message.session, message.phone, piece, self.serving)
+            self.context.send(sender.name, answer)
+        elif service is not None and isinstance(message, peer.Offer):
+            service.borrower.offered(sender.name, message, now)
+        elif service is not None and isinstance(message, peer.Lent):
+            service.borrower.lent(message, now)
+        elif service is not None and isinstance(message, peer.Fetched):
+            service.reception.fetched(message, now)
+        else:
+            self.replica.receive(sender, message)
+
+    # From the phones.
+
+    def arrived(self, caller: Caller) -> None:
+        links = self.callers.setdefault(caller.phone, [])
+        links.append(caller)
+        if len(links) > LINKS_PER_PHONE:
+            links[0].close(f"a phone may have {LINKS_PER_PHONE} links to one server at most")
+        caller.send(self._status)
+
+    def heard(self, caller: Caller, message: FromPhone, size: int, now: float) -> None:
+        if (service := self.service) is not None:
+            service.heard_at = now
+            service.reception.heard(caller, message, size, now)
+            self._premises.station.wake()
+
+    def departed(self, caller: Caller) -> None:
+        links = self.callers[caller.phone]
+        links.remove(caller)
+        if not links:
+            del self.callers[caller.phone]
+        if self.service is not None:
+            self.service.reception.departed(caller, self.context.clock.time())
+
+    # From the replica.
+
+    def begin(self, primary: Primary) -> None:
+        self.service = Service(self.context, self.settings, self._premises, primary)
+
+    def end(self) -> None:
+        if self.service is not None:
+            self.service.close()
+            self.service = None
+
+    def adopted(self, pieces: list[Piece]) -> None:
+        if self.service is not None:
+            self.service.reception.adopted(pieces, self.context.clock.time())
+
+    def expiring(self) -> None:
+        if self.service is not None:
+            self.service.reception.touch_seated()
+
+    def _links(self) -> list[Caller]:
+        return [caller for links in self.callers.values() for caller in links]
+
+    def _encode_status(self) -> bytes:
+        fleet, record = self._premises.fleet, self.replica.record
+        names = record.names if record else self.context.candidates[: fleet.standbys + 1]
+        servers = [fleet.phone_url(server) for server in map(fleet.server, names) if server is not None]
+        return encode(Status(record.epoch if record else 0, self.serving, servers, self.settings.bytes_per_draft_token))
+
+    def _heartbeat(self, now: float, elapsed_s: float) -> None:
+        """Visit every link twice a second, a few at each tick, and speak on those that have stayed quiet."""
+        if not self._beat and now >= self._beat_ends_at:
+            self._beat.extend(self._links())
+            self._beat_ends_at = now + STATUS_EVERY_S / 2
+        part = elapsed_s / max(self._beat_ends_at - now, elapsed_s, 1e-6)
+        for _ in range(math.ceil(len(self._beat) * part)):
+            caller = self._beat.popleft()
+            if caller.quiet:
+                caller.send(self._status)
+            else:
+                caller.quiet = True

@@ -1,0 +1,165 @@
+"""The running sessions of a cell that this server leads: drafts come in, sequences go to a batch, acks go out."""
+
+from functools import partial
+
+from draftcell.control.base import Controller, Outcome, Room
+from draftcell.errors import BrokenPromiseError
+from draftcell.models.base import Job, Verdict, Verifier
+from draftcell.protocol.limits import SEAT_KEPT_S
+from draftcell.protocol.phone import Ack, Admit, Draft, Finish, Order, stamp
+from draftcell.replication.primary import Primary
+from draftcell.server.outbox import Outbox
+from draftcell.server.seats import Seat, Seats
+from draftcell.sessions.drafts import Chain
+from draftcell.sessions.table import Session, Table
+
+LINGER_S = 0.5  # a share outlasts its reply, since the last ack has still to reach the phone
+UNSAVED_S = 1.0  # with a write held this long, more batches would only pile up
+
+Turn = tuple[Seat, Job]
+
+
+class Desk:
+    def __init__(
+        self, primary: Primary, table: Table, controller: Controller, seats: Seats, outbox: Outbox, verifier: Verifier
+    ) -> None:
+        self.primary = primary
+        self.controller = controller
+        self.seats = seats
+        self.outbox = outbox
+        self.running = 0  # sessions
+        self.tokens = 0  # acknowledged in this epoch
+        self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
+        self._table = table
+        self._verifier = verifier
+        self._committed = 0
+
+    def start(self, seat: Seat, session: Session, now: float, waited_s: float) -> None:
+        """Admit the session, show the phone all that it lacks, and give it turns."""
+        caller = seat.caller
+        if caller is None:
+            return
+        self.stop(seat, now)
+        seat.session, seat.chain = session, Chain()
+        self.touch(session)
+        order = Order()
+        if session.finish:
+            self._linger(seat)
+        else:
+            seat.running = True
+            self.running += 1
+            remaining = session.head.request.max_tokens - len(session.tokens)
+            order = self.controller.start(seat.number, now, remaining, waited_s)
+        tokens = session.tokens[seat.sent :].tolist()
+        self.outbox.post(caller, Admit(seat.ticket, session.id))
+        self.outbox.post(caller, Ack(seat.ticket, seat.sent, tokens, session.finish, stamp(now), order))
+        seat.sent = len(session.tokens)
+
+    def stop(self, seat: Seat, now: float) -> None:
+        seat.job = None
+        if seat.running:
+            seat.running = False
+            self.running -= 1
+            self.controller.stop(seat.number, now)
+
+    def touch(self, session: Session) -> None:
+        session.touched = self._table.clock
+        self.outbox.pieces.append(session.piece(len(session.tokens)))
+
+    def drafted(self, seat: Seat, draft: Draft, size: int, now: float) -> None:
+        if seat.running and seat.session is not None:
+            seat.chain.add(draft, seat.session.tokens)
+            self.controller.drafted(seat.number, now, len(seat.chain.held), draft, size)
+
+    def ready(self, now: float) -> int:
+        primary = self.primary
+        if not self.running or not primary.serving(now) or primary.held_s(now) > UNSAVED_S:
+            return 0
+        return self.controller.ready(now)
+
+    def take(self, now: float, room: Room) -> list[Turn]:
+        turns = []
+        by_number = self.seats.by_number
+        for number, length in self.controller.pick(now, room):
+            seat = by_number[number]
+            session = seat.session
+            if session is None or not seat.running or seat.job is not None:
+                raise BrokenPromiseError("the controller picked a seat that cannot have a turn")
+            request, position = session.head.request, len(session.tokens)
+            draft = seat.chain.held[: min(length, request.max_tokens - position - 1)]
+            job = seat.job = Job(session.id, request, session.tokens, position, draft)
+            turns.append((seat, job))
+        return turns
+
+    def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict]) -> None:
+        """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""
+        outcomes, gains, empty = [], [], turns[len(verdicts) :]
+        clock, pieces = self._table.clock, self.outbox.pieces
+        for (seat, job), verdict in zip(turns, verdicts, strict=False):
+            session, tokens = seat.session, verdict.tokens
+            if seat.job is not job or session is None:
+                continue  # the session has moved on without this turn
+            if not tokens:
+                empty.append((seat, job))
+                continue
+            if job.position != len(session.tokens) or session.finish:
+                raise BrokenPromiseError(f"position {job.position} of session {session.id.hex()} is already committed")
+            seat.job = None
+            session.tokens.extend(tokens)
+            session.finish, session.touched = verdict.finish, clock
+            pieces.append(session.piece(job.position))
+            seat.chain.committed(tokens)
+            seat.sent += len(tokens)
+            self._committed += len(tokens)
+            remaining = 0 if verdict.finish else job.request.max_tokens - seat.sent
+            outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), len(seat.chain.held), remaining))
+            gains.append((seat, job, verdict))
+        if outcomes:
+            self._acknowledge(now, gains, self.controller.verified(now, outcomes))
+        if empty:
+            self._give_back(now, empty)
+
+    def save(self, now: float) -> None:
+        """Start the write that releases the acks, and any orders that do not wait for one."""
+        for number, order in self.controller.orders(now):
+            seat = self.seats.by_number[number]
+            if seat.running and seat.caller is not None:
+                self.outbox.messages.append(
+                    (seat.caller, Ack(seat.ticket, seat.sent, [], Finish.NOT_YET, stamp(now), order))
+                )
+        if self._committed:
+            self.outbox.afterwards.append(partial(self._count, self._committed))
+            self._committed = 0
+        self.outbox.flush()
+
+    def _acknowledge(self, now: float, gains: list[tuple[Seat, Job, Verdict]], orders: list[Order]) -> None:
+        messages, at = self.outbox.messages, stamp(now)
+        for (seat, job, verdict), order in zip(gains, orders, strict=True):
+            if seat.caller is not None:
+                messages.append(
+                    (seat.caller, Ack(seat.ticket, job.position, verdict.tokens, verdict.finish, at, order))
+                )
+            if verdict.finish:
+                self.stop(seat, now)
+                self._linger(seat)
+                self._verifier.forget(job.session)
+
+    def _give_back(self, now: float, turns: list[Turn]) -> None:
+        seats = [seat for seat, job in turns if seat.job is job]
+        for seat in seats:
+            seat.job = None
+        if seats:
+            self.controller.returned([seat.number for seat in seats], now)
+
+    def _linger(self, seat: Seat) -> None:
+        session = seat.session
+
+        def shown() -> None:
+            if seat.session is session:
+                seat.until = self.seats.served_s + LINGER_S
+
+        seat.until = self.seats.served_s + SEAT_KEPT_S
+        self.outbox.afterwards.append(shown)
+
+    def _count(self, tokens: int) -> None:
+        self.tokens += tokens

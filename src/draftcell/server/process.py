@@ -1,0 +1,148 @@
+"""The server process: real sockets, disk and signals around a node."""
+
+import asyncio
+import contextlib
+import gc
+import os
+import secrets
+import signal
+import sys
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from aiohttp import web
+
+from draftcell.errors import UserError
+from draftcell.history import History
+from draftcell.models.load import load_verifier
+from draftcell.net.clock import RealClock
+from draftcell.net.credentials import Credentials
+from draftcell.net.tls import client_context, server_context
+from draftcell.net.websocket import WebSocketNetwork, listen
+from draftcell.ports import Link, Network, Receiver
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
+from draftcell.replication.context import logger
+from draftcell.server.admin import admin_app
+from draftcell.server.node import Node
+from draftcell.settings import Fleet, load_fleet
+from draftcell.storage.folder import DataFolder
+from draftcell.storage.records import open_records
+
+DIAL_WITHIN_S = 2.0
+DRAIN_WITHIN_S = 25.0
+
+
+@dataclass(frozen=True)
+class Launch:
+    fleet_file: Path
+    name: str
+    data: Path
+    listen: str | None = None
+    history: Path | None = None
+    via: dict[str, str] = field(default_factory=dict)  # peer's name to host:port
+
+
+class Detour:
+    """A network that reaches some URLs at other addresses."""
+
+    def __init__(self, network: Network, urls: dict[str, str]) -> None:
+        self._network = network
+        self._urls = urls
+
+    def dial(self, url: str, receiver: Receiver) -> Link:
+        return self._network.dial(self._urls.get(url, url), receiver)
+
+
+async def run_server(launch: Launch) -> None:
+    fleet = load_fleet(launch.fleet_file)
+    server = fleet.server(launch.name)
+    if server is None:
+        names = ", ".join(server.name for server in fleet.servers)
+        raise UserError(f"{launch.fleet_file}: servers: none is named {launch.name}; the names are {names}")
+    host, credentials, tls = launch.listen or server.host, Credentials(fleet.secret_file), server_context(fleet.tls)
+    credentials.check_listening(host)
+    asyncio.get_running_loop().set_exception_handler(_crash)
+    async with contextlib.AsyncExitStack() as stack:
+        node = _build_node(launch, fleet, credentials, stack)
+        admin = web.AppRunner(admin_app(node, credentials), access_log=None, shutdown_timeout=0.5)
+        await admin.setup()
+        stack.push_async_callback(admin.cleanup)
+        padding = max((cell.bytes_per_draft_token for cell in fleet.cells), default=0)
+        most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * padding
+        is_peer = partial(credentials.allows, "peer")
+        try:
+            stack.callback((await listen(host, server.peer_port, node.accept_peer, tls=tls, authorized=is_peer)).close)
+            stack.callback((await listen(host, server.port, node.accept_phone, tls=tls, most_bytes=most_bytes)).close)
+            await web.TCPSite(admin, host, server.admin_port, ssl_context=tls).start()
+        except OSError as error:
+            raise UserError(f"cannot listen on {host}: {error}") from error
+        logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
+        _tune_interpreter()
+        await _until_stopped(node, launch.fleet_file)
+
+
+def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, stack: contextlib.AsyncExitStack) -> Node:
+    clock = RealClock()
+    disk = DataFolder(launch.data)
+    stack.callback(disk.close)
+    records = open_records(fleet.records)
+    stack.push_async_callback(records.close)
+    headers = credentials.headers("peer", launch.name)
+    detours = {fleet.peer_url(s): fleet.url(launch.via[s.name]) for s in fleet.servers if s.name in launch.via}
+    network = Detour(WebSocketNetwork(client_context(fleet.tls), headers, within_s=DIAL_WITHIN_S), detours)
+    on_batch = None
+    if launch.history is not None:
+        number = [server.name for server in fleet.servers].index(launch.name)
+        on_batch = partial(_record_batch, History(launch.history), number)
+    verifier = load_verifier(fleet.model, clock)
+    start = secrets.randbits(48) + 1
+    return Node(launch.name, start, fleet, clock, network, disk, records, verifier, credentials, on_batch)
+
+
+def _record_batch(history: History, server: int, start: float, end: float, sequences: int, drafted: int) -> None:
+    history.add(start, "batch", server=server, end=end, sequences=sequences, drafted=drafted)
+    history.flush()
+
+
+def _tune_interpreter() -> None:
+    sys.setswitchinterval(0.0005)  # the disk's thread is on every ack's path
+    gc.freeze()
+    gc.set_threshold(20_000, 50, 100)
+
+
+def _crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """An error in the core may have left its state half changed. A restart is safe, and going on is not."""
+    error = context.get("exception")
+    if error is None or isinstance(error, OSError):
+        logger.debug("%s", context["message"])
+        return
+    logger.critical("stopping after an internal error", exc_info=error)
+    os._exit(70)
+
+
+async def _until_stopped(node: Node, fleet_file: Path) -> None:
+    """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once."""
+    loop, stop = asyncio.get_running_loop(), asyncio.Event()
+    deadline = float("inf")
+
+    def reload() -> None:
+        try:
+            node.reload(load_fleet(fleet_file))
+        except UserError as error:
+            logger.error("%s: %s", node.me.name, error)
+
+    def drain() -> None:
+        nonlocal deadline
+        if deadline < float("inf"):
+            stop.set()
+        deadline = loop.time() + DRAIN_WITHIN_S
+        node.drain()
+
+    loop.add_signal_handler(signal.SIGHUP, reload)
+    loop.add_signal_handler(signal.SIGTERM, drain)
+    loop.add_signal_handler(signal.SIGINT, stop.set)
+    while not stop.is_set() and loop.time() < deadline and not (deadline < float("inf") and node.drained()):
+        await asyncio.sleep(0.05)
+    logger.info("%s: stopped", node.me.name)

@@ -1,0 +1,219 @@
+"""A primary's answers to asks and resumes, and the life of the seats that they take."""
+
+from collections.abc import Callable
+
+from draftcell.models.base import Verifier
+from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
+from draftcell.protocol.peer import Fetched, Head, Piece
+from draftcell.protocol.phone import Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode, session_id
+from draftcell.server.admission import Admission, Refusal, objection
+from draftcell.server.callers import Caller
+from draftcell.server.desk import LINGER_S, Desk
+from draftcell.server.seats import Seat
+from draftcell.server.visits import Visits
+from draftcell.sessions.table import Session, Table
+
+REVIEW_EVERY_S = 0.1
+SHAPER_WITHIN_S = 1.0  # after that, a session starts although its share is not known to be in force
+JUST_FINISHED_S = 2  # the last ack of such a reply may have been lost with the old primary
+LONGEST_CLAIMED_WAIT_S = 5.0
+
+
+class Reception:
+    def __init__(
+        self, desk: Desk, table: Table, verifier: Verifier, visits: Visits, most_seats: Callable[[], int]
+    ) -> None:
+        self.open = False  # the primary has been confirmed, and is taking requests
+        self.refusals = 0
+        self._desk = desk
+        self._seats = desk.seats
+        self._table = table
+        self._verifier = verifier
+        self._visits = visits
+        self._admission = Admission(most_seats)
+        self._deferred: dict[Caller, Ask | Resume] = {}
+        self._unshared: dict[Seat, tuple[Session, float, float]] = {}  # waiting for the shaper, and since when
+        self._inherited = False
+        self._review_at = 0.0
+
+    def heard(self, caller: Caller, message: FromPhone, size: int, now: float) -> None:
+        seat = self._seats.by_phone.get(caller.phone)
+        if seat is not None and seat.caller is not caller:
+            seat = None
+        if seat is not None and seat.running:
+            seat.until = self._seats.served_s + SEAT_KEPT_S
+        if isinstance(message, Draft):
+            if seat is not None:
+                self._desk.drafted(seat, message, size, now)
+        elif isinstance(message, Ask | Resume):
+            self._visits.cancel(caller)
+            if self.open:
+                self._request(caller, message, now)
+            else:
+                self._deferred[caller] = message
+        elif isinstance(message, Leave):
+            self._withdraw(caller)
+            if seat is not None:
+                self._vacate(seat, now)
+                seat.until = self._seats.served_s + LINGER_S
+
+    def departed(self, caller: Caller, now: float) -> None:
+        self._withdraw(caller)
+        seat = self._seats.by_phone.get(caller.phone)
+        if seat is not None and seat.caller is caller:
+            if seat.running:
+                seat.lost_at = now
+            self._vacate(seat, now)
+
+    def tick(self, now: float, elapsed_s: float, serving: bool) -> None:
+        self.open = serving
+        if not serving:
+            return
+        seats = self._seats
+        if not self._inherited:
+            self._inherit(now)
+        seats.served_s += elapsed_s
+        seats.table.tick(now)
+        deferred, self._deferred = self._deferred, {}
+        for caller, message in deferred.items():
+            self._request(caller, message, now)
+        self.start_shared(now)
+        for caller, resume in self._visits.overdue(now):
+            self._refuse(caller, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"))
+        if now >= self._review_at:
+            self._review_at = now + REVIEW_EVERY_S
+            self._admission.forget(now)
+            for seat in seats.review(now):
+                if seat.running and seat.caller is not None:
+                    self._refuse(seat.caller, seat.ticket, (0, "the phone was silent, and its seat was freed"))
+                self._free(seat, now)
+        seats.follow_controller(now)
+
+    def start_shared(self, now: float) -> None:
+        """Start the sessions whose shares are in force, so that no admitted phone is without one."""
+        for seat, (session, since, waited_s) in list(self._unshared.items()):
+            if seat.share_serial <= self._seats.table.applied or now - since > SHAPER_WITHIN_S:
+                del self._unshared[seat]
+                self._desk.start(seat, session, now, waited_s + now - since)
+
+    def adopted(self, pieces: list[Piece], now: float) -> None:
+        for session in filter(None, (self._table.sessions.get(piece.session) for piece in pieces)):
+            seat = self._seats.by_phone.get(session.head.phone)
+            if seat is not None and seat.running and seat.session is session and seat.sent < len(session.tokens):
+                self._desk.start(seat, session, now, 0.0)
+
+    def touch_seated(self) -> None:
+        for seat in self._seats.by_phone.values():
+            if seat.session is not None and seat.session.touched < self._table.clock - JUST_FINISHED_S:
+                self._desk.touch(seat.session)
+        self._desk.outbox.flush()
+
+    def fetched(self, answer: Fetched, now: float) -> None:
+        """The rider's old cell has answered. Only what that cell saved is taken, never the phone's word."""
+        settled = self._visits.answered(answer)
+        if settled is None:
+            return
+        caller, resume, piece = settled
+        if piece is not None:
+            piece.touched = self._table.clock
+            self._table.merge(piece)
+            self._desk.outbox.pieces.append(piece)
+            self.adopted([piece], now)
+        self._resume(caller, resume, now, may_fetch=False)
+
+    def _inherit(self, now: float) -> None:
+        """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""
+        self._inherited = True
+        clock, seats = self._table.clock, self._seats
+        recent = [
+            session
+            for session in self._table.sessions.values()
+            if session.touched >= clock - (JUST_FINISHED_S if session.finish else SEAT_KEPT_S)
+        ]
+        for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
+            if session.head.phone not in seats.by_phone and len(seats) < MAX_SEATS:
+                seat = seats.reserve(session.head.phone, now, SEAT_KEPT_S / 2 if session.finish else SEAT_KEPT_S)
+                seat.lost_at, seat.share_serial = now, seats.table.serial + 1
+        seats.review(now)
+
+    def _request(self, caller: Caller, message: Ask | Resume, now: float) -> None:
+        prompt_bytes = len(message.request.prompt) if isinstance(message, Ask) else 0
+        if refusal := self._admission.pace(caller.phone, prompt_bytes, now):
+            self._refuse(caller, message.ticket, refusal)
+        elif isinstance(message, Ask):
+            self._ask(caller, message, now)
+        else:
+            self._resume(caller, message, now, may_fetch=True)
+
+    def _ask(self, caller: Caller, ask: Ask, now: float) -> None:
+        if reason := objection(ask.request) or self._verifier.objection(ask.request):
+            caller.send(encode(Error(ask.ticket, "bad_request", reason)))
+            return
+        name = session_id(caller.phone, ask.request)
+        if name in self._table.sessions:
+            self._resume(caller, Resume(ask.ticket, name, 0), now, may_fetch=False)
+            return
+        seat = self._seats.by_phone.get(caller.phone)
+        others = len(self._seats) - (seat is not None)
+        if refusal := self._admission.ask(caller.phone, seat is not None, others, now):
+            if seat is not None and not seat.running:
+                self._free(seat, now)
+            self._refuse(caller, ask.ticket, refusal)
+            return
+        session = self._table.open(name, Head(caller.phone, ask.request))
+        self._seat(caller, Resume(ask.ticket, name, 0), session, now)
+
+    def _resume(self, caller: Caller, resume: Resume, now: float, may_fetch: bool) -> None:
+        session = self._table.sessions.get(resume.session)
+        if session is not None and session.head.phone != caller.phone:
+            session = None
+        if session is not None and resume.position <= len(session.tokens):
+            seated = caller.phone in self._seats.by_phone
+            if not seated and (refusal := self._admission.resume(caller.phone, len(self._seats), now)):
+                self._refuse(caller, resume.ticket, refusal)
+            else:
+                self._seat(caller, resume, session, now)
+        elif may_fetch and self._visits.fetch(caller, resume, now):
+            return
+        elif session is None:
+            error = Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired")
+            self._desk.outbox.post(caller, error)
+        else:
+            error = Error(resume.ticket, "position_not_saved", f"only {len(session.tokens)} tokens are saved")
+            self._desk.outbox.post(caller, error)
+
+    def _seat(self, caller: Caller, resume: Resume, session: Session, now: float) -> None:
+        seats = self._seats
+        seat = seats.by_phone.get(caller.phone) or seats.take(caller.phone, now)
+        busy = seat.running or seat in self._unshared
+        if busy and seat.caller is not None and seat.caller is not caller and seat.session is not session:
+            seat.caller.send(encode(Error(seat.ticket, "replaced", "another session has taken this phone's seat")))
+        # A phone's word for its wait counts only when it has really been away.
+        waited_s = min(resume.waited_ms / 1000, LONGEST_CLAIMED_WAIT_S) if seat.caller is not caller else 0.0
+        self._vacate(seat, now)
+        seat.caller, seat.session, seat.lost_at = caller, session, None
+        seat.ticket, seat.sent, seat.until = resume.ticket, resume.position, seats.served_s + SEAT_KEPT_S
+        if seat.share_serial <= seats.table.applied:
+            self._desk.start(seat, session, now, waited_s)
+        else:
+            self._desk.touch(session)
+            self._unshared[seat] = (session, now, waited_s)
+
+    def _refuse(self, caller: Caller, ticket: int, refusal: Refusal) -> None:
+        self.refusals += 1
+        caller.send(encode(Refuse(ticket, int(refusal[0] * 1000), refusal[1])))
+
+    def _withdraw(self, caller: Caller) -> None:
+        self._deferred.pop(caller, None)
+        self._visits.cancel(caller)
+
+    def _vacate(self, seat: Seat, now: float) -> None:
+        self._desk.stop(seat, now)
+        self._unshared.pop(seat, None)
+        seat.caller = None
+
+    def _free(self, seat: Seat, now: float) -> None:
+        self._vacate(seat, now)
+        if seat.session is not None:
+            self._verifier.forget(seat.session.id)
+        self._seats.free(seat, now)

@@ -1,0 +1,103 @@
+"""All that a server does for a cell's phones during one epoch as its primary."""
+
+from collections import deque
+from dataclasses import dataclass
+
+from draftcell.control.cost import VerifierCost
+from draftcell.control.policies import make_controller
+from draftcell.models.base import Verifier
+from draftcell.ports import Network
+from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_SEATS
+from draftcell.replication.context import Context
+from draftcell.replication.primary import Primary
+from draftcell.server.borrower import Borrower
+from draftcell.server.desk import Desk
+from draftcell.server.outbox import Outbox
+from draftcell.server.reception import Reception
+from draftcell.server.seats import Seats
+from draftcell.server.shares import ShareTable
+from draftcell.server.station import Station
+from draftcell.server.visits import Visits
+from draftcell.settings import CellSettings, Fleet
+
+GOODPUT_WINDOW_S = 5
+STALLED_DISK_S = 0.7
+STUCK_S = 1.0
+PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
+
+
+@dataclass
+class Premises:
+    """What the cells of one server share."""
+
+    fleet: Fleet
+    network: Network
+    verifier: Verifier
+    cost: VerifierCost
+    station: Station
+    draining: bool = False
+
+    def seats(self) -> int:
+        return sum(len(desk.seats) for desk in self.station.desks)
+
+    def holders(self, cell: int) -> list[str]:
+        return next((self.fleet.candidates(settings) for settings in self.fleet.cells if settings.id == cell), [])
+
+
+class Service:
+    def __init__(self, context: Context, settings: CellSettings, premises: Premises, primary: Primary) -> None:
+        fleet, table, clock = premises.fleet, context.copy.table, context.clock
+        self.primary = primary
+        self.heard_at = clock.time()  # from any phone
+        self._context = context
+        self._premises = premises
+        controller = make_controller(fleet.control, settings, premises.cost)
+        shaper = fleet.url(settings.shaper) if settings.shaper else None
+        self.shares = ShareTable(context, primary.epoch, premises.network, shaper, self._shares_applied)
+        seats = Seats(controller, self.shares)
+        self.desk = Desk(primary, table, controller, seats, Outbox(primary, clock), premises.verifier)
+        visits = Visits(context.cell, premises.holders, context.send)
+        self.reception: Reception = Reception(self.desk, table, premises.verifier, visits, self._most_seats)
+        self.borrower = Borrower(context, self.desk)
+        self._counts = deque([(clock.time(), 0)], maxlen=GOODPUT_WINDOW_S + 1)
+        premises.station.desks.append(self.desk)
+
+    def close(self) -> None:
+        self._premises.station.desks.remove(self.desk)
+        self.desk.outbox.close()
+        self.shares.close()
+
+    def tick(self, now: float, elapsed_s: float) -> None:
+        premises = self._premises
+        self.reception.tick(now, elapsed_s, self.primary.serving(now) and premises.station.measured)
+        sessions = sum(desk.running for desk in premises.station.desks)
+        packed = premises.fleet.lend and self.desk.running and sessions > PACKED_BATCHES * premises.verifier.max_batch
+        self.borrower.tick(now, premises.fleet.neighbours(self._context.me.name) if packed else [])
+        self.desk.save(now)
+        if now - self._counts[-1][0] >= 1:
+            self._counts.append((now, self.desk.tokens))
+
+    def goodput_tokens_s(self) -> float:
+        (first_at, first), (last_at, last) = self._counts[0], self._counts[-1]
+        return (last - first) / (last_at - first_at) if last_at > first_at else 0.0
+
+    def trouble(self, now: float) -> str:
+        """Why another server might serve this cell where this one cannot."""
+        if self._premises.station.hung(now):
+            return "its verifier has hung"
+        if self._context.copy.stalled_s(now) > STALLED_DISK_S:
+            return "its disk has stalled"
+        if self.primary.listing.trouble and self.primary.held_s(now) > STUCK_S:
+            return "it cannot reach the record store to replace a standby"
+        unheard_s = now - max(self.heard_at, self.shares.heard_at)
+        if self.shares.url and self.reception.open and len(self.desk.seats) and unheard_s > ALIVE_EVERY_S / 2:
+            return "it hears neither the shaper nor any phone"
+        return ""
+
+    def _most_seats(self) -> int:
+        others = self._premises.seats() - len(self.desk.seats)
+        return min(MAX_SEATS, self._premises.cost.seats() - others)
+
+    def _shares_applied(self) -> None:
+        self.reception.start_shared(self._context.clock.time())
+        self._premises.station.wake()

@@ -1,0 +1,104 @@
+"""The uplink shares of one epoch, and the link on which the shaper is told of them."""
+
+from collections.abc import Callable, Mapping
+
+from draftcell.ports import Link, Network
+from draftcell.protocol.limits import FLOOR_SHARE, WHOLE_UPLINK
+from draftcell.protocol.phone import encode
+from draftcell.protocol.shaper import Shares, applied_decoder
+from draftcell.replication.context import Context
+
+RETURNING_SHARE = WHOLE_UPLINK // 50  # the most that a phone is given to reconnect with
+HEADROOM_SEATS = 4  # left free after a squeeze, so that the next joins do not change every share
+REDIAL_S = 0.1
+PING_EVERY_S = 0.5
+ANSWER_WITHIN_S = 2.5
+
+
+def allot(wishes: Mapping[str, float], returning: list[str], capacity: int = WHOLE_UPLINK) -> dict[str, int]:
+    """Give every phone the floor. What is left goes first to those that are reconnecting, then as wished."""
+    spare = max(0, capacity - FLOOR_SHARE * len(wishes))
+    boost = min(RETURNING_SHARE, spare // len(returning)) if returning else 0
+    spare -= boost * len(returning)
+    extras = {phone: max(0, int(wish * WHOLE_UPLINK) - FLOOR_SHARE) for phone, wish in wishes.items()}
+    wished = max(sum(extras.values()), spare, 1)
+    shares = {phone: FLOOR_SHARE + extra * spare // wished for phone, extra in extras.items()}
+    for phone in returning:
+        shares[phone] += boost
+    return shares
+
+
+class ShareTable:
+    def __init__(
+        self, context: Context, epoch: int, network: Network, url: str | None, on_applied: Callable[[], object]
+    ) -> None:
+        self.shares: dict[str, int] = {}
+        self.serial = 0  # of the last message sent
+        self.applied = 0
+        self.heard_at = context.clock.time()
+        self.url = url
+        self._context = context
+        self._epoch = epoch
+        self._network = network
+        self._on_applied = on_applied
+        self._link: Link | None = None
+        self._dialled_at = self._sent_at = -float("inf")
+        self._trouble = ""
+
+    def close(self) -> None:
+        if self._link is not None:
+            self._link.close()
+            self._link = None
+
+    def add(self, phone: str) -> bool:
+        """Give a newcomer the floor. False if the others must be squeezed first."""
+        fits = sum(self.shares.values()) + FLOOR_SHARE <= WHOLE_UPLINK
+        if fits:
+            self.shares[phone] = FLOOR_SHARE
+            self._send({phone: FLOOR_SHARE})
+        return fits
+
+    def remove(self, phone: str) -> None:
+        if self.shares.pop(phone, 0):
+            self._send({phone: 0})
+
+    def replace(self, shares: dict[str, int]) -> None:
+        """Set the share of every seated phone."""
+        before, self.shares = self.shares, shares
+        if changes := {phone: share for phone, share in shares.items() if before.get(phone) != share}:
+            self._send(changes)
+
+    def tick(self, now: float) -> None:
+        if self.url is None:
+            return
+        if now - max(self.heard_at, self._dialled_at) > ANSWER_WITHIN_S:
+            self.close()
+        if self._link is None and now - self._dialled_at >= REDIAL_S:
+            self._dialled_at = now
+            self._link = self._network.dial(self.url, self)
+            self._send(self.shares, whole=True)
+        elif now - self._sent_at >= PING_EVERY_S:
+            self._send({})
+
+    def received(self, data: bytes) -> None:
+        applied = applied_decoder.decode(data)
+        self.heard_at = self._context.clock.time()
+        if applied.refusal:
+            self.close()
+            self.closed(applied.refusal)
+        else:
+            self.applied, self._trouble = applied.serial, ""
+            self._on_applied()
+
+    def closed(self, reason: str) -> None:
+        if not self._trouble:
+            self._context.log(f"the shaper is not taking shares: {reason}")
+        self._link, self._trouble = None, reason or "no reason given"
+
+    def _send(self, shares: dict[str, int], whole: bool = False) -> None:
+        self.serial += 1
+        self._sent_at = self._context.clock.time()
+        if self.url is None:
+            self.applied = self.serial
+        elif self._link is not None:
+            self._link.send(encode(Shares(self._context.cell, self._epoch, self.serial, whole, shares)))
