@@ -17,7 +17,10 @@ from draftcell.settings import CellSettings, ControlSettings
 LONGEST_ROUND_S = 1.35
 GRACE_S = 0.01  # past the planned window, before the deadline
 NAIVE_LENGTH = 4
-SEARCH_EVERY = 64  # rounds between searches of all windows
+TRIAL_WINDOW_S = 0.2
+SEARCH_EVERY = 128  # rounds between searches of all windows
+ALL_WINDOWS_S = np.geomspace(0.02, LONGEST_ROUND_S, 16)
+NEIGHBOURS = np.array([0.93, 1.0, 1.07])
 
 
 class Rounds(Policy):
@@ -113,7 +116,9 @@ class Rounds(Policy):
         waited_s = max(now - float(self.served_at[self.active].min()) - verify_s, 0.0)
         longest_s = max(LONGEST_ROUND_S - waited_s, verify_s + 0.02)
         crowd = self.estimates.crowd[seats]
-        return Round(crowd, self.uplink, 1.0, verify_s, self.cost.per_token_s * self._stretch, longest_s)
+        per_token_s = self.cost.per_token_s * self._stretch
+        largest_share = 1 / len(seats) if self.settings.equal_shares else 1.0
+        return Round(crowd, self.uplink, verify_s, per_token_s, longest_s, self.settings.floor_tokens_s, largest_share)
 
 
 class Naive(Rounds):
@@ -132,7 +137,7 @@ class Planned(Rounds):
     def _plan(self, seats: Ints, problem: Round) -> Plan:
         plan = self._solve(problem)
         equal = self.settings.equal_shares
-        self._set_shares(seats, fill_uplink(np.full(len(seats), FLOOR) if equal else plan.shares, 1.0))
+        self._set_shares(seats, fill_uplink(np.full(len(seats), FLOOR) if equal else plan.shares))
         # A phone that has not been timed drafts one token, which is the surest to arrive and tell its pace.
         lengths = np.where(self.estimates.timed[seats], plan.lengths, np.minimum(plan.lengths, 1))
         return Plan(plan.window_s, lengths, plan.shares)
@@ -147,15 +152,20 @@ class Lockstep(Planned):
 
 
 class Loose(Planned):
-    _window_s: float | None = None
+    """Follows the best window as it drifts, and now and then searches them all."""
+
+    _window_s = 0.0
     _rounds = 0
     _searched_for = 0
 
     def _solve(self, problem: Round) -> Plan:
         count = len(problem.crowd)
         self._rounds += 1
-        if self._rounds >= SEARCH_EVERY or not 0.7 * count <= self._searched_for <= 1.4 * count:
-            self._window_s, self._rounds, self._searched_for = None, 0, count
-        plan = own_lengths(problem, self._window_s)
-        self._window_s = plan.window_s if plan.lengths.any() else None
+        if self._rounds < SEARCH_EVERY and 0.8 * count <= self._searched_for <= 1.25 * count:
+            plan = own_lengths(problem, self._window_s * NEIGHBOURS if self._rounds > 2 else ALL_WINDOWS_S)
+        else:
+            # Rounds with no drafts teach nothing, so each search follows a round in which phones have time to draft.
+            self._rounds, self._searched_for = 1, count
+            plan = own_lengths(problem, ALL_WINDOWS_S[max(self._window_s, TRIAL_WINDOW_S) * 0.75 <= ALL_WINDOWS_S])
+        self._window_s = plan.window_s
         return plan

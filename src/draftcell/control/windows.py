@@ -7,7 +7,7 @@ import numpy as np
 
 from draftcell.control.crowd import FLOOR, Crowd, Floats, Ints, Uplink
 
-LONGEST_DRAFT = 32
+LONGEST_DRAFT = 40
 LENGTHS = np.arange(LONGEST_DRAFT + 1)[:, None]
 OUT_OF_REACH = 1e3  # stands for the share of a draft that no share would get there in time
 SHORTEST_WINDOW_S = 0.01
@@ -22,20 +22,21 @@ class Plan:
 
 @dataclass(frozen=True)
 class Round:
-    """The problem: some phones, their part of the uplink, and what verifying them all will cost."""
+    """The problem: some phones, their uplink, and what verifying them all will cost."""
 
     crowd: Crowd
     uplink: Uplink
-    budget: float
     verify_s: float  # with no drafts
     per_token_s: float
     longest_s: float  # for the window and the verifying together
+    floor_tokens_s: float = 0.0
+    largest_share: float = 1.0
 
     def needed(self, lengths: Ints, window_s: float) -> Floats:
         """The share with which each draft arrives just as the window ends."""
         left_s = window_s - self.crowd.round_trip_s - lengths * self.crowd.pace_s
         share = self.uplink.draft_airtime_s(lengths) / (self.crowd.channel * np.maximum(left_s, 1e-9))
-        return np.clip(share, FLOOR, OUT_OF_REACH)
+        return np.where(share > self.largest_share, OUT_OF_REACH, np.maximum(share, FLOOR))
 
     def seconds(self, plan: Plan) -> float:
         return plan.window_s + self.verify_s + self.per_token_s * float(plan.lengths.sum())
@@ -44,9 +45,12 @@ class Round:
         return float(self.crowd.tokens(plan.lengths).sum()) / self.seconds(plan)
 
     def merit(self, plan: Plan) -> float:
-        """Goodput, but any round that is too long ranks below every round that is not."""
-        over_s = self.seconds(plan) - self.longest_s
-        return self.goodput(plan) if over_s <= 1e-9 else -over_s
+        """Goodput, marked down steeply if the slowest phones miss the floor. A round that is too long ranks last."""
+        seconds, tokens = self.seconds(plan), self.crowd.tokens(plan.lengths)
+        if seconds > self.longest_s + 1e-9:
+            return self.longest_s - seconds
+        slowest_tokens_s = float(np.sort(tokens)[len(tokens) // 50]) / seconds
+        return float(tokens.sum()) / seconds * min(slowest_tokens_s / max(self.floor_tokens_s, 1e-9), 1.0) ** 2
 
 
 def one_length(problem: Round) -> Plan:
@@ -64,15 +68,11 @@ def one_length(problem: Round) -> Plan:
     return best
 
 
-def own_lengths(problem: Round, near_s: float | None = None) -> Plan:
-    """The best window, and in it each phone's best length and share. With `near_s`, only that window's neighbours."""
+def own_lengths(problem: Round, windows_s: Floats) -> Plan:
+    """The best of these windows, and in it each phone's best length and share."""
     widest_s = max(problem.longest_s - problem.verify_s, SHORTEST_WINDOW_S)
-    if near_s is None:
-        windows = np.geomspace(SHORTEST_WINDOW_S, widest_s, 24)
-    else:
-        windows = np.unique(np.clip(near_s * np.array([0.93, 1.0, 1.07]), SHORTEST_WINDOW_S, widest_s))
     plans = []
-    for window_s in windows.tolist():
+    for window_s in np.unique(np.clip(windows_s, SHORTEST_WINDOW_S, widest_s)).tolist():
         # A drafted token must earn the verifier time that it takes, at the round's own goodput.
         plan = within(problem, window_s, len(problem.crowd) / (window_s + problem.verify_s))
         for _ in range(2 if problem.per_token_s > 1e-6 else 0):
@@ -90,7 +90,7 @@ def within(problem: Round, window_s: float, tokens_s: float) -> Plan:
     lengths = LENGTHS[: reach + 1]
     needed = problem.needed(lengths, window_s)
     worth = problem.crowd.tokens(lengths) - tokens_s * problem.per_token_s * lengths
-    worth[needed > problem.budget] = -np.inf
+    worth[needed > 1] = -np.inf
     worth[0] = 1.0
     phones = np.arange(len(problem.crowd))
 
@@ -99,13 +99,13 @@ def within(problem: Round, window_s: float, tokens_s: float) -> Plan:
         return chosen
 
     def fits(log_price: float) -> bool:
-        return bool(needed[choice(log_price), phones].sum() <= problem.budget + 1e-9)
+        return bool(needed[choice(log_price), phones].sum() <= 1 + 1e-9)
 
     low, high = (-4.0, -4.0) if fits(-4.0) else _bisect(fits, -4.0, 14.0, 10)
     chosen, wanted = choice(high), choice(low)
     extra = needed[wanted, phones] - needed[chosen, phones]
     cheapest = np.argsort(extra, kind="stable")
-    upgraded = cheapest[extra[cheapest].cumsum() <= problem.budget - needed[chosen, phones].sum()]
+    upgraded = cheapest[extra[cheapest].cumsum() <= 1 - needed[chosen, phones].sum()]
     chosen[upgraded] = wanted[upgraded]
     return Plan(window_s, chosen, needed[chosen, phones])
 
@@ -117,15 +117,15 @@ def _can_keep_up(problem: Round) -> Ints:
     )
     cheapest = np.argsort(needed, kind="stable")
     drafting = np.zeros(count, np.int64)
-    drafting[cheapest] = (needed[cheapest] - FLOOR).cumsum() <= problem.budget - FLOOR * count + 1e-9
+    drafting[cheapest] = (needed[cheapest] - FLOOR).cumsum() <= 1 - FLOOR * count + 1e-9
     return drafting
 
 
 def _shortest_window(problem: Round, lengths: Ints) -> Plan:
     def fits(window_s: float) -> bool:
-        return bool(problem.needed(lengths, window_s).sum() <= problem.budget + 1e-9)
+        return bool(problem.needed(lengths, window_s).sum() <= 1 + 1e-9)
 
-    _, window_s = _bisect(fits, 0.0, 2 * problem.longest_s, 14)
+    _, window_s = _bisect(fits, 0.0, 2 * problem.longest_s, 16)
     return Plan(window_s, lengths, problem.needed(lengths, window_s))
 
 

@@ -1,0 +1,38 @@
+import random
+
+import pytest
+
+from draftcell.control.cost import VerifierCost
+
+
+def test_the_three_costs_are_learnt():
+    cost, rng = VerifierCost(64), random.Random(1)
+    for _ in range(200):
+        sequences, drafted = rng.randint(1, 64), rng.randint(0, 300)
+        cost.observe(sequences, drafted, 0.016 + 0.00015 * sequences + 0.0001 * drafted)
+    assert (cost.fixed_s, cost.per_sequence_s, cost.per_token_s) == pytest.approx((0.016, 0.00015, 0.0001), rel=0.01)
+
+
+def test_a_long_run_of_full_batches_keeps_the_fit_and_follows_a_slowdown():
+    cost = VerifierCost(64)
+    for seconds in (0.03, 0.06):
+        for batch in range(5000):
+            cost.observe(64, 200 + batch % 50, seconds)
+        assert cost.predict(64, 0) == pytest.approx(seconds, rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("max_batch", "fixed_s", "per_sequence_s", "least", "most"),
+    [(64, 0.03, 0, 2400, 2700), (8, 0.3, 0, 24, 40), (64, 0.1, 0.1, 5, 9), (4, 3.0, 0, 1, 1)],
+)
+def test_seats_follow_the_measured_speed(max_batch, fixed_s, per_sequence_s, least, most):
+    cost = VerifierCost(max_batch)
+    for sequences in range(1, max_batch + 1):
+        cost.observe(sequences, 0, fixed_s + per_sequence_s * sequences)
+    assert least <= cost.seats() <= most
+
+
+def test_one_small_batch_does_not_vouch_for_full_ones():
+    cost = VerifierCost(64)
+    cost.observe(1, 0, 0.1)
+    assert cost.seats() <= 12
