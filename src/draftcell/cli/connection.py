@@ -18,6 +18,7 @@ from draftcell.net.credentials import Credentials
 from draftcell.net.tls import client_context
 from draftcell.settings import ModelSettings, TlsSettings, load_fleet
 
+LOCAL_FLEET = Path("draftcell-data/fleet.toml")  # where `draftcell up` writes it
 LOCAL_SERVERS = ["ws://127.0.0.1:7400", "ws://127.0.0.1:7403", "ws://127.0.0.1:7406"]
 STAND_IN_TOKENS_S = 60.0
 STAND_IN_AGREEMENT = 0.8
@@ -27,9 +28,9 @@ STAND_IN_AGREEMENT = 0.8
 @dataclass(kw_only=True)
 class Connection:
     server: Annotated[list[str] | None, Parameter(negative=())] = None
-    """A server of the cell, as ws://HOST:PORT or wss://HOST:PORT; may be repeated. Default: those of `draftcell up`."""
+    """A server of the cell, as ws://HOST:PORT or wss://HOST:PORT; may be repeated."""
     fleet: Path | None = None
-    """A fleet file to take the servers, the model, TLS and credentials from."""
+    """The fleet file that gives the servers, model, TLS and credentials. Default: that of `draftcell up`."""
     cell: Annotated[int, Parameter(validator=validators.Number(gte=0, lt=2**31))] = 0
     """The cell's number."""
     token_file: Path | None = None
@@ -48,14 +49,15 @@ class Phones:
     """The options, checked and filled in, as a source of clients."""
 
     def __init__(self, options: Connection) -> None:
-        fleet = None if options.fleet is None else load_fleet(options.fleet)
+        path = options.fleet or (LOCAL_FLEET if not options.server and LOCAL_FLEET.exists() else None)
+        fleet = None if path is None else load_fleet(path)
         self._options = options
         self._target = fleet.model if fleet else ModelSettings()
         self.model = options.model or self._target.name
         self.drafter = options.drafter or (STAND_IN if self.model == STAND_IN else "none")
         self._servers = options.server or (cell_urls(fleet, options.cell) if fleet else LOCAL_SERVERS)
         if not self._servers:
-            raise UserError(f"{options.fleet}: cells: there is no cell {options.cell}")
+            raise UserError(f"{path}: cells: there is no cell {options.cell}")
         for url in self._servers:
             if not url.startswith(("ws://", "wss://")):
                 raise UserError(f"--server {url}: must be ws://HOST:PORT or wss://HOST:PORT")

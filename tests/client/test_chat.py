@@ -1,0 +1,58 @@
+import io
+
+import pytest
+from rich.console import Console
+
+from draftcell.cli.chat import fit_prompt
+from draftcell.cli.connection import Connection, Phones
+from draftcell.cli.gateway import gateway
+from draftcell.cli.screen import ReplyScreen
+from draftcell.errors import UserError
+from draftcell.models.text import ChatMessage
+from draftcell.models.words import Words
+
+DIM = "\x1b[2m"
+
+
+def shown(terminal, *updates):
+    console = Console(file=io.StringIO(), force_terminal=terminal, width=20, color_system="standard", _environ={})
+    with ReplyScreen(console) as screen:
+        for final, draft in updates:
+            screen.add(final)
+            screen.show(draft)
+    return console.file.getvalue()
+
+
+def test_a_draft_is_dim_and_is_gone_at_the_end():
+    output = shown(True, ("Platform", " nine"), (" two", " leaves"))
+    assert f"Platform{DIM} nine" in output
+    assert output.rpartition("\x1b[2K")[2].startswith("Platform two\n")
+
+
+def test_a_pipe_gets_only_final_text():
+    assert shown(False, ("Platform", " nine"), (" two", "")) == "Platform two\n"
+
+
+@pytest.mark.parametrize("terminal", [False, True])
+def test_a_reply_stays_text(terminal):
+    output = shown(terminal, ("[red]a\x1b]0;b\x07", "\x9b2J"))
+    assert "[red]a]0;b" in output
+    assert "\x07" not in output and "\x9b" not in output
+
+
+def test_a_long_conversation_forgets_its_oldest_exchanges():
+    turns = [ChatMessage("assistant" if number % 2 else "user", str(number) * 4000) for number in range(7)]
+    prompt = fit_prompt(Words(), [ChatMessage("system", "Be brief.")], turns)
+    assert prompt == Words().chat_prompt([ChatMessage("system", "Be brief."), *turns[4:]])
+
+
+def test_bad_options_get_one_line(tmp_path):
+    (tokens := tmp_path / "tokens").write_text("one\ntwo\none\n")
+    with pytest.raises(UserError, match="must be ws://"):
+        Phones(Connection(server=["127.0.0.1:7400"]))
+    with pytest.raises(UserError, match="cannot read the tokens"):
+        Phones(Connection(token_file=tmp_path / "missing"))
+    with pytest.raises(UserError, match="has 2"):
+        gateway(connection=Connection(token_file=tokens), phones=3)
+    with pytest.raises(UserError, match="loopback"):
+        gateway(host="0.0.0.0")
