@@ -4,15 +4,16 @@ export PATH := $(PATH):$(CURDIR)/.venv/tools
 # Tests that run in real time get a core for each of their processes.
 WORKERS = $(shell $(PYTHON) -c "import os; print(max(1, len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)) // 6))")
 
-.PHONY: demo test lint install
+.PHONY: demo test lint install install-models
 
 demo: .venv/run
 	$(BIN)/draftcell demo
 
 test: .venv/dev
 	@.ci/get-etcd .venv/tools
-	$(BIN)/pytest -q -n auto --maxprocesses 12 -m "not cluster"
-	$(BIN)/pytest -q -n $(WORKERS) -m cluster
+	$(BIN)/pytest -q -n auto --maxprocesses 12 -m "not cluster and not models"
+	$(BIN)/pytest -q -n $(WORKERS) -m "cluster and not models"
+	$(BIN)/pytest -q -m models
 
 lint: .venv/dev
 	$(BIN)/ruff check .
@@ -20,6 +21,10 @@ lint: .venv/dev
 	$(BIN)/mypy
 
 install: .venv/dev
+
+# The torch release that the tests are run with. Point pip at PyTorch's CPU builds to save gigabytes of CUDA libraries.
+install-models: .venv/dev
+	$(BIN)/pip install -q torch==2.13.0 -e ".[models]"
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv

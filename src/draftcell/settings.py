@@ -36,6 +36,9 @@ class ModelSettings(Table, frozen=True, kw_only=True):
     fixed_ms: Milliseconds = 30.0
     per_sequence_ms: Milliseconds = 0.0
     per_token_ms: Milliseconds = 0.0
+    threads: Annotated[int, Meta(ge=1, le=256)] = 4  # this and the rest are a real model's
+    context_tokens: Annotated[int, Meta(ge=16, le=32_768)] = 1024  # prompt and reply together
+    cache_mb: Annotated[int, Meta(ge=1, le=1_000_000)] = 1024
 
 
 class ControlSettings(Table, frozen=True, kw_only=True):

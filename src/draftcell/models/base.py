@@ -19,7 +19,10 @@ class Job(Struct, gc=False):
 
 
 class Verdict(Struct, array_like=True, gc=False):
-    """The draft's matching tokens and one more of the target's, cut where the reply ends."""
+    """The draft's matching tokens and one more of the target's, cut where the reply ends.
+
+    A real model may stop short of that, even at no tokens, while it reads a long text. Ask again.
+    """
 
     tokens: list[int]
     finish: Finish
@@ -41,6 +44,9 @@ class Verifier(Protocol):
 
     def objection(self, request: Request) -> str:
         """Why this model cannot answer the request, or nothing if it can."""
+
+    def reserve(self, session: bytes, request: Request) -> bool:
+        """Whether a new session can be taken on now, beside the others. Its room is held until `forget`."""
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         """Start a batch, or queue it behind the one that is running. Draft tokens may be any integers."""

@@ -47,6 +47,9 @@ class HashVerifier:
     def objection(self, request: Request) -> str:
         return ""
 
+    def reserve(self, session: bytes, request: Request) -> bool:
+        return True
+
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         cost = self._settings
         tokens = len(jobs) + sum(len(job.draft) for job in jobs)

@@ -3,6 +3,11 @@
 The libraries for real models are optional and slow to import, so they are imported only when one is named.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cache
+from typing import TYPE_CHECKING
+
 from draftcell.errors import UserError
 from draftcell.models.base import Drafter, Verifier
 from draftcell.models.hashed import HashVerifier
@@ -11,6 +16,9 @@ from draftcell.models.words import Words
 from draftcell.ports import Clock
 from draftcell.settings import ModelSettings
 
+if TYPE_CHECKING:
+    from draftcell.models.real.model import Model
+
 STAND_IN = "hash"
 
 
@@ -18,18 +26,50 @@ def load_verifier(settings: ModelSettings, clock: Clock) -> Verifier:
     """Call inside the event loop that the verifier is to answer on."""
     if settings.name == STAND_IN:
         return HashVerifier(settings, clock)
-    raise UserError(f"model {settings.name}: only the stand-in can be loaded so far")
+    model = load_model(settings.name, settings.threads, exact=True)
+    from draftcell.models.real.verifier import RealVerifier
+
+    return RealVerifier(model, settings, clock)
 
 
 def load_text(name: str) -> Text:
     if name == STAND_IN:
         return Words()
-    raise UserError(f"model {name}: only the stand-in can be loaded so far")
+    with _loading(name):
+        from draftcell.models.real.tokenizer import RealText
+
+        return RealText(name)
 
 
 def load_drafter(name: str, threads: int = 2) -> Drafter:
-    """A real model's drafter. Call inside the event loop that it is to emit on.
+    """A real model's drafter. Call inside the event loop that it is to emit on. Drafters share the weights.
 
     The stand-in's drafter needs a simulated phone's speed and agreement, so it belongs to the lab.
     """
-    raise UserError(f"model {name}: only the stand-in can be loaded so far")
+    model = load_model(name, threads, exact=False)
+    from draftcell.models.real.drafter import RealDrafter
+
+    return RealDrafter(model)
+
+
+@cache
+def load_model(name: str, threads: int, *, exact: bool) -> "Model":
+    with _loading(name):
+        from draftcell.models.real.model import Model
+
+        return Model(name, threads, exact)
+
+
+@contextmanager
+def _loading(name: str) -> Iterator[None]:
+    try:
+        import torch  # noqa: F401  # first, or transformers prints a warning of its own
+        from transformers.utils import logging
+    except ModuleNotFoundError as error:
+        raise UserError(f"model {name} needs {error.name}: pip install 'draftcell[models]'") from error
+    logging.disable_progress_bar()
+    try:
+        yield
+    except (OSError, ValueError) as error:
+        reason = str(error).strip().partition("\n")[0]
+        raise UserError(f"model {name} cannot be loaded: {reason}") from error

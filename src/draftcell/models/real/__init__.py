@@ -1,0 +1,1 @@
+"""Hugging Face causal models on the CPU. Import these only through `models.load`."""

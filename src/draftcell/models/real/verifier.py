@@ -1,0 +1,90 @@
+"""The verifier for a real model: what the server's thread sees of it."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import lru_cache, partial
+
+from draftcell.models.base import Job, Verified
+from draftcell.models.real.backlog import PROMPTS_S, REBUILD_S, Backlog
+from draftcell.models.real.batches import Batches
+from draftcell.models.real.model import Model
+from draftcell.ports import Clock
+from draftcell.protocol.phone import Request
+from draftcell.settings import ModelSettings
+
+log = logging.getLogger(__name__)
+
+FULL_BATCH_S = 0.05  # once a batch's own tokens take this long, a larger one adds more waiting than goodput
+
+
+class RealVerifier:
+    patience_s = 1.5  # a batch may spend half a second on reading, which its size does not show
+
+    def __init__(self, model: Model, settings: ModelSettings, clock: Clock) -> None:
+        self._model = model
+        self._clock = clock
+        self._loop = asyncio.get_running_loop()
+        self._context_tokens = min(settings.context_tokens, model.context_tokens)
+        self._batches = model.call(lambda: Batches(model, self._context_tokens, settings.cache_mb * 2**20))
+        self._backlog = Backlog()
+        self._count = lru_cache(256)(model.text.count)
+        read_tokens_s = self._batches.read_tokens_s
+        self.max_batch = min(settings.max_batch, max(4, int(FULL_BATCH_S * read_tokens_s)))
+        self.tokenizer = model.text.vocabulary_id
+        self.fingerprint = (
+            f"weights {model.digest[:12]}, tokenizer {model.text.digest[:12]}, ends {sorted(model.end_tokens)}, "
+            f"context {self._context_tokens}, threads {model.threads}, arithmetic {self._batches.arithmetic[:12]}"
+        )
+        log.info("%s reads %.0f tokens/s on %d threads", settings.name, read_tokens_s, model.threads)
+        if self._context_tokens > REBUILD_S * read_tokens_s:
+            log.warning(
+                "a session of over %.0f tokens may need more than 5 s to resume: "
+                "raise model.threads or lower model.context_tokens",
+                REBUILD_S * read_tokens_s,
+            )
+
+    def objection(self, request: Request) -> str:
+        tokens = self._count(request.prompt)
+        if tokens >= self._context_tokens:
+            return f"the prompt has {tokens} tokens, and prompt and reply must fit in {self._context_tokens}"
+        if tokens > (readable := int(PROMPTS_S * self._batches.read_tokens_s)):
+            return f"the prompt has {tokens} tokens, and this server reads only {readable} in time for a first token"
+        return ""
+
+    def reserve(self, session: bytes, request: Request) -> bool:
+        if session in self._backlog:
+            return True
+        claim, now = self._claim(request), self._clock.time()
+        if fits := self._backlog.fits(*claim, self._batches.read_tokens_s, now):
+            self._backlog.add(session, *claim, now)
+        return fits
+
+    def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
+        for job in jobs:
+            if job.session not in self._backlog:  # it was admitted elsewhere, and is never turned away
+                self._backlog.add(job.session, *self._claim(job.request), self._clock.time())
+        own = [Job(job.session, job.request, job.tokens[: job.position], job.position, job.draft[:]) for job in jobs]
+        work = self._loop.run_in_executor(self._model.thread, self._verify, own)
+        work.add_done_callback(partial(self._answer, own, done))
+
+    def forget(self, session: bytes) -> None:
+        self._backlog.remove(session)
+        self._model.thread.submit(self._batches.forget, session)
+
+    def _claim(self, request: Request) -> tuple[int, int]:
+        tokens = self._count(request.prompt)
+        return tokens, min(tokens + request.max_tokens, self._context_tokens)
+
+    def _verify(self, jobs: list[Job]) -> Verified:
+        start = self._clock.time()
+        return Verified(self._batches.verify(jobs), start, self._clock.time())
+
+    def _answer(self, jobs: list[Job], done: Callable[[Verified], object], work: asyncio.Future[Verified]) -> None:
+        """If the model raised, so does this. The batch is never answered, and the server treats that as a hang."""
+        verified = work.result()
+        for job, verdict in zip(jobs, verified.verdicts, strict=True):
+            self._backlog.served(job.session, bool(verdict.tokens), verified.end)
+            if verdict.finish:
+                self._backlog.remove(job.session)
+        done(verified)

@@ -1,0 +1,36 @@
+import asyncio
+
+import pytest
+from model_tools import SMOL, Bench, need_models, save_tiny_model
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("models"):
+        need_models()
+
+
+@pytest.fixture(scope="module")
+def runner():
+    with asyncio.Runner() as runner:
+        yield runner
+
+
+@pytest.fixture(scope="session")
+def tiny_model(tmp_path_factory):
+    return save_tiny_model(tmp_path_factory.mktemp("tiny"))
+
+
+@pytest.fixture
+def tiny(runner, tiny_model):
+    return Bench(runner, tiny_model)
+
+
+@pytest.fixture(scope="module")
+def smol(runner):
+    return Bench(runner, SMOL)
+
+
+@pytest.fixture(params=["hash", pytest.param("real", marks=pytest.mark.models)])
+def bench(request, runner):
+    return Bench(runner, "hash") if request.param == "hash" else request.getfixturevalue("tiny")

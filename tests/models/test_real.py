@@ -1,0 +1,156 @@
+import asyncio
+import random
+
+import numpy as np
+import pytest
+from model_tools import SMOL, Bench, Session, generate, save_tiny_model
+
+from draftcell.errors import UserError
+from draftcell.models.load import load_drafter, load_text
+from draftcell.models.text import ChatMessage
+from draftcell.protocol.phone import Finish, Request
+
+pytestmark = pytest.mark.models
+
+
+@pytest.fixture
+def one_chunk_a_batch(monkeypatch):
+    """The tiny model would read any text within one batch."""
+    monkeypatch.setattr("draftcell.models.real.batches.READING_S", 0)
+
+
+def check_against_generate(bench, prompts, max_tokens):
+    draw = random.Random(3).randrange
+    expected = generate(bench.name, prompts, max_tokens)
+    for _mix in range(3):
+        replies = {Session(Request(p, 0, max_tokens)): reply for p, reply in zip(prompts, expected, strict=True)}
+        while going := [session for session in replies if not session.finish]:
+            bench.batch({s: s.guess(replies[s], draw(12), draw(12)) for s in going if draw(4) or s is going[0]})
+            if not draw(4):
+                bench.verifier.forget(going[0].id)
+        assert [session.tokens for session in replies] == expected
+    return expected
+
+
+def test_greedy_replies_are_the_librarys_own_in_any_batch(smol):
+    questions = ["What is the capital of France?", "Plan my trip. " + "I change at Baker Street. " * 12, "Hi"]
+    prompts = [smol.text.chat_prompt([ChatMessage("user", question)]) for question in questions]
+    replies = check_against_generate(smol, [*prompts, "def fare(zones):"], 24)
+    assert {len(reply) < 24 for reply in replies} == {True, False}
+
+
+@pytest.mark.parametrize("family", ["Llama", "Mistral", "Qwen3", "Phi3", "GPT2", "GPTNeoX"])
+def test_other_architectures_and_prompts_around_a_chunks_end(runner, tmp_path, family):
+    bench = Bench(runner, save_tiny_model(tmp_path, family=family))
+    check_against_generate(bench, ["x" * size for size in (0, 62, 63, 64, 127, 128, 300)], 20)
+
+
+def test_near_ties_fall_the_same_way_in_any_batch(runner, tmp_path, monkeypatch):
+    bench = Bench(runner, save_tiny_model(tmp_path, twins=True))
+    request, draw = Request("x" * 50, 0, 100), random.Random(4).randrange
+
+    def replies():
+        alone = bench.alone(request).tokens
+        crowd = [Session(request) for _ in range(5)] + [Session(request, alone[:70])]
+        bench.finish(crowd, lambda session: session.guess(alone, draw(9), draw(9)))
+        return {tuple(alone), *(tuple(session.tokens) for session in crowd)}
+
+    assert len(replies()) == 1
+    monkeypatch.setattr("draftcell.models.real.batches.clear_winner", lambda scores: int(scores.argmax()))
+    assert len(replies()) > 1, "these ties are not near enough to test anything"
+
+
+def test_sampling_follows_the_distribution_at_the_temperature():
+    from draftcell.models.real.choice import scores
+
+    logits = np.array([2.0, 1.0, 0.0, -1.0], dtype=np.float32)
+    keys = [(seed, position) for seed in (*range(49), 2**64 - 1) for position in range(100)]
+    draws = [scores(logits, Request("", seed, 1, 2.0), position).argmax() for seed, position in keys]
+    assert np.bincount(draws) / len(keys) == pytest.approx(np.exp(logits / 2) / np.exp(logits / 2).sum(), abs=0.02)
+
+
+def test_a_long_prompt_is_read_while_the_others_advance(tiny, one_chunk_a_batch):
+    running, long = Session(Request("x", 0, 100)), Session(Request("x" * 600, 0, 5))
+    tiny.step(running)
+    batches = 0
+    while not long.tokens:
+        newcomer = Session(Request("y", 0, 5))
+        assert tiny.batch({long: [], running: [], newcomer: []})[1]
+        batches += 1
+    assert 601 // 64 < batches <= 601 // 64 + 2
+
+
+def test_the_cache_is_bounded_and_an_evicted_session_carries_on(runner, tiny):
+    small = Bench(runner, tiny.name, cache_mb=1)
+    sessions = [Session(Request(f"{n} " * 100, n, 3)) for n in range(30)]
+    for session in sessions * 2:
+        small.step(session)
+        assert small.verifier._batches.size_bytes <= 2**20
+    assert [s.tokens for s in small.finish(sessions)] == [tiny.alone(s.request).tokens for s in sessions]
+    assert small.verifier._batches.size_bytes == 0
+
+
+def test_prompt_and_reply_must_fit_the_context(runner, tiny_model):
+    bench = Bench(runner, tiny_model, context_tokens=32)
+    assert "has 32 tokens, and prompt and reply must fit in 32" in bench.verifier.objection(Request("x" * 31, 0, 5))
+    session = Session(Request("x" * 28, 0, 500))
+    assert not bench.verifier.objection(session.request)
+    bench.finish([session], lambda _: [5] * 64)
+    assert (len(session.tokens), session.finish) == (3, Finish.LENGTH)
+
+
+def test_admission_follows_reading_speed(tiny):
+    verifier = tiny.verifier
+    verifier._batches.read_tokens_s = 100  # 130 tokens of new prompts, and 300 to rebuild
+    assert "reads only 130" in verifier.objection(Request("x" * 140, 0, 5))
+    first, second, third = (Session(Request("x" * 49, n, 60)) for n in range(3))
+    assert [verifier.reserve(s.id, s.request) for s in (first, second, third, first)] == [True, True, False, True]
+    tiny.batch({first: [], second: []})
+    assert not verifier.reserve(third.id, third.request)
+    assert verifier.reserve(b"brief", Request("x" * 49, 0, 10))
+    verifier.forget(b"brief")
+    tiny.finish([first])
+    assert verifier.reserve(third.id, third.request)
+
+
+def test_the_fingerprint_covers_weights_tokenizer_and_settings(runner, tiny, tmp_path):
+    def load(folder, **changes):
+        return Bench(runner, save_tiny_model(tmp_path / folder, **changes)).verifier
+
+    same, weights, words = load("same"), load("weights", seed=1), load("words", extra_word="▁yy")
+    shorter = Bench(runner, tiny.name, context_tokens=512).verifier
+    assert same.fingerprint == tiny.verifier.fingerprint
+    assert len({verifier.fingerprint for verifier in (same, weights, words, shorter)}) == 4
+    assert same.tokenizer == weights.tokenizer != words.tokenizer
+
+
+def test_an_architecture_with_other_memory_than_attention_is_refused(runner, tmp_path):
+    with pytest.raises(UserError, match=r"architecture \(bloom\) is not supported"):
+        Bench(runner, save_tiny_model(tmp_path, family="Bloom"))
+
+
+def test_a_folder_with_no_model_gets_one_line(tmp_path):
+    with pytest.raises(UserError, match=r"^model .* cannot be loaded: .*$"):
+        load_text(str(tmp_path))
+
+
+@pytest.mark.parametrize("temperature", [0.0, 1.0])
+def test_a_drafter_of_the_same_model_shares_its_noise_and_drops_abandoned_chains(smol, temperature):
+    request = Request("The next train to Harrow", 7, 12, temperature)
+    reply = smol.alone(request).tokens
+
+    async def guesses():
+        drafter, emitted, abandoned, found = load_drafter(SMOL), asyncio.Queue(), [], []
+        assert drafter.tokenizer == smol.verifier.tokenizer
+        for position in range(len(reply)):
+            drafter.begin(request, [*reply[:position], 99], abandoned.append)
+            drafter.run_to(50)
+            drafter.begin(request, reply[:position], emitted.put_nowait)
+            drafter.run_to(position + 1)
+            found.append(await emitted.get())
+        await asyncio.sleep(0.3)
+        assert emitted.empty() and not abandoned
+        return found
+
+    # The drafter's weights are rounded, so it may miss a close call.
+    assert sum(np.equal(smol.runner.run(guesses()), reply)) >= len(reply) - 2
