@@ -10,7 +10,9 @@ MOST_FILES = 65_536
 
 def prepare() -> None:
     """Log to standard error, and allow enough sockets: the usual 1,024 is a third of what a full cell needs."""
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    logging.basicConfig(format="%(asctime)s %(message)s")
+    logging.getLogger("draftcell").setLevel(logging.INFO)
+    logging.getLogger("picows").setLevel(logging.CRITICAL)  # it has a line for every connection
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     wanted = MOST_FILES if hard == resource.RLIM_INFINITY else min(hard, MOST_FILES)
     if soft != resource.RLIM_INFINITY and soft < wanted:
