@@ -18,14 +18,17 @@ ASKS_WITHIN_S = 5.0  # a phone that has been in the cell this long must appear i
 
 
 class Checker:
-    """`clock_slack_s` is how far apart the clocks of the machines that wrote the history may be."""
+    """`clock_slack_s` is how far apart the clocks of the machines that wrote the history may be.
 
-    def __init__(self, scenario: Scenario, policy: str = "flow", clock_slack_s: float = 0.0) -> None:
+    Time before `waits_from_s` is not held against a wait or a share. That is for the simulator's storms of faults.
+    """
+
+    def __init__(self, scenario: Scenario, policy: str, clock_slack_s: float = 0.0, waits_from_s: float = -inf) -> None:
         self.scenario = scenario
         self.policy = policy
         self.phones: list[PhoneSpec] = draw_phones(scenario)
         self.verdicts = Verdicts()
-        self.waits = Waits(self.verdicts, scenario.cells, policy in BASELINES, clock_slack_s)
+        self.waits = Waits(self.verdicts, scenario.cells, policy in BASELINES, clock_slack_s, waits_from_s)
         self.tally = Tally(scenario)
         self.replies: dict[str, Reply] = {}
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)

@@ -65,6 +65,7 @@ class ShareTables:
 
     def _end_shortage(self, phone: str, t: float) -> None:
         since_s, cell = self._short_since_s.pop(phone), self._admitted[phone]
-        if t - since_s > self._grace_s and self._waits.cut_off_s(cell, since_s, t) <= SEAT_AT_RISK_S:
+        too_long = t - max(since_s, self._waits.from_s) > self._grace_s
+        if too_long and self._waits.cut_off_s(cell, since_s, t) <= SEAT_AT_RISK_S:
             what = f"admitted phone {phone} in cell {cell} had under 0.1% of the uplink for {t - since_s:.3f} s"
             self._verdicts.broken("fair", since_s, what)

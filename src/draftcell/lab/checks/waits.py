@@ -13,7 +13,7 @@ LONGEST_WAIT_S = 2.0
 RESUME_WITHIN_S = 5.0
 IN_FLIGHT_S = 0.25  # an ack sent just before a fault can arrive this long after it
 CUTS_PHONES = ("drop_phones", "restart_shaper")
-FROM_REPAIR = ("power_cut", "lose_record", *CUTS_PHONES)
+FROM_REPAIR = ("power_cut", "blackout", "lose_record", *CUTS_PHONES)
 HARMLESS = ("drain", "clock_jump", "etcd_down")  # a healthy cell must not notice these
 
 
@@ -36,7 +36,10 @@ class Outage(Struct):
 
 
 class Waits:
-    def __init__(self, verdicts: Verdicts, cells: list[int], baseline: bool, clock_slack_s: float) -> None:
+    def __init__(
+        self, verdicts: Verdicts, cells: list[int], baseline: bool, clock_slack_s: float, from_s: float
+    ) -> None:
+        self.from_s = from_s
         self.outages: list[Outage] = []
         self.longest_s: defaultdict[int, float] = defaultdict(float)  # by cell
         self.longest_without_fault_s = 0.0
@@ -50,7 +53,7 @@ class Waits:
     def fault(self, fault: Fault) -> None:
         outage = Outage(fault, inf if fault.kind in FROM_REPAIR else fault.t)
         self.outages.append(outage)
-        others = self._cells if fault.kind == "power_cut" else fault.leads
+        others = self._cells if fault.kind in ("power_cut", "blackout") else fault.leads
         for cell in {fault.cell, *others}:
             earns_time = outage.earns_time or (cell in others and fault.kind not in HARMLESS)
             self._by_cell[cell].append((outage, earns_time))
@@ -86,7 +89,7 @@ class Waits:
             self.longest_s[reply.cell] = wait_s
         if wait_s > self.longest_without_fault_s and not interrupted:
             self.longest_without_fault_s = wait_s
-        if end_s <= deadline_s:
+        if end_s <= deadline_s or end_s <= self.from_s + LONGEST_WAIT_S:
             return
         what = f"{reply} in cell {reply.cell} had waited {wait_s:.3f} s"
         if interrupted:

@@ -1,0 +1,1 @@
+"""The simulator: the real servers, phones and shapers, run in virtual time from a seed."""

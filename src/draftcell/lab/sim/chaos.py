@@ -1,0 +1,203 @@
+"""Random fault schedules on small fleets. The seed decides the fleet, the faults and every delay."""
+
+import logging
+import random
+import traceback
+from collections import Counter
+from collections.abc import Callable
+from typing import get_args
+
+from msgspec import Struct
+
+from draftcell.lab.checks.waits import RESUME_WITHIN_S
+from draftcell.lab.scenario import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec
+from draftcell.lab.sim.faults import Repair
+from draftcell.lab.sim.machine import Hardware, Machine
+from draftcell.lab.sim.trial import Trial
+from draftcell.lab.sim.world import ViolationError
+from draftcell.settings import ControlSettings, PolicyName
+
+# Each of these loses state. The design rides out one at a time, so the next waits until every cell is whole again.
+FORGETFUL = ("wipe", "rollback", "lose_record", "rollback_record")
+CRASHES = ("kill", "power_loss", "power_cut", "blackout", "etcd_leader", "drain")
+SILENCES = ("pause", "partition", "mute", "deafen", "cut_one_way", "break_links")
+AILMENTS = ("full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper")
+OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records")
+KINDS = (*FORGETFUL, *CRASHES, *SILENCES, *AILMENTS, *OF_RECORDS, "move")
+ONE_AT_A_TIME = (
+    "kill",
+    "pause",
+    "partition",
+    "wipe",
+    "rollback",
+    "power_cut",
+    "drop_phones",
+    "mute",
+    "deafen",
+    "drain",
+)
+POLICIES: tuple[PolicyName, ...] = get_args(PolicyName) + ("flow",) * 5
+
+
+class Outcome(Struct):
+    seed: int
+    failure: str = ""
+    faults: Counter[str] = Counter()
+    epochs: int = 0
+    checks: int = 0  # admissions and acks that were checked against the disks
+    simulated_s: float = 0.0
+
+
+def run_seed(seed: int, narrate: Callable[[str], object] | None = None) -> Outcome:
+    """Any exception from the core counts as a failure, as it would stop a real server."""
+    storm, log = Storm(seed, narrate), logging.getLogger("draftcell")
+    handler, level = _Narrator(storm), log.level
+    log.addHandler(handler)
+    log.setLevel(logging.INFO if narrate else logging.CRITICAL)
+    try:
+        storm.run()
+    except ViolationError as error:
+        storm.outcome.failure = str(error)
+    except Exception:
+        storm.outcome.failure = traceback.format_exc(limit=-4)
+    finally:
+        log.removeHandler(handler)
+        log.setLevel(level)
+    return storm.outcome
+
+
+class Storm:
+    def __init__(self, seed: int, narrate: Callable[[str], object] | None) -> None:
+        self.outcome = Outcome(seed, faults=Counter())
+        self.trial: Trial | None = None
+        self._narrate = narrate
+        self._rng = random.Random(f"storm/{seed}")
+        self._repairs: dict[int, tuple[str, Repair]] = {}
+        self._may_forget_at = 0.0
+
+    def say(self, sentence: str) -> None:
+        if self._narrate is not None:
+            self._narrate(f"{self.trial.now_s if self.trial else 0:8.3f}  {sentence}")
+
+    def run(self) -> None:
+        rng, seed = self._rng, self.outcome.seed
+        orderly = rng.random() < 0.15
+        scenario, hardware = _draw_scenario(rng, seed, orderly), _draw_hardware(rng, orderly)
+        control = ControlSettings(policy=rng.choice(POLICIES))
+        lending = "lending" if scenario.lend else "no lending"
+        self.say(f"{scenario.servers} servers, {scenario.standbys} standbys, cells {scenario.cells}, {lending}")
+        self.say(f"{control.policy}, retention {scenario.retention_s} s, {scenario.verifier}, {hardware}")
+        trial = self.trial = Trial(scenario, control, hardware, seed)
+        trial.run_for(rng.uniform(1, 3))
+        waits_from_s = self._one_at_a_time(trial) if orderly else self._all_at_once(trial)
+        trial.settle()
+        trial.run_to(waits_from_s)
+        trial.conclude(waits_from_s)
+        self.outcome.epochs = sum(record.epoch for cell in scenario.cells if (record := trial.record(cell)))
+        self.outcome.checks, self.outcome.simulated_s = trial.watch.checks, trial.now_s
+
+    def _one_at_a_time(self, trial: Trial) -> float:
+        """Faults that the promises of time cover in full."""
+        for _ in range(2):
+            self._strike(trial, self._rng.choice(ONE_AT_A_TIME), for_s := self._rng.uniform(0.1, 4))
+            trial.run_for(for_s + 1)
+            trial.settle()
+            trial.run_for(self._rng.uniform(3, 5))  # for the phones to open their spare links again
+        return 0.0
+
+    def _all_at_once(self, trial: Trial) -> float:
+        """Each run favours a few kinds of fault, since a mix of everything rarely repeats any one race."""
+        rng = self._rng
+        kinds = rng.sample(KINDS, rng.randint(2, 9))
+        gap_s, end_s = rng.choice((0.2, 0.6, 1.5)), trial.now_s + rng.uniform(5, 20)
+        while trial.now_s < end_s:
+            self._strike(trial, rng.choice(kinds), rng.choice((0.3, 1.5, 5)) * rng.random())
+            epochs = len(trial.store.versions[cell := rng.choice(trial.scenario.cells)])
+            if rng.random() < 0.4:  # strike again just as a record changes, when a catch-up is likely to be under way
+                for _ in range(150):
+                    if len(trial.store.versions[cell]) == epochs:
+                        trial.run_for(0.01)
+                trial.run_for(rng.random() ** 3 * 0.1)
+            else:
+                trial.run_for(rng.expovariate(1 / gap_s))
+        for number in list(self._repairs):
+            self._repair(number)
+        # The cells get as long as after a power cut, and then a wait may still last its 2 s.
+        return trial.now_s + RESUME_WITHIN_S
+
+    def _strike(self, trial: Trial, kind: str, for_s: float) -> None:
+        rng = self._rng
+        cell = rng.choice(trial.scenario.cells)
+        members = trial.members(cell)
+        machine: Machine = rng.choice((members[0], rng.choice(members), rng.choice(list(trial.machines.values()))))
+        if kind in FORGETFUL:
+            if not trial.whole() or trial.now_s < self._may_forget_at:
+                return
+            self._may_forget_at = trial.now_s + for_s
+        self.outcome.faults[kind] += 1
+        if kind == "move":
+            trial.move(phone := rng.choice(list(trial.riders)), cell)
+            self.say(f"* phone {phone} moves to cell {cell}")
+            return
+        what, number = f"{kind} of {machine} or cell {cell}", self.outcome.faults.total()
+        self.say(f"* {what}")
+        self._repairs[number] = what, trial.faults.inject(kind, machine, cell)
+        trial.world.after(for_s, lambda: self._repair(number))
+
+    def _repair(self, number: int) -> None:
+        if number in self._repairs:
+            what, repair = self._repairs.pop(number)
+            self.say(f"* repair: {what}")
+            repair()
+
+
+class _Narrator(logging.Handler):
+    def __init__(self, storm: Storm) -> None:
+        super().__init__()
+        self._storm = storm
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self._storm.say(record.getMessage())
+
+
+def _draw_scenario(rng: random.Random, seed: int, orderly: bool) -> Scenario:
+    servers = rng.choice((3, 3, 4, 5, 6) if orderly else (2, 3, 3, 3, 4, 4, 5, 6))
+    cells = rng.sample(range(servers), rng.choice((1, 1, 2, min(3, servers))))
+    crowds = [rng.choice((3, 6, 14)), *(rng.randint(1, 4) for _ in cells[1:])]
+    return Scenario(
+        seed=seed,
+        duration_s=LONGEST_S,
+        servers=servers,
+        standbys=min(2 if orderly else rng.choice((1, 2, 2, 2, 3)), servers - 1),
+        lend=rng.random() < 0.5,
+        retention_s=rng.choice((15, 15, 900)),
+        station_round_trip_ms=rng.choice((0, 2, 10, 30)),
+        verifier=VerifierSpec(max_batch=rng.choice((6, 8, 64)), fixed_ms=rng.choice((60, 100, 120))),
+        uplink=UplinkSpec(capacity_mbit_s=40, bytes_per_draft_token=rng.choice((0, 0, 500))),
+        phones=tuple(
+            Group(
+                cell=cell,
+                count=count,
+                join_s=(0, 1),
+                draft_tokens_s=(3, 20),
+                agreement=(0.2, 0.9),
+                channel=(0.1, 1),
+                round_trip_ms=(10, 100),
+                prompt_bytes=(0, 100),
+                reply_tokens=((0, 1), (50, 30), (100, 300)),
+                think_s=((0, 0), (50, 0), (100, 3)),
+            )
+            for cell, count in zip(cells, crowds, strict=True)
+        ),
+    )
+
+
+def _draw_hardware(rng: random.Random, orderly: bool) -> Hardware:
+    return Hardware(
+        jitter_s=rng.choice((0.0005, 0.01, 0.03 if orderly else 0.08)),
+        sync_s=rng.choice((0.001, 0.01, 0.05)),
+        record_s=rng.choice((0.003, 0.02, 0.1)),
+        launch_s=rng.choice((0.02, 0.6)),
+        clock_error=rng.choice((0, 0.01, 0.05)),
+        clock_offset_s=rng.choice((0, 0.1, 100)),
+    )

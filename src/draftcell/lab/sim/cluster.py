@@ -1,0 +1,171 @@
+"""A scenario's whole fleet, with its shapers and riders, in one virtual world."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from operator import itemgetter
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from draftcell.lab.events import KNOWN, Event
+from draftcell.lab.rider import Rider, cell_urls
+from draftcell.lab.scenario import PhoneSpec, Scenario, draw_phones
+from draftcell.lab.sim.machine import Hardware, Machine
+from draftcell.lab.sim.network import Backhaul
+from draftcell.lab.sim.radio import Handset, Station
+from draftcell.lab.sim.records import RecordStore
+from draftcell.lab.sim.world import ViolationError, World
+from draftcell.protocol.peer import Record
+from draftcell.settings import Fleet
+
+STEP_S = 0.02
+READY_WITHIN_S = 30.0
+LAST_ACKS_S = 0.2
+
+
+class Cluster:
+    """Times that are given or recorded count from `begin`."""
+
+    def __init__(self, scenario: Scenario, fleet: Fleet, hardware: Hardware, seed: int) -> None:
+        self.scenario = scenario
+        self.hardware = hardware
+        self.world = World(seed)
+        self.backhaul = Backhaul(self.world, hardware.hop_s + scenario.station_round_trip_ms / 2000, hardware.jitter_s)
+        self.store = RecordStore(self.world, hardware.record_s)
+        self.machines: dict[str, Machine] = {}
+        self.stations: dict[int, Station] = {}
+        self.riders: dict[int, Rider] = {}
+        self.rows: list[dict[str, Any]] = []  # the history, in the order written and by the world's clock
+        self.on_machine: Callable[[Machine], object] = lambda machine: None
+        self.start_s = self.world.now
+        self.fleet = fleet
+        self._handsets: dict[int, Handset] = {}
+
+    @property
+    def now_s(self) -> float:
+        return self.world.now - self.start_s
+
+    def begin(self) -> None:
+        """Start every server, wait until each cell is whole, and let the riders in."""
+        self.reload(self.fleet)
+        self.run_until(self.whole, READY_WITHIN_S, "a new fleet to found its cells", step_s=0.25)
+        self.start_s = self.world.now
+        for spec in draw_phones(self.scenario):
+            if spec.cell in self.stations:
+                self.add_rider(spec)
+
+    def reload(self, fleet: Fleet) -> None:
+        """Give every running server this fleet file, and start whatever is new in it."""
+        self.fleet = fleet
+        for cell in fleet.cells:
+            if cell.id not in self.stations:
+                self.stations[cell.id] = Station(cell, fleet.url(cell.shaper or ""), self.backhaul, self.note)
+        for machine in self.machines.values():
+            self.call(machine, partial(machine.node.reload, fleet))
+        for server in fleet.servers:
+            if server.name not in self.machines:
+                machine = Machine(server, self.hardware, self.backhaul, self.store, self.note)
+                self.machines[server.name] = machine
+                self.on_machine(machine)
+                machine.start(fleet)
+
+    def call(self, machine: Machine, command: Callable[[], object]) -> None:
+        """An operator's command, which waits if the process is paused and is lost if it is dead."""
+        machine.process.run(self, command)
+
+    def add_rider(self, spec: PhoneSpec) -> None:
+        handset = self._handsets[spec.phone] = Handset(spec, self.stations[spec.cell])
+        urls, name = cell_urls(self.fleet, spec.cell), str(spec.phone)
+        self.riders[spec.phone] = Rider(
+            spec, self.scenario.seed, self.world, handset, urls, name, self.note, self.start_s
+        )
+
+    def move(self, phone: int, cell: int) -> None:
+        if self.riders[phone].phone is not None:
+            self._handsets[phone].station = self.stations[cell]
+            self.riders[phone].move(cell_urls(self.fleet, cell), cell)
+
+    def note(self, t: float, event: str, **keys: object) -> None:
+        self.rows.append({"t": t, "event": event, **keys})
+
+    def run_to(self, t: float) -> None:
+        self.world.run_to(self.start_s + t)
+
+    def run_for(self, seconds: float) -> None:
+        self.world.run_to(self.world.now + seconds)
+
+    def run_until(self, ready: Callable[[], object], within_s: float, what: str, step_s: float = STEP_S) -> float:
+        """Returns how long it took."""
+        began = self.world.now
+        while not ready():
+            if self.world.now - began > within_s:
+                raise ViolationError(f"at {self.now_s:.2f} s, had waited {within_s:g} s for {what}: {self.describe()}")
+            self.run_for(step_s)
+        return self.world.now - began
+
+    def record(self, cell: int) -> Record | None:
+        """The cell record as it was last written, even if the store has since lost it."""
+        versions = self.store.versions[cell]
+        return msgspec.json.decode(versions[-1], type=Record) if versions else None
+
+    def primary(self, cell: int = 0) -> Machine:
+        return self.members(cell)[0]
+
+    def members(self, cell: int = 0) -> list[Machine]:
+        record = self.record(cell)
+        return [self.machines[name] for name in record.names] if record else []
+
+    def serving(self, cell: int = 0) -> bool:
+        status = self.primary(cell).status(cell) if self.record(cell) else None
+        return status is not None and status.serving
+
+    def whole(self) -> bool:
+        """Every cell is served, with all the standbys that it should have, by processes that are still running."""
+        for cell in self.fleet.cells:
+            record = self.record(cell.id)
+            if record is None or record.quorum or self.store.values.get(cell.id) != self.store.versions[cell.id][-1]:
+                return False
+            live = [machine.member for machine in self.members(cell.id) if machine.process.alive]
+            if live != list(record.members) or len(live) <= self.fleet.standbys or not self.serving(cell.id):
+                return False
+        return True
+
+    def at_home(self) -> bool:
+        return self.whole() and all(self.primary(cell.id).name == cell.home for cell in self.fleet.cells)
+
+    def settle(self) -> float:
+        return self.run_until(self.at_home, READY_WITHIN_S, "every cell to be whole and at home", step_s=0.25)
+
+    def describe(self) -> str:
+        return "; ".join(
+            f"cell {row.cell} on {machine}: {row.role} in epoch {row.epoch} {row.waiting_for}".strip()
+            for machine in self.machines.values()
+            if machine.process.alive
+            for row in machine.node.status().cells
+            if row.role != "spare"
+        )
+
+    def end(self) -> Scenario:
+        """The riders leave, and every session is read back. Returns the scenario with the duration that it had."""
+        scenario = replace(self.scenario, duration_s=round(self.now_s, 6))
+        for rider in self.riders.values():
+            rider.leave()
+        self.run_for(LAST_ACKS_S)
+        for cell in self.fleet.cells:
+            self.read_back(cell.id)
+        return scenario
+
+    def history(self) -> list[dict[str, Any]]:
+        rows = sorted(self.rows, key=itemgetter("t"))
+        start_s = self.start_s
+        return [row | {key: round(row[key] - start_s, 6) for key in ("t", "end") if key in row} for row in rows]
+
+    def read_back(self, cell: int) -> None:
+        self.run_until(lambda: self.serving(cell), READY_WITHIN_S, f"cell {cell} to be served, to read it back")
+        for stored in self.primary(cell).node.stored(cell) or []:
+            self.note(self.world.now, "stored", session=stored.session, tokens=stored.tokens)
+
+
+def as_events(rows: list[dict[str, Any]]) -> Iterator[Event]:
+    return iter(msgspec.convert([row for row in rows if row["event"] in KNOWN], list[Event]))

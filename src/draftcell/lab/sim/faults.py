@@ -1,0 +1,226 @@
+"""Every fault that a scenario can name, and some that only the simulator can inject. Each returns its repair."""
+
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from draftcell.errors import UserError
+from draftcell.lab.scenario import Fault
+from draftcell.lab.sim.cluster import Cluster
+from draftcell.lab.sim.disk import Contents
+from draftcell.lab.sim.machine import Machine
+from draftcell.server.node import Node
+
+Repair = Callable[[], object]
+
+ROLLBACK_S = 5
+SLOW_SYNC_S = 0.5
+JUMP_S = 3600.0
+ELECTION_S = 1.5  # how long etcd goes without a leader
+DRAIN_WITHIN_S = 20.0
+LOOK_EVERY_S = 0.1
+OF_A_CELL = ("drop_phones", "restart_shaper", "lose_record", "rollback_record")
+OF_THE_FLEET = ("power_cut", "blackout", "etcd_down", "vague_records")
+
+
+class Faults:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._world = cluster.world
+        self._backups: deque[dict[str, Contents]] = deque(maxlen=ROLLBACK_S + 1)
+
+    def keep_backups(self) -> None:
+        """Copy every folder each second from now on, for `rollback`."""
+        self._backups.append({name: machine.folder.copy() for name, machine in self._cluster.machines.items()})
+        self._world.after(1, self.keep_backups)
+
+    def plan(self, fault: Fault) -> None:
+        def strike() -> None:
+            members = self._cluster.members(fault.cell)
+            repair = self.inject(fault.kind, members[fault.target == "standby"], fault.cell)
+            self._world.after(fault.for_s, repair)
+
+        self._world.call_at(self._cluster.start_s + fault.at_s, strike)
+
+    def inject(self, kind: str, machine: Machine | None = None, cell: int = 0) -> Repair:
+        """Start a fault, and put it and its repair in the history. The machine is the cell's primary unless given."""
+        cluster = self._cluster
+        machine = machine or cluster.primary(cell)
+        leads = [each.id for each in cluster.fleet.cells if cluster.members(each.id)[:1] == [machine]]
+        keys = {
+            "kind": kind,
+            "target": "primary" if cell in leads else "standby",
+            "cell": cell,
+            "server": machine.number,
+        }
+        cluster.note(self._world.now, "fault", **keys, leads=[] if kind in OF_A_CELL else leads)
+        undo = getattr(self, kind)(*(() if kind in OF_THE_FLEET else (cell,) if kind in OF_A_CELL else (machine,)))
+
+        def repair() -> None:
+            cluster.note(self._world.now, "repair", **keys)
+            undo()
+
+        return repair
+
+    def kill(self, machine: Machine) -> Repair:
+        machine.kill()
+        return partial(self._launch, machine)
+
+    def power_loss(self, machine: Machine) -> Repair:
+        machine.kill(lose_power=True)
+        return partial(self._launch, machine)
+
+    def power_cut(self) -> Repair:
+        return _together([self.kill(machine) for machine in self._servers()])
+
+    def blackout(self) -> Repair:
+        return _together([self.power_loss(machine) for machine in self._servers()])
+
+    def wipe(self, machine: Machine) -> Repair:
+        return self.restore(machine, {})
+
+    corrupt = wipe  # a folder that fails its checksums loads as empty
+
+    def rollback(self, machine: Machine) -> Repair:
+        old = self._backups[0].get(machine.name, {})
+        return self.restore(machine, {cell: list(entries) for cell, entries in old.items()})
+
+    def restore(self, machine: Machine, contents: Contents) -> Repair:
+        repair = self.kill(machine)
+        machine.folder.contents = contents
+        return repair
+
+    def drain(self, machine: Machine) -> Repair:
+        """SIGTERM: the process stops once its work has moved, and starts again when that and the repair are done."""
+        process, node, give_up_at = machine.process, machine.node, self._world.now + DRAIN_WITHIN_S
+        waiting = ["to stop", "to be repaired"]
+
+        def passed() -> None:
+            waiting.pop()
+            if not waiting:
+                self._launch(machine)
+
+        def look() -> None:
+            idle = not process.paused and node.drained()
+            if process.alive and not idle and self._world.now < give_up_at:
+                self._world.after(LOOK_EVERY_S, look)
+                return
+            if process.alive:
+                machine.kill()
+            passed()
+
+        self._cluster.call(machine, node.drain)
+        look()
+        return passed
+
+    def pause(self, machine: Machine) -> Repair:
+        machine.process.pause()
+        return machine.process.resume
+
+    def clock_jump(self, machine: Machine) -> Repair:
+        machine.process.jump(JUMP_S)
+        return _together([])
+
+    def hang_verifier(self, machine: Machine) -> Repair:
+        machine.verifier.hang()
+        return machine.verifier.wake
+
+    def full_disk(self, machine: Machine) -> Repair:
+        machine.folder.stick()
+        return machine.folder.unstick
+
+    def slow_disk(self, machine: Machine) -> Repair:
+        machine.folder.sync_s = SLOW_SYNC_S
+        return partial(setattr, machine.folder, "sync_s", self._cluster.hardware.sync_s)
+
+    def partition(self, machine: Machine) -> Repair:
+        return _together([self.mute(machine), self.deafen(machine)])
+
+    def mute(self, machine: Machine) -> Repair:
+        return self.cut([(machine.name, other) for other in self._cluster.machines])
+
+    def deafen(self, machine: Machine) -> Repair:
+        return self.cut([(other, machine.name) for other in self._cluster.machines])
+
+    def cut_one_way(self, machine: Machine) -> Repair:
+        """It cannot reach one other server or shaper, or that cannot reach it."""
+        others = [*self._cluster.machines, *(f"shaper{cell}" for cell in self._cluster.stations)]
+        path = machine.name, self._world.rng.choice(others)
+        return self.cut([self._world.rng.choice((path, (path[1], path[0])))])
+
+    def cut(self, paths: list[tuple[str, str]]) -> Repair:
+        self._cluster.backhaul.cut(paths)
+        return partial(self._cluster.backhaul.heal, paths)
+
+    def break_links(self, machine: Machine) -> Repair:
+        """About half of its connections are reset, losing whatever was on its way."""
+        for end in list(machine.host.ends):
+            if self._world.rng.random() < 0.5:
+                end.broken()
+                end.far.broken()
+        return _together([])
+
+    def drop_phones(self, cell: int) -> Repair:
+        station = self._cluster.stations[cell]
+        station.go_dark()
+        return station.restore
+
+    def restart_shaper(self, cell: int) -> Repair:
+        station = self._cluster.stations[cell]
+        station.kill()
+        return partial(self._world.after, self._cluster.hardware.launch_s, station.restart)
+
+    def etcd_down(self) -> Repair:
+        return self._cluster.store.cut_off(None)
+
+    def etcd_leader(self, machine: Machine) -> Repair:
+        """The record store's leader dies together with the server."""
+        self._world.after(ELECTION_S, self.etcd_down())
+        return self.kill(machine)
+
+    def cut_from_records(self, machine: Machine) -> Repair:
+        """This server alone cannot reach the record store."""
+        return self._cluster.store.cut_off(machine.name)
+
+    def vague_records(self) -> Repair:
+        self._cluster.store.vagueness = 0.5
+        return partial(setattr, self._cluster.store, "vagueness", 0.0)
+
+    def lose_record(self, cell: int) -> Repair:
+        """The repair is the operator's `draftcell recover`."""
+        self._cluster.store.values.pop(cell, None)
+        self._cluster.store.tampered = True
+        return partial(self._recover, cell)
+
+    def rollback_record(self, cell: int) -> Repair:
+        store = self._cluster.store
+        store.tampered = True
+        store.values[cell] = self._world.rng.choice(store.versions[cell][:-1] or store.versions[cell])
+        return _together([])
+
+    def _recover(self, cell: int) -> None:
+        cluster = self._cluster
+        if cell not in cluster.store.values:
+            machine = cluster.primary(cell)
+            cluster.call(machine, partial(_try_to_recover, machine.node, cell))
+            self._world.after(1, partial(self._recover, cell))
+
+    def _servers(self) -> list[Machine]:
+        return [self._cluster.machines[server.name] for server in self._cluster.fleet.servers]
+
+    def _launch(self, machine: Machine) -> None:
+        def start() -> None:
+            if not machine.process.alive:
+                machine.start(self._cluster.fleet)
+
+        self._world.after(self._cluster.hardware.launch_s * self._world.rng.uniform(0.9, 1.1), start)
+
+
+def _try_to_recover(node: Node, cell: int) -> None:
+    with suppress(UserError):  # it still leads, or has not yet found the record missing
+        node.recover(cell)
+
+
+def _together(repairs: list[Repair]) -> Repair:
+    return lambda: [repair() for repair in repairs]

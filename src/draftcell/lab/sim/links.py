@@ -1,0 +1,149 @@
+"""Links as TCP gives them: ordered and whole, or else late, silent or broken."""
+
+from collections.abc import Callable
+from functools import partial
+
+from draftcell.lab.sim.world import Callback, Process, World
+from draftcell.ports import Acceptor, Receiver
+from draftcell.protocol.limits import HELLO_WITHIN_S
+
+HANDSHAKE_BYTES = 156  # the request that opens a WebSocket
+LOST = "the connection was lost"
+
+# Takes a message's size on the wire, and calls back when it has arrived.
+Carrier = Callable[[int, Callback], object]
+# Sees what a host sends on the links that it accepted, with the first message that it got on that link.
+Tap = Callable[[bytes, bytes], object]
+
+
+class Host:
+    """A machine's network stack. It outlives the machine's processes."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.process: Process | None = None
+        self.powered = True
+        self.ends: dict[End, None] = {}
+
+    def break_links(self, quietly: bool = False) -> None:
+        """The process is gone. Its peers hear of it at once, or after a power loss only when they next get through."""
+        for end in list(self.ends):
+            end.abandon(quietly)
+
+
+class Port:
+    def __init__(self, host: Host, accept: Acceptor, tap: Tap | None = None) -> None:
+        self.host = host
+        self.process = host.process
+        self.accept = accept
+        self.tap = tap
+
+    @property
+    def listening(self) -> bool:
+        return self.process is self.host.process
+
+
+class End:
+    """One end of a link."""
+
+    __slots__ = ("_carry", "_early", "_greeting", "_on_close", "_process", "_receiver", "_tap", "far", "host", "open")
+    far: "End"
+
+    def __init__(self, host: Host, carry: Carrier, on_close: Callback | None = None) -> None:
+        self.open = True
+        self.host = host
+        self._process = host.process
+        self._carry = carry
+        self._on_close = on_close
+        self._receiver: Receiver | None = None
+        self._early: list[bytes] | None = None  # set until the handshake is over
+        self._tap: Tap | None = None
+        self._greeting = b""
+        host.ends[self] = None
+
+    def send(self, data: bytes) -> None:
+        if not self.open:
+            return
+        if self._early is not None:
+            self._early.append(data)
+            return
+        if self._tap is not None:
+            self._tap(self._greeting, data)
+        size = len(data)
+        self._carry(size + (6 if size < 126 else 8 if size < 65_536 else 14), partial(self.far._arrive, data))
+
+    def close(self, reason: str = "") -> None:
+        if self.open:
+            self._shut()
+            self._carry(0, partial(self.far.broken, reason or "the other end closed the link"))
+        self._receiver = None
+
+    def abandon(self, quietly: bool) -> None:
+        self._receiver = None
+        if quietly:
+            self._shut()
+        else:
+            self.close(LOST)
+
+    def broken(self, reason: str = LOST) -> None:
+        if self.open:
+            self._shut()
+            self._run(partial(self._tell_closed, reason))
+
+    def connect(self, world: World, receiver: Receiver, port: Port | None, far: "End") -> None:
+        self._receiver, self._early, self.far, far.far = receiver, [], far, self
+        self._carry(HANDSHAKE_BYTES, partial(far._knock, port))
+        world.after(HELLO_WITHIN_S, self._give_up)
+
+    def _knock(self, port: Port | None) -> None:
+        if port is None or not port.listening or port.process is not self._process:
+            self.abandon(quietly=not self.host.powered)
+        else:
+            self._run(partial(self._accept, port))
+
+    def _accept(self, port: Port) -> None:
+        if self.open:
+            self._carry(0, partial(self.far._run, self.far._opened))
+            self._tap = port.tap
+            self._receiver = port.accept(self)
+
+    def _opened(self) -> None:
+        early, self._early = self._early or [], None
+        for data in early:
+            self.send(data)
+
+    def _give_up(self) -> None:
+        if self._early is not None and self.open:
+            self._carry(0, self.far.broken)
+            self.broken("no answer in time")
+
+    def _arrive(self, data: bytes) -> None:
+        if not self.open:
+            if self.host.powered:
+                self._carry(0, self.far.broken)
+        elif self._process is None or not self._process.paused:
+            self._tell(data)
+        else:
+            self._process.run(self, partial(self._tell, data))
+
+    def _tell(self, data: bytes) -> None:
+        self._greeting = self._greeting or data
+        if self._receiver is not None:
+            self._receiver.received(data)
+
+    def _tell_closed(self, reason: str) -> None:
+        receiver, self._receiver = self._receiver, None
+        if receiver is not None:
+            receiver.closed(reason)
+
+    def _run(self, callback: Callback) -> None:
+        if self._process is None:
+            callback()
+        else:
+            self._process.run(self, callback)
+
+    def _shut(self) -> None:
+        self.open = False
+        self.host.ends.pop(self, None)
+        if self._on_close is not None:
+            self._on_close()

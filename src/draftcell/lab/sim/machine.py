@@ -1,0 +1,84 @@
+"""One station's server: a host, a data folder, and the real `Node` for as long as a process lives."""
+
+from collections.abc import Callable
+from functools import partial
+
+from msgspec import Struct
+
+from draftcell.lab.rider import Recorder
+from draftcell.lab.sim.disk import Folder
+from draftcell.lab.sim.links import Host, Port
+from draftcell.lab.sim.network import Backhaul, Dialler
+from draftcell.lab.sim.records import RecordClient, RecordStore
+from draftcell.lab.sim.verifier import Accelerator
+from draftcell.lab.sim.world import Process
+from draftcell.models.base import Job, Verified
+from draftcell.net.credentials import Credentials
+from draftcell.protocol.admin import CellStatus
+from draftcell.protocol.peer import Member
+from draftcell.server.node import Node
+from draftcell.settings import Fleet, ServerSettings
+
+
+class Hardware(Struct, frozen=True, kw_only=True):
+    """How long things take. The defaults are those of a bench run on one machine. Computing takes no time."""
+
+    hop_s: float = 0.0002  # one way between servers, besides the scenario's distance between stations
+    jitter_s: float = 0.0005
+    sync_s: float = 0.002
+    record_s: float = 0.003
+    launch_s: float = 0.6
+    clock_error: float = 0.0  # the most that a server's clock runs fast or slow, as a fraction
+    clock_offset_s: float = 0.0  # the most that it is ahead
+
+
+class Machine:
+    def __init__(
+        self, settings: ServerSettings, hardware: Hardware, backhaul: Backhaul, store: RecordStore, record: Recorder
+    ) -> None:
+        self.name = settings.name
+        self.number = int(settings.name.removeprefix("s"))
+        self.host = Host(self.name)
+        self.folder = Folder(backhaul.world, hardware.sync_s)
+        self.process = Process(backhaul.world)
+        self.process.kill()
+        self.on_send: Callable[[Machine, bytes, bytes], object] | None = None  # sees all that is sent to phones
+        self._settings = settings
+        self._hardware = hardware
+        self._backhaul = backhaul
+        self._store = store
+        self._record = record
+
+    def __repr__(self) -> str:
+        return self.name
+
+    def start(self, fleet: Fleet) -> None:
+        backhaul, hardware, world = self._backhaul, self._hardware, self._backhaul.world
+        rate = 1 + hardware.clock_error * world.rng.uniform(-1, 1)
+        process = self.process = Process(world, rate, hardware.clock_offset_s * world.rng.random())
+        self.host.process, self.host.powered = process, True
+        self.folder.mount(process)
+        self.member = Member(self.name, world.rng.randrange(1, 2**48))
+        self.verifier = Accelerator(fleet.model, world, process, self._batch)
+        ports = process, Dialler(backhaul, self.host), self.folder, RecordClient(self._store, self.name, process)
+        self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
+        tap = None if self.on_send is None else partial(self.on_send, self)
+        backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, tap))
+        backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer))
+
+    def kill(self, lose_power: bool = False) -> None:
+        if self.process.alive:
+            self.process.kill()
+            self.folder.crash()
+            self.host.process, self.host.powered = None, not lose_power
+            self.host.break_links(quietly=lose_power)
+
+    def status(self, cell: int) -> CellStatus | None:
+        rows = self.node.status().cells if self.process.alive else []
+        return next((row for row in rows if row.cell == cell), None)
+
+    def _batch(self, jobs: list[Job], verified: Verified) -> None:
+        drafted = sum(len(job.draft) for job in jobs)
+        self._record(
+            verified.start, "batch", server=self.number, end=verified.end, sequences=len(jobs), drafted=drafted
+        )

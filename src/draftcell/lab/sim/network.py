@@ -1,0 +1,90 @@
+"""The network between stations."""
+
+from collections import Counter, deque
+from functools import partial
+
+from draftcell.lab.sim.links import End, Host, Port
+from draftcell.lab.sim.world import Callback, World
+from draftcell.ports import Receiver
+
+BYTES_PER_S = 125e6
+RETRANSMIT_S = 0.2  # once a path is back, TCP takes up to this long to notice
+
+
+class Backhaul:
+    """A cut path holds what is sent on it, as TCP's retransmissions do, and delivers it once the cut heals."""
+
+    def __init__(self, world: World, delay_s: float, jitter_s: float) -> None:
+        self.world = world
+        self.delay_s = delay_s
+        self.jitter_s = jitter_s
+        self.ports: dict[str, Port] = {}  # by URL; one whose process has died refuses
+        self.messages: Counter[str] = Counter()  # by sender
+        self.bytes: Counter[str] = Counter()
+        self.cuts: Counter[tuple[str, str]] = Counter()  # from and to; faults may overlap
+        self.stalled: dict[Wire, None] = {}
+
+    def listen(self, url: str, port: Port) -> None:
+        self.ports[url] = port
+
+    def dial(self, host: Host, url: str, receiver: Receiver) -> End:
+        port = self.ports.get(url)
+        far_host = port.host if port else Host(url)
+        end = End(host, Wire(self, host.name, far_host.name).carry)
+        end.connect(self.world, receiver, port, End(far_host, Wire(self, far_host.name, host.name).carry))
+        return end
+
+    def cut(self, paths: list[tuple[str, str]]) -> None:
+        self.cuts.update(paths)
+
+    def heal(self, paths: list[tuple[str, str]]) -> None:
+        self.cuts -= Counter(paths)
+        stalled, self.stalled = self.stalled, {}
+        for wire in stalled:
+            self.world.after(self.world.rng.uniform(0, RETRANSMIT_S), wire.retry)
+
+
+class Wire:
+    """One direction of one link."""
+
+    __slots__ = ("_backhaul", "_free_at", "_held", "_path")
+
+    def __init__(self, backhaul: Backhaul, source: str, target: str) -> None:
+        self._backhaul = backhaul
+        self._path = source, target
+        self._free_at = 0.0
+        self._held: deque[Callback] = deque()
+
+    def carry(self, size_bytes: int, arrive: Callback) -> None:
+        backhaul, world = self._backhaul, self._backhaul.world
+        backhaul.messages[self._path[0]] += 1
+        backhaul.bytes[self._path[0]] += size_bytes
+        when = world.now + backhaul.delay_s + backhaul.jitter_s * world.rng.random() ** 3
+        self._free_at = max(when, self._free_at) + size_bytes / BYTES_PER_S
+        world.call_at(self._free_at, partial(self._reach, arrive))
+
+    def retry(self) -> None:
+        while self._held:
+            if self._path in self._backhaul.cuts:
+                self._backhaul.stalled[self] = None
+                return
+            self._held.popleft()()
+
+    def _reach(self, arrive: Callback) -> None:
+        if self._held or self._path in self._backhaul.cuts:
+            if not self._held:
+                self._backhaul.stalled[self] = None
+            self._held.append(arrive)
+        else:
+            arrive()
+
+
+class Dialler:
+    """Fills a server's `Network`."""
+
+    def __init__(self, backhaul: Backhaul, host: Host) -> None:
+        self._backhaul = backhaul
+        self._host = host
+
+    def dial(self, url: str, receiver: Receiver) -> End:
+        return self._backhaul.dial(self._host, url, receiver)

@@ -1,0 +1,88 @@
+"""A cell's shaper, built from the real uplink model and share table, and its phones' way through it."""
+
+from functools import partial
+
+from draftcell.lab.rider import Recorder
+from draftcell.lab.scenario import PhoneSpec
+from draftcell.lab.shaper_shares import ShareTable
+from draftcell.lab.sim.links import End, Host, Port
+from draftcell.lab.sim.network import Backhaul
+from draftcell.lab.sim.world import Callback, Process
+from draftcell.lab.uplink import Pipe, Uplink
+from draftcell.ports import Receiver
+from draftcell.settings import CellSettings
+
+REFUSED_IN_S = 0.001
+
+
+class Station:
+    def __init__(self, cell: CellSettings, url: str, backhaul: Backhaul, record: Recorder) -> None:
+        self._cell = cell
+        self._url = url
+        self._backhaul = backhaul
+        self._record = record
+        self._host = Host(f"shaper{cell.id}")
+        self._air = Host(f"phones{cell.id}")
+        self._dark = 0  # how many faults keep the phones off the air
+        self._forgotten: dict[str, float] = {}
+        self._start()
+
+    def go_dark(self) -> None:
+        self._dark += 1
+        for end in list(self._air.ends):
+            end.far.broken()
+            end.broken()
+
+    def restore(self) -> None:
+        self._dark -= 1
+
+    def kill(self) -> None:
+        self.go_dark()
+        self._backhaul.ports.pop(self._url, None)
+        self._host.process = None
+        self._host.break_links()
+
+    def restart(self) -> None:
+        self.restore()
+        self._host.break_links()
+        self._forgotten |= dict.fromkeys(self.table.shares, 0.0)
+        self._start()
+
+    def dial(self, spec: PhoneSpec, url: str, receiver: Receiver) -> End:
+        world, port = self._backhaul.world, self._backhaul.ports.get(url)
+        pipe = self._uplink.open(str(spec.phone), spec.channel, spec.round_trip_ms)
+        end = End(self._air, partial(_up, pipe), pipe.close)
+        if self._dark or port is None or (port.host.powered and not port.listening):
+            port = None
+            pipe.close()  # the shaper finds that nobody listens before it charges for anything
+            world.after(REFUSED_IN_S, end.broken)
+        end.connect(world, receiver, port, End(port.host if port else Host(url), lambda _, arrive: pipe.down(arrive)))
+        return end
+
+    def _start(self) -> None:
+        self._uplink = Uplink(self._cell, self._backhaul.world)
+        self.table = ShareTable(self._cell.id, self._uplink, self._applied)
+        self._host.process = Process(self._backhaul.world)
+        self._backhaul.listen(self._url, Port(self._host, self.table.accept))
+
+    def _applied(self, epoch: int, shares: dict[str, float], whole: bool) -> None:
+        shares, self._forgotten = self._forgotten | shares, {}
+        self._record(self._backhaul.world.now, "shares", cell=self._cell.id, epoch=epoch, set=shares, whole=whole)
+
+
+def _up(pipe: Pipe, size_bytes: int, arrive: Callback) -> None:
+    if size_bytes:
+        pipe.up(size_bytes, arrive)
+    else:
+        pipe.down(arrive)  # the news of a close costs no airtime
+
+
+class Handset:
+    """Fills one phone's `Network`."""
+
+    def __init__(self, spec: PhoneSpec, station: Station) -> None:
+        self.spec = spec
+        self.station = station
+
+    def dial(self, url: str, receiver: Receiver) -> End:
+        return self.station.dial(self.spec, url, receiver)

@@ -1,0 +1,78 @@
+"""The record store: linearizable, but slow, unreachable or vague about a swap when it pleases."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from functools import partial
+
+from draftcell.lab.sim.world import Process, World
+
+TIMEOUT_S = 2.0
+LATEST_LANDING_S = 8.0
+
+
+class RecordStore:
+    def __init__(self, world: World, delay_s: float) -> None:
+        self.world = world
+        self.delay_s = delay_s
+        self.values: dict[int, bytes] = {}
+        self.versions: defaultdict[int, list[bytes]] = defaultdict(list)  # all that each cell's record has been
+        self.outages: Counter[str | None] = Counter()  # by the server that cannot reach it, or None for all
+        self.vagueness = 0.0  # the chance that a call times out, though a swap may land all the same
+        self.tampered = False  # a record has been lost or rolled back
+        self.reads = 0
+        self.swaps = 0
+        self.on_change: Callable[[int, bytes], object] = lambda cell, value: None
+
+    def cut_off(self, name: str | None) -> Callable[[], object]:
+        self.outages[name] += 1
+        return partial(self.outages.subtract, [name])
+
+    def swap(self, cell: int, old: bytes | None, new: bytes) -> bool:
+        if self.values.get(cell) != old:
+            return False
+        self.values[cell] = new
+        self.versions[cell].append(new)
+        self.on_change(cell, new)
+        return True
+
+    def swap_late(self, cell: int, old: bytes | None, new: bytes) -> None:
+        if self.outages[None]:
+            self.world.after(0.5, partial(self.swap_late, cell, old, new))
+        else:
+            self.swap(cell, old, new)
+
+
+class RecordClient:
+    """Fills `Records` for one life of a server."""
+
+    def __init__(self, store: RecordStore, name: str, process: Process) -> None:
+        self._store = store
+        self._name = name
+        self._process = process
+        self._rng = store.world.rng
+
+    def read(self, cell: int, done: Callable[[bytes | None], object], failed: Callable[[str], object]) -> None:
+        self._store.reads += 1
+        self._call(lambda: partial(done, self._store.values.get(cell)), failed)
+
+    def swap(
+        self, cell: int, old: bytes | None, new: bytes, done: Callable[[bool], object], failed: Callable[[str], object]
+    ) -> None:
+        store = self._store
+        store.swaps += 1
+        if not self._call(lambda: partial(done, store.swap(cell, old, new)), failed) and self._rng.random() < 0.6:
+            landing_s = self._rng.choice((self._delay_s(), self._rng.uniform(0, LATEST_LANDING_S)))
+            store.world.after(landing_s, partial(store.swap_late, cell, old, new))
+
+    def _call(self, serve: Callable[[], Callable[[], object]], failed: Callable[[str], object]) -> bool:
+        """Returns whether the call will be answered."""
+        store, process = self._store, self._process
+        if store.outages[None] or store.outages[self._name] or self._rng.random() < store.vagueness:
+            wait_s = self._rng.choice((self._delay_s(), TIMEOUT_S))
+            process.run_after(wait_s, object(), partial(failed, "the record store did not answer"))
+            return False
+        store.world.after(self._delay_s(), lambda: process.run_after(self._delay_s(), object(), serve()))
+        return True
+
+    def _delay_s(self) -> float:
+        return self._store.delay_s * self._rng.uniform(0.25, 0.75)

@@ -1,0 +1,126 @@
+"""Safety, checked at every step from outside the core: from what servers send, what disks hold and what is recorded.
+
+- When a phone is sent an admission or a token, two disks have synced it.
+- Every running process that the cell record lists has on its disk all that any phone was sent.
+- One process at most serves phones in each epoch, and the record's epoch never falls.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+
+import msgspec
+
+from draftcell.lab.sim.cluster import Cluster
+from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.world import Process, ViolationError
+from draftcell.protocol.peer import Member, Record
+from draftcell.protocol.phone import Ack, Admit, Hello, Status, ToPhone, from_phone, to_phone
+from draftcell.replication.copy import Entry
+from draftcell.sessions.table import TOKEN_BYTES
+
+LEAST_COPIES = 2
+EXPIRY_MARGIN_S = 3.0  # the cell's clock counts whole seconds, and a token is shown a little after it is touched
+
+Lengths = dict[bytes, int]  # by session; a session that is absent counts as -1
+_entries = msgspec.msgpack.Decoder(Entry)
+
+
+class Watch:
+    def __init__(self, cluster: Cluster) -> None:
+        self.checks = 0
+        self.listeners: list[Callable[[Machine, ToPhone], object]] = []
+        self._cluster = cluster
+        self._sessions: dict[tuple[str, int], bytes] = {}  # by phone and ticket
+        self._shown: defaultdict[int, dict[bytes, tuple[int, float]]] = defaultdict(dict)  # by cell: length and when
+        self._ever_synced: defaultdict[tuple[int, str], Lengths] = defaultdict(dict)  # a disk may be wiped afterwards
+        self._on_disk: dict[tuple[int, Process], Lengths] = {}
+        self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
+        self._records: dict[int, Record] = {}
+        cluster.on_machine = self._attach
+        cluster.store.on_change = self._recorded
+
+    def _attach(self, machine: Machine) -> None:
+        machine.on_send = self._sent
+        machine.folder.on_synced = partial(self._synced, machine)
+
+    def _synced(self, machine: Machine, cell: int, body: bytes) -> None:
+        on_disk = self._disk(machine, cell)
+        _extend(on_disk, [body])
+        ever = self._ever_synced[cell, machine.name]
+        for piece in _entries.decode(body).pieces:
+            ever[piece.session] = max(ever.get(piece.session, -1), on_disk.get(piece.session, -1))
+
+    def _disk(self, machine: Machine, cell: int) -> Lengths:
+        if (cell, machine.process) not in self._on_disk:
+            self._on_disk[cell, machine.process] = lengths_on_disk(machine, cell)
+        return self._on_disk[cell, machine.process]
+
+    def _sent(self, machine: Machine, greeting: bytes, data: bytes) -> None:
+        hello, message = from_phone.decode(greeting), to_phone.decode(data)
+        if not isinstance(hello, Hello):
+            return
+        for listener in self.listeners:
+            listener(machine, message)
+        if isinstance(message, Status) and message.serving:
+            leader = self._leaders.setdefault((hello.cell, message.epoch), machine.member)
+            if leader != machine.member:
+                self._fail(f"{leader.name} and {machine} both served cell {hello.cell} in epoch {message.epoch}")
+        elif isinstance(message, Admit):
+            self._sessions[hello.credential, message.ticket] = message.session
+            self._showing(machine, hello.cell, message.session, 0)
+        elif isinstance(message, Ack) and message.tokens:
+            session = self._sessions[hello.credential, message.ticket]
+            self._showing(machine, hello.cell, session, message.position + len(message.tokens))
+
+    def _showing(self, machine: Machine, cell: int, session: bytes, length: int) -> None:
+        self.checks += 1
+        what = f"{machine} showed {length} tokens of session {session.hex()} in cell {cell}"
+        names = self._cluster.machines
+        copies = [name for name in names if self._ever_synced[cell, name].get(session, -1) >= length]
+        if len(copies) < LEAST_COPIES:
+            self._fail(f"{what}, which was synced only on {copies}")
+        if length > self._shown[cell].get(session, (-1, 0))[0]:
+            self._shown[cell][session] = length, self._cluster.world.now
+        for listed in self._listed(cell):
+            if self._disk(listed, cell).get(session, -1) < length:
+                self._fail(f"{what}, which the listed {listed} has not synced")
+
+    def _recorded(self, cell: int, value: bytes) -> None:
+        record, before = msgspec.json.decode(value, type=Record), self._records.get(cell)
+        if before is not None and record.epoch < before.epoch and not self._cluster.store.tampered:
+            self._fail(f"the record of cell {cell} went from epoch {before.epoch} to {record.epoch}")
+        if before is not None and record.epoch < before.epoch:
+            return
+        self._records[cell] = record
+        kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
+        for listed in self._listed(cell):
+            on_disk = lengths_on_disk(listed, cell)
+            for session, (length, shown_at) in self._shown[cell].items():
+                if shown_at > kept_since and on_disk.get(session, -1) < length:
+                    self._fail(f"cell {cell} listed {listed}, which lacks tokens of {session.hex()} that were shown")
+
+    def _listed(self, cell: int) -> Iterator[Machine]:
+        """During a recovery the record names disks to be merged, and vouches for none."""
+        record = self._records[cell]
+        for member in () if record.quorum else record.members:
+            machine = self._cluster.machines[member.name]
+            if machine.process.alive and machine.member == member:
+                yield machine
+
+    def _fail(self, what: str) -> None:
+        raise ViolationError(f"at {self._cluster.now_s:.3f} s, {what}")
+
+
+def lengths_on_disk(machine: Machine, cell: int) -> Lengths:
+    lengths: Lengths = {}
+    _extend(lengths, (entry.body for entry in machine.folder.contents.get(cell, [])))
+    return lengths
+
+
+def _extend(lengths: Lengths, bodies: Iterable[bytes]) -> None:
+    for body in bodies:
+        for piece in _entries.decode(body).pieces:
+            held = lengths.get(piece.session, -1)
+            if piece.head is not None or 0 <= piece.start <= held:
+                lengths[piece.session] = max(held, piece.start + len(piece.tokens) // TOKEN_BYTES)
