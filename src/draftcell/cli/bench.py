@@ -8,10 +8,12 @@ from draftcell.lab.processes import interruptible
 from draftcell.lab.runner import run_bench
 from draftcell.lab.scenario import load_scenario
 from draftcell.lab.summary import print_summary
-from draftcell.settings import PolicyName
+from draftcell.settings import ControlSettings, PolicyName
+
+POLICY = ControlSettings().policy
 
 
-def bench(scenario: str, /, *, out: Path, policy: PolicyName = "flow", options: RunOptions = DEFAULTS) -> None:
+def bench(scenario: str, /, *, out: Path, policy: PolicyName = POLICY, options: RunOptions = DEFAULTS) -> None:
     """Run a scenario on real processes and check the promises. Exits with 1 if one was broken.
 
     Examples: `draftcell bench rush-hour --out run`, `draftcell bench faults --etcd --secure --out run`,

@@ -13,7 +13,6 @@ from draftcell.server.seats import Seat, Seats
 from draftcell.sessions.drafts import Chain
 from draftcell.sessions.table import Session, Table
 
-LINGER_S = 0.5  # a share outlasts its reply, since the last ack has still to reach the phone
 UNSAVED_S = 1.0  # with a write held this long, more batches would only pile up
 
 Turn = tuple[Seat, Job]
@@ -43,9 +42,7 @@ class Desk:
         seat.session, seat.chain = session, Chain()
         self.touch(session)
         order = Order()
-        if session.finish:
-            self._linger(seat)
-        else:
+        if not session.finish:
             seat.running = True
             self.running += 1
             remaining = session.head.request.max_tokens - len(session.tokens)
@@ -141,7 +138,8 @@ class Desk:
                 )
             if verdict.finish:
                 self.stop(seat, now)
-                self._linger(seat)
+                # The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long.
+                seat.until = self.seats.served_s + SEAT_KEPT_S
                 self._verifier.forget(job.session)
 
     def _give_back(self, now: float, turns: list[Turn]) -> None:
@@ -150,16 +148,6 @@ class Desk:
             seat.job = None
         if seats:
             self.controller.returned([seat.number for seat in seats], now)
-
-    def _linger(self, seat: Seat) -> None:
-        session = seat.session
-
-        def shown() -> None:
-            if seat.session is session:
-                seat.until = self.seats.served_s + LINGER_S
-
-        seat.until = self.seats.served_s + SEAT_KEPT_S
-        self.outbox.afterwards.append(shown)
 
     def _count(self, tokens: int) -> None:
         self.tokens += tokens

@@ -8,12 +8,13 @@ from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode, session_id
 from draftcell.server.admission import Admission, Refusal, objection
 from draftcell.server.callers import Caller
-from draftcell.server.desk import LINGER_S, Desk
+from draftcell.server.desk import Desk
 from draftcell.server.seats import Seat
 from draftcell.server.visits import Visits
 from draftcell.sessions.table import Session, Table
 
 REVIEW_EVERY_S = 0.1
+LINGER_S = 0.3  # after a leave, since the next ask often follows
 SHAPER_WITHIN_S = 1.0  # after that, a session starts although its share is not known to be in force
 JUST_FINISHED_S = 2  # the last ack of such a reply may have been lost with the old primary
 LONGEST_CLAIMED_WAIT_S = 5.0
@@ -61,8 +62,7 @@ class Reception:
         self._withdraw(caller)
         seat = self._seats.by_phone.get(caller.phone)
         if seat is not None and seat.caller is caller:
-            if seat.running:
-                seat.lost_at = now
+            seat.lost_at = now
             self._vacate(seat, now)
 
     def tick(self, now: float, elapsed_s: float, serving: bool) -> None:
