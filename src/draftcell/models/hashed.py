@@ -13,7 +13,7 @@ from draftcell.ports import Clock
 from draftcell.protocol.phone import Finish, Request
 from draftcell.settings import ModelSettings
 
-TOKENIZER = 1
+TOKENIZER = Words.tokenizer
 CACHED_SESSIONS = 8192
 
 

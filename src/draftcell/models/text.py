@@ -16,6 +16,8 @@ class ChatMessage(Struct, frozen=True):
 class Text(Protocol):
     """A model's tokenizer and chat template."""
 
+    tokenizer: int  # the vocabulary's fingerprint, as in a phone's hello
+
     def chat_prompt(self, messages: Sequence[ChatMessage]) -> str:
         """The prompt for the assistant's next turn. Nothing in a message can become a control token.
 

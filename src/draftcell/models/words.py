@@ -17,6 +17,8 @@ _BYTES_PER_TOKEN = 4
 
 
 class Words:
+    tokenizer = 1
+
     def chat_prompt(self, messages: Sequence[ChatMessage]) -> str:
         return "".join(f"{message.role}: {message.content}\n" for message in messages) + "assistant:"
 

@@ -14,7 +14,7 @@ class RealDrafter:
     """Asks the model's thread for one step at a time, so a wrong chain is dropped at once and drafters take turns."""
 
     def __init__(self, model: Model) -> None:
-        self.tokenizer = model.text.vocabulary_id
+        self.tokenizer = model.text.tokenizer
         self._model = model
         self._loop = asyncio.get_running_loop()
         self._chain: tuple[Request, list[int], Callable[[int], object]] | None = None

@@ -50,7 +50,7 @@ class RealText:
             if spelling not in self._controls
         }
         # A drafter need only mean the same by each id. Servers must also split prompts in the same way.
-        self.vocabulary_id = int.from_bytes(sha256(json.dumps(vocabulary).encode()).digest()[:6]) + 2
+        self.tokenizer = int.from_bytes(sha256(json.dumps(vocabulary).encode()).digest()[:6]) + 2
         self.digest = sha256(json.dumps(json.loads(definition), sort_keys=True).encode()).hexdigest()
 
     def chat_prompt(self, messages: Sequence[ChatMessage]) -> str:

@@ -31,7 +31,7 @@ class RealVerifier:
         self._count = lru_cache(256)(model.text.count)
         read_tokens_s = self._batches.read_tokens_s
         self.max_batch = min(settings.max_batch, max(4, int(FULL_BATCH_S * read_tokens_s)))
-        self.tokenizer = model.text.vocabulary_id
+        self.tokenizer = model.text.tokenizer
         self.fingerprint = (
             f"weights {model.digest[:12]}, tokenizer {model.text.digest[:12]}, ends {sorted(model.end_tokens)}, "
             f"context {self._context_tokens}, threads {model.threads}, arithmetic {self._batches.arithmetic[:12]}"
