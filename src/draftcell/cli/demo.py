@@ -23,7 +23,7 @@ def demo(*, out: Path | None = None) -> None:
     """
     interruptible()
     scenario = load_scenario(PACKAGED / "demo.toml")
-    phones, kill_s = sum(group.count for group in scenario.phones), scenario.faults[0].at_s
+    phones, kill_s = scenario.phone_counts.total(), scenario.faults[0].at_s
     print(f"{phones} phones share one verifier for {scenario.duration_s:.0f} s. The primary dies at {kill_s:.0f} s.")
     folder = out or Path(mkdtemp(prefix="draftcell-demo-"))
     try:

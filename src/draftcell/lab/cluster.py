@@ -1,25 +1,24 @@
 """A whole fleet as real processes on this machine: servers, shapers and, where needed, etcd and the relay."""
 
 import asyncio
-import secrets
 import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 from math import ceil
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from draftcell.errors import UserError
-from draftcell.lab.certificates import local_tls
+from draftcell.lab.certificates import local_tls, write_secret
 from draftcell.lab.etcd import LocalEtcd
+from draftcell.lab.leads import Lead, find_leads
 from draftcell.lab.processes import DRAFTCELL, LOOPBACK, MODULE, Child, Children, Ports
 from draftcell.lab.relay import Plan, Route
 from draftcell.lab.scenario import Scenario, fleet_for
 from draftcell.net.admin_client import AdminClient
-from draftcell.protocol.admin import CellStatus, ServerStatus
+from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import ControlSettings, Fleet, RecordSettings, load_fleet, save_fleet
 
 RELAYED = {"partition", "mute", "deafen"}
@@ -30,11 +29,6 @@ READY_WITHIN_S = 90.0
 LOOK_WITHIN_S = 0.5
 PHONES_A_PROCESS = 250
 FLEET_FILE = "fleet.toml"
-
-
-class Lead(NamedTuple):
-    server: str
-    status: CellStatus
 
 
 class Cluster:
@@ -99,19 +93,8 @@ class Cluster:
         ]
 
     async def look(self) -> dict[int, Lead]:
-        """The serving primary of each cell that has one."""
-        leads: dict[int, Lead] = {}
-        for status in await self._statuses():
-            for cell in status.cells:
-                newest = cell.cell not in leads or cell.epoch > leads[cell.cell].status.epoch
-                if cell.role == "primary" and cell.serving and newest:
-                    leads[cell.cell] = Lead(status.name, cell)
-        return leads
-
-    async def _statuses(self) -> list[ServerStatus]:
         up = [each for each in self.fleet.servers if self.servers[each.name].running and each.name not in self.paused]
-        answers = await self.admin.statuses(up, LOOK_WITHIN_S)
-        return [answer for answer in answers.values() if isinstance(answer, ServerStatus)]
+        return await find_leads(self.admin, up, LOOK_WITHIN_S)
 
     async def _ready(self, within_s: float) -> None:
         deadline = time.monotonic() + within_s
@@ -123,7 +106,9 @@ class Cluster:
                 if not server.running:
                     raise UserError(f"{server.name} did not start: {server.last_words()}")
             if time.monotonic() > deadline:
-                reasons = {cell.waiting_for for status in await self._statuses() for cell in status.cells} - {""}
+                answers = (await self.admin.statuses(self.fleet.servers)).values()
+                cells = (cell for answer in answers if isinstance(answer, ServerStatus) for cell in answer.cells)
+                reasons = {cell.waiting_for for cell in cells} - {""}
                 why = "; ".join(sorted(reasons)) or "no server says why"
                 raise UserError(f"the cells were not ready within {within_s:.0f} s: {why}")
             await asyncio.sleep(0.1)
@@ -163,5 +148,5 @@ async def cluster_for(
 def _secured(fleet: Fleet, folder: Path) -> Fleet:
     tls = local_tls(folder / "secrets")
     secret = folder / "secrets" / "secret"
-    secret.write_text(secrets.token_urlsafe(32))
+    write_secret(secret)
     return replace(fleet, secret_file=str(secret), tls=tls)

@@ -9,8 +9,9 @@ from operator import attrgetter
 from pathlib import Path
 
 from draftcell.history import History
-from draftcell.lab.cluster import ON_ETCD, Cluster, Lead
+from draftcell.lab.cluster import ON_ETCD, Cluster
 from draftcell.lab.fault_kinds import Damage
+from draftcell.lab.leads import Lead
 from draftcell.lab.scenario import Fault, Scenario
 from draftcell.ports import Clock
 

@@ -13,12 +13,11 @@ from draftcell.errors import UserError
 from draftcell.lab.cluster import FLEET_FILE, Cluster
 from draftcell.lab.preamble import parse_address
 from draftcell.lab.processes import Child, Children, Ports
-from draftcell.lab.scenario import LONGEST_S, PACKAGED, fleet_for, load_scenario
+from draftcell.lab.scenario import FIRST_PORT, LONGEST_S, PACKAGED, fleet_for, load_scenario
 from draftcell.settings import ControlSettings, Fleet, ModelSettings, PolicyName, save_fleet
 from draftcell.tomlfile import read_toml, write_toml
 
 CROWD = PACKAGED / "demo.toml"
-FIRST_PORT = 7400
 PORTS = 10
 RESTART_AFTER_S = 3.0
 WATCH_EVERY_S = 0.25

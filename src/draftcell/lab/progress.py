@@ -6,7 +6,7 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 from rich.text import Text
 
-from draftcell.lab.cluster import Lead
+from draftcell.lab.leads import Lead
 
 LINES_A_RUN = 10
 

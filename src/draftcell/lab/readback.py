@@ -1,11 +1,13 @@
 """Reads every session back from the cluster, as `stored` events."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
 from draftcell.history import History
-from draftcell.lab.cluster import Cluster
-from draftcell.net.admin_client import AdminError
+from draftcell.lab.leads import Lead
+from draftcell.net.admin_client import AdminClient, AdminError
 from draftcell.ports import Clock
+from draftcell.settings import Fleet
 
 READS_A_RETENTION = 3
 LAST_READ_WITHIN_S = 30.0
@@ -15,15 +17,24 @@ RETRY_S = 0.25
 class Readback:
     """A session is recorded once, as it last was: after the run, or when a read finds that it has expired."""
 
-    def __init__(self, cluster: Cluster, clock: Clock, history: History) -> None:
-        self._cluster = cluster
+    def __init__(
+        self,
+        fleet: Fleet,
+        admin: AdminClient,
+        look: Callable[[], Awaitable[dict[int, Lead]]],
+        clock: Clock,
+        history: History,
+    ) -> None:
+        self._fleet = fleet
+        self._admin = admin
+        self._look = look
         self._clock = clock
         self._history = history
-        self._seen: dict[int, dict[str, list[int]]] = {cell.id: {} for cell in cluster.fleet.cells}
+        self._seen: dict[int, dict[str, list[int]]] = {cell.id: {} for cell in fleet.cells}
 
     async def keep_up(self, duration_s: float) -> None:
         """If sessions could expire before the last read, read often enough that none does so unseen."""
-        retention_s = self._cluster.fleet.retention_s
+        retention_s = self._fleet.retention_s
         while duration_s + LAST_READ_WITHIN_S > retention_s:
             every_s = retention_s / READS_A_RETENTION
             await asyncio.sleep(every_s)
@@ -38,13 +49,13 @@ class Readback:
         return [f"cell {cell} could not be read back: {problem}" for cell, problem in problems.items()]
 
     async def _read_all(self, within_s: float) -> dict[int, str]:
-        cluster, deadline = self._cluster, self._clock.time() + within_s
+        deadline = self._clock.time() + within_s
         problems = dict.fromkeys(self._seen, "it has no serving primary")
         while True:
-            for cell, lead in (await cluster.look()).items():
-                if cell in problems and (server := cluster.fleet.server(lead.server)):
+            for cell, lead in (await self._look()).items():
+                if cell in problems and (server := self._fleet.server(lead.server)):
                     try:
-                        now = {each.session: each.tokens for each in await cluster.admin.sessions(server, cell)}
+                        now = {each.session: each.tokens for each in await self._admin.sessions(server, cell)}
                     except AdminError as error:
                         problems[cell] = str(error)
                     else:

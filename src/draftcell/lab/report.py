@@ -152,7 +152,7 @@ def assess(history: Iterable[Event], scenario: Scenario, policy: str, clock_slac
     )
 
 
-def write_report(report: Report, path: Path) -> None:
+def write_report(report: Struct, path: Path) -> None:
     path.write_bytes(msgspec.json.format(msgspec.json.encode(report), indent=1) + b"\n")
 
 

@@ -1,6 +1,7 @@
 """Scenario files: a crowd of phones, the stand-ins that serve it, and the faults that befall them."""
 
 import random
+from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import count, pairwise
 from pathlib import Path
@@ -23,7 +24,9 @@ from draftcell.settings import (
 from draftcell.tomlfile import read_toml
 
 PACKAGED = Path(__file__).parent / "scenarios"
+FIRST_PORT = 7400
 LONGEST_S = 1_000_000
+MOST_PHONES = 1_000_000
 MOST_SEED = 2**63 - 1
 SPREAD_FORMS = "a number, [low, high], or [percentile, value] points from 0 to 100"
 
@@ -114,7 +117,8 @@ class UplinkSpec(Table, frozen=True, kw_only=True):
 
 class Group(Table, frozen=True, kw_only=True):
     cell: CellId = 0
-    count: Annotated[int, Meta(ge=0, le=1_000_000)]
+    cells: Annotated[int, Meta(ge=1, le=1000)] = 1  # `count` phones in each of this many cells, from `cell` up
+    count: Annotated[int, Meta(ge=0, le=MOST_PHONES)]
     join_s: Spread = 0.0
     stay_s: Spread | None = None
     draft_tokens_s: Spread
@@ -167,11 +171,13 @@ class Scenario(Table, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.warmup_s >= self.duration_s:
             raise ValueError(f"warmup_s: must be less than duration_s, which is {self.duration_s:g}")
-        if not any(group.count for group in self.phones):
-            raise ValueError("phones: at least one group needs a count above 0")
+        if not 0 < sum(group.count * group.cells for group in self.phones) <= MOST_PHONES:
+            raise ValueError(f"phones: the counts must add up to between 1 and {MOST_PHONES}")
         for index, group in enumerate(self.phones):
             if group.cell >= self.servers:
                 raise ValueError(f"phones[{index}].cell: must be from 0 to {self.servers - 1}, a server's number")
+            if group.cells > (room := self.servers - group.cell):
+                raise ValueError(f"phones[{index}].cells: must be from 1 to {room}, so that each has a home server")
         for index, fault in enumerate(self.faults):
             if fault.cell not in self.cells:
                 raise ValueError(f"faults[{index}].cell: must be a cell with phones, one of {self.cells}")
@@ -180,7 +186,14 @@ class Scenario(Table, frozen=True, kw_only=True):
 
     @property
     def cells(self) -> list[int]:
-        return sorted({group.cell for group in self.phones})
+        return sorted({cell for cell, _ in self.placed()})
+
+    @property
+    def phone_counts(self) -> Counter[int]:
+        return sum((Counter({cell: group.count}) for cell, group in self.placed()), Counter[int]())
+
+    def placed(self) -> list[tuple[int, Group]]:
+        return [(group.cell + step, group) for group in self.phones for step in range(group.cells)]
 
 
 class PhoneSpec(Struct, frozen=True, kw_only=True):
@@ -235,15 +248,15 @@ def _draw_faults(scenario: Scenario) -> Iterator[Fault]:
 
 def draw_phones(scenario: Scenario) -> list[PhoneSpec]:
     """Each phone draws from a generator of its own, so no policy or split over processes changes it."""
-    groups = (group for group in scenario.phones for _ in range(group.count))
-    return [_draw_phone(phone, group, scenario.seed) for phone, group in enumerate(groups)]
+    places = (place for place in scenario.placed() for _ in range(place[1].count))
+    return [_draw_phone(phone, cell, group, scenario.seed) for phone, (cell, group) in enumerate(places)]
 
 
-def _draw_phone(phone: int, group: Group, seed: int) -> PhoneSpec:
+def _draw_phone(phone: int, cell: int, group: Group, seed: int) -> PhoneSpec:
     rng = random.Random(f"{seed}/{phone}")
     return PhoneSpec(
         phone=phone,
-        cell=group.cell,
+        cell=cell,
         seed=rng.getrandbits(63),
         join_s=draw(group.join_s, rng),
         draft_tokens_s=draw(group.draft_tokens_s, rng),
@@ -257,7 +270,7 @@ def _draw_phone(phone: int, group: Group, seed: int) -> PhoneSpec:
 
 def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int] | None = None) -> Fleet:
     """The scenario's servers and cells on loopback, with ports taken from `ports`, or from 7400 up."""
-    port: Callable[[], int] = (ports or count(7400)).__next__
+    port: Callable[[], int] = (ports or count(FIRST_PORT)).__next__
     verifier, uplink = scenario.verifier, scenario.uplink
     return Fleet(
         servers=tuple(

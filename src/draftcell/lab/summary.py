@@ -61,7 +61,7 @@ def _cells(report: Report) -> Table:
     if len(cells) > MOST_ROWS:
         cells = sorted(cells, key=lambda cell: cell.goodput_tokens_s)[:MOST_ROWS]
     title = f"The {MOST_ROWS} cells with the least goodput" if len(cells) < len(report.cells) else ""
-    table = _table(title, "cell", "phones", "tokens/s", "slowest 5%", "longest wait", "mean reply")
+    table = figure_table(title, "cell", "phones", "tokens/s", "slowest 5%", "longest wait", "mean reply")
     for cell in cells:
         table.add_row(
             str(cell.cell),
@@ -79,7 +79,7 @@ def _faults(report: Report) -> Table:
     if len(faults) > MOST_ROWS:
         faults = sorted(faults, key=lambda fault: -fault.resume_s.max)[:MOST_ROWS]
     title = f"The {MOST_ROWS} faults that were slowest to resume" if len(faults) < len(report.faults) else ""
-    table = _table(title, "at", "fault", "cell", "all resumed", f"channel >= {GOOD_CHANNEL}", "longest wait")
+    table = figure_table(title, "at", "fault", "cell", "all resumed", f"channel >= {GOOD_CHANNEL}", "longest wait")
     for fault in faults:
         table.add_row(
             f"{fault.at_s:.0f} s",
@@ -92,7 +92,7 @@ def _faults(report: Report) -> Table:
     return table
 
 
-def _table(title: str, *headings: str) -> Table:
+def figure_table(title: str, *headings: str) -> Table:
     table = Table(title=f"\n{title}".rstrip(" "), title_justify="left", box=None, pad_edge=False)
     for heading in headings:
         table.add_column(heading, justify="right")

@@ -1,0 +1,56 @@
+"""`draftcell compare`"""
+
+import sys
+from dataclasses import replace
+from pathlib import Path
+from typing import cast, get_args
+
+from draftcell.cli.run_options import DEFAULTS, RunOptions
+from draftcell.errors import UserError
+from draftcell.lab.comparison import Comparison, print_comparison
+from draftcell.lab.processes import interruptible
+from draftcell.lab.report import write_report
+from draftcell.lab.runner import Setup, run_bench
+from draftcell.lab.scenario import load_scenario
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS
+from draftcell.settings import PolicyName
+
+POLICIES = get_args(PolicyName)
+
+
+def compare(scenario: str, /, *policies: str, out: Path = Path("compare"), options: RunOptions = DEFAULTS) -> None:
+    """Run several policies on one scenario, one after another, and print them beside the ceiling.
+
+    Exits with 1 if any run broke a promise.
+
+    Examples: `draftcell compare rush-hour`, `draftcell compare token-cost flow fifo:2 fifo:4 --out runs`
+
+    Parameters
+    ----------
+    scenario
+        A scenario file, or the name of a packaged one.
+    policies
+        The default is all of them. `fifo:6` is fifo with drafts of 6 tokens.
+    out
+        A folder for compare.json, and for each run's own folder.
+    """
+    interruptible()
+    plan = load_scenario(scenario, options.seed)
+    runs = {name: _setup(name, options) for name in policies or POLICIES}
+    comparison = Comparison.of(plan)
+    for number, (name, setup) in enumerate(runs.items(), 1):
+        print(f"Run {number} of {len(runs)}: {name}, for {plan.duration_s:g} s", file=sys.stderr)
+        comparison.add(name, run_bench(plan, setup, out / name.replace(":", "-")))
+        write_report(comparison, out / "compare.json")
+    print_comparison(comparison)
+    print(f"\nEach run's report is in {out}")
+    sys.exit(0 if all(row.held for row in comparison.rows) else 1)
+
+
+def _setup(name: str, options: RunOptions) -> Setup:
+    lengths = {f"fifo:{length}": length for length in range(MAX_DRAFT_TOKENS + 1)}
+    if name in lengths:
+        return replace(options, draft_length=lengths[name]).setup("fifo")
+    if name not in POLICIES:
+        raise UserError(f"{name}: a policy must be one of {', '.join(POLICIES)}, or fifo:0 to fifo:{MAX_DRAFT_TOKENS}")
+    return options.setup(cast(PolicyName, name))
