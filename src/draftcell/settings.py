@@ -30,7 +30,7 @@ class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_
 
 
 class ModelSettings(Table, frozen=True, kw_only=True):
-    name: str = "hash"  # the stand-in, or a Hugging Face model's name or folder
+    name: Annotated[str, Meta(min_length=1, description="a model name or folder")] = "hash"  # or from Hugging Face
     max_batch: Annotated[int, Meta(ge=1, le=1024)] = 64
     seed: Annotated[int, Meta(ge=0)] = 1  # this and the costs are the stand-in's
     fixed_ms: Milliseconds = 30.0

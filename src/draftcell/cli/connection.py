@@ -7,6 +7,7 @@ from typing import Annotated
 
 from cyclopts import Parameter, validators
 
+from draftcell.cli.fleet_option import LOCAL_FLEET
 from draftcell.client import Client
 from draftcell.errors import UserError
 from draftcell.lab.drafter import HashDrafter
@@ -18,7 +19,6 @@ from draftcell.net.credentials import Credentials
 from draftcell.net.tls import client_context
 from draftcell.settings import ModelSettings, TlsSettings, load_fleet
 
-LOCAL_FLEET = Path("draftcell-data/fleet.toml")  # where `draftcell up` writes it
 LOCAL_SERVERS = ["ws://127.0.0.1:7400", "ws://127.0.0.1:7403", "ws://127.0.0.1:7406"]
 STAND_IN_TOKENS_S = 60.0
 STAND_IN_AGREEMENT = 0.8

@@ -15,6 +15,7 @@ from draftcell.protocol.admin import ServerStatus, StoredSession
 from draftcell.settings import Fleet, ServerSettings
 
 STATUS_WITHIN_S = 2.0
+COMMAND_WITHIN_S = 5.0
 SESSIONS_WITHIN_S = 60.0
 SHOWN_CHARS = 300
 
@@ -56,7 +57,13 @@ class AdminClient:
             raise AdminError(f"{server.name}: {str(error) or 'no answer in time'}") from error
 
     async def status(self, server: ServerSettings, within_s: float = STATUS_WITHIN_S) -> ServerStatus:
-        async with self.request("GET", server, "/status", within_s) as response:
+        return await self.call("GET", server, "/status", within_s)
+
+    async def call(
+        self, method: str, server: ServerSettings, path: str, within_s: float = COMMAND_WITHIN_S
+    ) -> ServerStatus:
+        """Every command is answered with the status that follows it."""
+        async with self.request(method, server, path, within_s) as response:
             return msgspec.json.decode(await response.read(), type=ServerStatus)
 
     async def statuses(

@@ -85,6 +85,11 @@ class Node:
             logger.info("%s: draining", self.me.name)
         self.premises.draining = True
 
+    def undrain(self) -> None:
+        if self.premises.draining:
+            logger.info("%s: no longer draining", self.me.name)
+        self.premises.draining = False
+
     def drained(self) -> bool:
         return all(cell.replica.spare for cell in self.cells.values())
 

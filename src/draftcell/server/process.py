@@ -66,7 +66,8 @@ async def run_server(launch: Launch) -> None:
     asyncio.get_running_loop().set_exception_handler(_crash)
     async with contextlib.AsyncExitStack() as stack:
         node = _build_node(launch, fleet, credentials, stack)
-        admin = web.AppRunner(admin_app(node, credentials), access_log=None, shutdown_timeout=0.5)
+        app = admin_app(node, credentials, lambda: node.reload(load_fleet(launch.fleet_file)))
+        admin = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
         await admin.setup()
         stack.push_async_callback(admin.cleanup)
         padding = max((cell.bytes_per_draft_token for cell in fleet.cells), default=0)

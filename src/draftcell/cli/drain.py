@@ -1,0 +1,64 @@
+"""`draftcell drain`"""
+
+import asyncio
+import sys
+import time
+from typing import Annotated
+
+from cyclopts import Parameter
+
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
+from draftcell.net.admin_client import AdminClient
+from draftcell.settings import Fleet, ServerSettings, load_fleet
+
+LOOK_EVERY_S = 0.1
+
+
+def drain(
+    server: str,
+    /,
+    *,
+    fleet: FleetFile = LOCAL_FLEET,
+    undo: Annotated[bool, Parameter(negative=())] = False,
+    timeout_s: Seconds = 60.0,
+) -> None:
+    """Move a server's work to the others, and wait until it is safe to stop. Exits with 1 if that takes too long.
+
+    The server takes no work until it restarts, or until the drain is undone.
+
+    Examples: `draftcell drain north --fleet fleet.toml`, `draftcell drain north --undo --fleet fleet.toml`
+
+    Parameters
+    ----------
+    server
+        Its name in the fleet file.
+    undo
+        Let the server take work again.
+    timeout_s
+        How long to wait. The server goes on draining afterwards.
+    """
+    settings = load_fleet(fleet)
+    sys.exit(asyncio.run(_drain(settings, named_server(settings, server), undo, timeout_s)))
+
+
+async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, timeout_s: float) -> int:
+    began = time.monotonic()
+    async with AdminClient(fleet) as admin:
+        status = await admin.call("DELETE" if undo else "POST", server, "/drain")
+        while status.draining:
+            waited_s = time.monotonic() - began
+            held = ", ".join(f"cell {cell.cell} ({cell.role})" for cell in status.cells if cell.role != "spare")
+            if not held:
+                print(f"{server.name} is drained after {waited_s:.1f} s, and safe to stop")
+                return 0
+            if waited_s > timeout_s:
+                why = status.problem or "a cell needs two other healthy servers before one can leave it"
+                print(f"{server.name} is still draining, and holds {held}: {why}", file=sys.stderr)
+                return 1
+            await asyncio.sleep(LOOK_EVERY_S)
+            status = await admin.status(server)
+    if not undo:
+        print(f"{server.name} is no longer draining: it restarted, or someone undid the drain", file=sys.stderr)
+        return 1
+    print(f"{server.name} takes work again")
+    return 0

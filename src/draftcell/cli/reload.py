@@ -1,0 +1,40 @@
+"""`draftcell reload`"""
+
+import asyncio
+import sys
+
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, named_server
+from draftcell.net.admin_client import AdminClient, AdminError
+from draftcell.settings import Fleet, ServerSettings, load_fleet
+
+
+def reload(*servers: str, fleet: FleetFile = LOCAL_FLEET) -> None:
+    """Make servers read their fleet files again. Exits with 1 if any did not; those keep their old settings.
+
+    Each server reads the copy on its own machine, so put the new file there first.
+
+    Examples: `draftcell reload --fleet fleet.toml`, `draftcell reload north south --fleet fleet.toml`
+
+    Parameters
+    ----------
+    servers
+        Their names. The default is every server.
+    """
+    settings = load_fleet(fleet)
+    chosen = [named_server(settings, name) for name in dict.fromkeys(servers)] or list(settings.servers)
+    done = asyncio.run(_reload(settings, chosen))
+    print(f"{done} of {len(chosen)} servers reloaded")
+    sys.exit(0 if done == len(chosen) else 1)
+
+
+async def _reload(fleet: Fleet, servers: list[ServerSettings]) -> int:
+    async def ask(server: ServerSettings) -> bool:
+        try:
+            await admin.call("POST", server, "/reload")
+        except AdminError as error:
+            print(error, file=sys.stderr)
+            return False
+        return True
+
+    async with AdminClient(fleet) as admin:
+        return sum(await asyncio.gather(*map(ask, servers)))

@@ -1,0 +1,68 @@
+"""`draftcell status`"""
+
+import asyncio
+import sys
+from typing import Annotated
+
+import msgspec
+from cyclopts import Parameter
+from rich.console import Console
+from rich.table import Column, Table
+
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
+from draftcell.net.admin_client import STATUS_WITHIN_S, AdminClient
+from draftcell.net.overview import Overview, overview
+from draftcell.settings import Fleet, load_fleet
+
+PIPED_COLUMNS = 400  # so that a row stays on one line for grep
+
+
+def status(
+    *,
+    fleet: FleetFile = LOCAL_FLEET,
+    json: Annotated[bool, Parameter(negative=())] = False,
+    timeout_s: Seconds = STATUS_WITHIN_S,
+) -> None:
+    """Show every cell's primary, standbys, phones and goodput. Exits with 1 if a cell is not being served.
+
+    Examples: `draftcell status --fleet fleet.toml`, `draftcell status --json | jq .goodput_tokens_s`
+
+    Parameters
+    ----------
+    json
+        Print JSON in place of the table.
+    timeout_s
+        How long each server has to answer.
+    """
+    seen = asyncio.run(_look(load_fleet(fleet), timeout_s))
+    if json:
+        print(msgspec.json.format(msgspec.json.encode(seen)).decode())
+    else:
+        _show(seen)
+    sys.exit(0 if all(cell.serving for cell in seen.cells) else 1)
+
+
+async def _look(fleet: Fleet, timeout_s: float) -> Overview:
+    async with AdminClient(fleet) as admin:
+        return overview(fleet, await admin.statuses(fleet.servers, timeout_s))
+
+
+def _show(seen: Overview) -> None:
+    console = Console(markup=False, highlight=False, emoji=False, width=None if sys.stdout.isatty() else PIPED_COLUMNS)
+    numbers = [Column(name, justify="right") for name in ("epoch", "phones", "tokens/s")]
+    table = Table("cell", "primary", "standbys", *numbers, "state", box=None, pad_edge=False)
+    for cell in seen.cells:
+        state = cell.note or "serving"
+        figures = (str(cell.epoch), f"{cell.phones:,}", f"{cell.goodput_tokens_s:,.0f}")
+        style = "red" if not cell.serving else "yellow" if cell.note else None
+        table.add_row(str(cell.cell), cell.primary or "-", " ".join(cell.standbys) or "-", *figures, state, style=style)
+    console.print(table)
+    served, up = sum(cell.serving for cell in seen.cells), sum(server.up for server in seen.servers)
+    console.print(
+        f"\n{served} of {len(seen.cells)} cells served, {up} of {len(seen.servers)} servers up, "
+        f"{seen.phones:,} phones, {seen.goodput_tokens_s:,.0f} tokens/s"
+    )
+    for server in seen.servers:
+        notes = ["drained" if server.drained else "draining" if server.draining else "", server.problem]
+        if any(notes):
+            console.print(f"{server.name}: {'; '.join(filter(None, notes))}", style="yellow", soft_wrap=True)

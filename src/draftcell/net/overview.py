@@ -1,0 +1,82 @@
+"""One picture of a fleet, from what each of its servers says of itself."""
+
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+from draftcell.net.admin_client import AdminError
+from draftcell.protocol.admin import CellStatus, ServerStatus
+from draftcell.settings import CellSettings, Fleet
+
+
+class CellView(Struct):
+    cell: int
+    home: str
+    serving: bool = False
+    epoch: int = 0
+    primary: str | None = None
+    standbys: list[str] = []
+    phones: int = 0
+    sessions: int = 0
+    goodput_tokens_s: float = 0.0
+    note: str = ""  # empty when all is as the fleet file says
+
+
+class ServerView(Struct):
+    name: str
+    up: bool
+    problem: str
+    draining: bool = False
+    drained: bool = False
+    leads: list[int] = []
+    stands_by: list[int] = []
+
+
+class Overview(Struct):
+    phones: int
+    goodput_tokens_s: float
+    cells: list[CellView]
+    servers: list[ServerView]
+
+
+def overview(fleet: Fleet, answers: Mapping[str, ServerStatus | AdminError]) -> Overview:
+    reports: dict[int, dict[str, CellStatus]] = {cell.id: {} for cell in fleet.cells}
+    for name, answer in answers.items():
+        for report in answer.cells if isinstance(answer, ServerStatus) else []:
+            reports.get(report.cell, {})[name] = report
+    wanted = min(fleet.standbys, len(fleet.servers) - 1)
+    cells = [_cell(cell, reports[cell.id], wanted) for cell in fleet.cells]
+    servers = [_server(name, answer) for name, answer in answers.items()]
+    return Overview(sum(c.phones for c in cells), sum(c.goodput_tokens_s for c in cells), cells, servers)
+
+
+def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standbys: int) -> CellView:
+    # A deposed primary may not know it yet, so only the highest epoch is believed.
+    epoch = max((report.epoch for report in reports.values()), default=0)
+    current = {name: report for name, report in reports.items() if report.epoch == epoch}
+    view = CellView(settings.id, settings.home, epoch=epoch)
+    view.primary = next((name for name, report in current.items() if report.role == "primary"), None)
+    if view.primary is None:
+        named = next((report.primary for report in current.values() if report.primary), None)
+        silent = f"its primary, {named}, does not answer" if named else "none of its servers answers"
+        view.note = next((f"waiting: {r.waiting_for}" for r in current.values() if r.waiting_for), silent)
+        return view
+    lead = current[view.primary]
+    view.serving, view.standbys, view.phones, view.sessions = lead.serving, lead.standbys, lead.phones, lead.sessions
+    view.goodput_tokens_s = round(lead.goodput_tokens_s, 1)
+    if not lead.serving:
+        view.note = f"waiting for {lead.waiting_for}"
+    elif len(lead.standbys) < wanted_standbys:
+        view.note = f"serving with {len(lead.standbys)} of {wanted_standbys} standbys"
+    elif view.primary != settings.home:
+        view.note = f"serving away from its home, {settings.home}"
+    return view
+
+
+def _server(name: str, answer: ServerStatus | AdminError) -> ServerView:
+    if isinstance(answer, AdminError):
+        return ServerView(name, up=False, problem=str(answer).removeprefix(f"{name}: "))
+    leads = [cell.cell for cell in answer.cells if cell.role == "primary"]
+    stands_by = [cell.cell for cell in answer.cells if cell.role == "standby"]
+    drained = answer.draining and all(cell.role == "spare" for cell in answer.cells)
+    return ServerView(name, True, answer.problem, answer.draining, drained, leads, stands_by)

@@ -1,0 +1,98 @@
+"""Real servers on loopback, driven as an operator drives them."""
+
+import json
+import secrets
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from contextlib import closing, contextmanager
+
+from msgspec.structs import replace
+
+from draftcell.lab.certificates import local_tls
+from draftcell.lab.processes import DRAFTCELL, Children, Ports
+from draftcell.net.credentials import Credentials
+from draftcell.net.tls import client_context
+from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
+
+
+def until(probe, within_s=30):
+    deadline = time.monotonic() + within_s
+    while not (found := probe()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return found
+
+
+class RealFleet:
+    def __init__(self, folder, children, ports):
+        self.folder, self.children, self.ports = folder, children, ports
+        self.file = folder / "fleet.toml"
+        self.servers = {}
+
+    def new_server(self, name):
+        ports = self.ports
+        return ServerSettings(name=name, port=next(ports), peer_port=next(ports), admin_port=next(ports))
+
+    def write(self, settings):
+        self.settings = settings
+        self.credentials, self.tls = Credentials(settings.secret_file), client_context(settings.tls)
+        save_fleet(self.file, settings)
+
+    def start(self, name):
+        options = "--fleet", self.file, "--name", name, "--data", self.folder / name
+        self.servers[name] = self.children.start(name, *DRAFTCELL, "serve", *options)
+
+    def kill(self, name):
+        self.servers[name].process.kill()
+        self.servers[name].process.wait()
+
+    def run(self, *arguments):
+        command = [*DRAFTCELL, *map(str, arguments), "--fleet", self.file]
+        return subprocess.run(command, capture_output=True, text=True, timeout=90)
+
+    def http(self, name, path, method="GET", audience="admin", headers=None):
+        """The status code and the text."""
+        headers = (self.credentials.headers(audience, "tester") if audience else {}) | (headers or {})
+        url = self.settings.admin_url(self.settings.server(name)) + path
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)
+        )
+        try:
+            with opener.open(urllib.request.Request(url, headers=headers, method=method), timeout=5) as response:
+                return response.status, response.read().decode()
+        except urllib.error.HTTPError as error:
+            with error:
+                return error.code, error.read().decode()
+
+    def cell(self, name, cell=0):
+        """What a server says of a cell; empty if it says nothing."""
+        try:
+            cells = json.loads(self.http(name, "/status")[1])["cells"]
+        except OSError:
+            return {}
+        return next((status for status in cells if status["cell"] == cell), {})
+
+    def settled(self, name, cell=0):
+        wanted = min(self.settings.standbys, len(self.settings.servers) - 1)
+        until(lambda: (seen := self.cell(name, cell)).get("serving") and len(seen["standbys"]) == wanted)
+
+    def log(self, name):
+        return (self.folder / "logs" / f"{name}.log").read_text()
+
+
+@contextmanager
+def real_fleet(folder, names="abc", secure=False, **changes):
+    """One cell, at home on the first server, and served by the time that this yields."""
+    with closing(Ports()) as ports, closing(Children(folder / "logs")) as children:
+        fleet = RealFleet(folder, children, ports)
+        settings = Fleet(servers=tuple(map(fleet.new_server, names)), cells=(CellSettings(id=0, home=names[0]),))
+        if secure:
+            (folder / "secret").write_text(secrets.token_urlsafe(32))
+            settings = replace(settings, secret_file=str(folder / "secret"), tls=local_tls(folder / "tls"))
+        fleet.write(replace(settings, **changes))
+        for name in names:
+            fleet.start(name)
+        fleet.settled(names[0])
+        yield fleet
