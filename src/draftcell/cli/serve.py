@@ -1,11 +1,11 @@
 """draftcell serve"""
 
-import logging
 from pathlib import Path
 
 import uvloop
 
 from draftcell.errors import UserError
+from draftcell.net.process import prepare
 from draftcell.server.process import Launch, run_server
 
 
@@ -42,7 +42,5 @@ def serve(
     detours = dict(item.partition("=")[::2] for item in via or [])
     if not all(detours.values()):
         raise UserError("--via takes PEER=HOST:PORT")
-    logging.basicConfig(format="%(asctime)s %(message)s")
-    logging.getLogger("draftcell").setLevel(logging.INFO)
-    logging.getLogger("picows").setLevel(logging.CRITICAL)
+    prepare()
     uvloop.run(run_server(Launch(fleet, name, data, listen, history, detours)))

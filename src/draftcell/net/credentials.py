@@ -19,7 +19,7 @@ class Credentials:
     """Without a secret, a phone's credential is just its name, and every other caller is let in."""
 
     def __init__(self, secret_file: str | None) -> None:
-        self._secret = _read_secret(Path(secret_file)) if secret_file else None
+        self._secret = jwt.Key.load(_read_secret(Path(secret_file)), "HS256") if secret_file else None
 
     def issue(self, audience: Audience, subject: str, valid_s: float | None = None) -> str:
         if self._secret is None:

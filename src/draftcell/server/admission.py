@@ -8,6 +8,7 @@ from draftcell.protocol.phone import Request
 
 RETRY_S = 1.0
 RETRY_RESUME_S = 0.25
+REFUSE_EVERY_S = 0.25  # a phone that retries sooner waits that long for its answer
 LINE_KEPT_S = 1.5  # a refused phone counts as waiting for this long
 REQUEST_COST_S = 0.04  # each request uses up some of its phone's allowance, since the cell must store it
 PROMPT_BYTES_PER_S = 40_000
@@ -24,6 +25,11 @@ def objection(request: Request) -> str:
     return ""
 
 
+def full(phone: str, now: float) -> Refusal:
+    spread = zlib.crc32(f"{phone} {now}".encode()) / 2**32  # so that a refused crowd does not return as one
+    return RETRY_S * (0.5 + spread), "the cell is full"
+
+
 class Admission:
     """Sessions that resume go ahead of new ones. While a cell is full, its phones take turns at the seats."""
 
@@ -31,11 +37,19 @@ class Admission:
         self._most_seats = most_seats
         self._busy_until: dict[str, float] = {}
         self._resuming: dict[str, float] = {}
+        self._refused_until: dict[str, float] = {}
         self._line_until = 0.0
 
     def forget(self, now: float) -> None:
-        self._busy_until = {phone: until for phone, until in self._busy_until.items() if until > now}
-        self._resuming = {phone: until for phone, until in self._resuming.items() if until > now}
+        for times in (self._busy_until, self._resuming, self._refused_until):
+            for phone in [phone for phone, until in times.items() if until <= now]:
+                del times[phone]
+
+    def refused(self, phone: str, retry_s: float, now: float) -> None:
+        self._refused_until[phone] = now + min(retry_s, REFUSE_EVERY_S)
+
+    def early(self, phone: str, now: float) -> bool:
+        return now < self._refused_until.get(phone, now)
 
     def pace(self, phone: str, prompt_bytes: int, now: float) -> Refusal | None:
         until = max(self._busy_until.get(phone, now), now)
@@ -59,5 +73,4 @@ class Admission:
             return None
         if not seated:
             self._line_until = now + LINE_KEPT_S
-        spread = zlib.crc32(f"{phone} {now}".encode()) / 2**32  # so that a refused crowd does not return as one
-        return RETRY_S * (0.5 + spread), "the cell is full"
+        return full(phone, now)

@@ -6,7 +6,7 @@ from draftcell.models.base import Verifier
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode, session_id
-from draftcell.server.admission import Admission, Refusal, objection
+from draftcell.server.admission import Admission, Refusal, full, objection
 from draftcell.server.callers import Caller
 from draftcell.server.desk import Desk
 from draftcell.server.seats import Seat
@@ -48,10 +48,8 @@ class Reception:
                 self._desk.drafted(seat, message, size, now)
         elif isinstance(message, Ask | Resume):
             self._visits.cancel(caller)
-            if self.open:
-                self._request(caller, message, now)
-            else:
-                self._deferred[caller] = message
+            self._deferred.pop(caller, None)
+            self._request(caller, message, now)
         elif isinstance(message, Leave):
             self._withdraw(caller)
             if seat is not None:
@@ -79,13 +77,13 @@ class Reception:
             self._request(caller, message, now)
         self.start_shared(now)
         for caller, resume in self._visits.overdue(now):
-            self._refuse(caller, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"))
+            self._refuse(caller, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
         if now >= self._review_at:
             self._review_at = now + REVIEW_EVERY_S
             self._admission.forget(now)
             for seat in seats.review(now):
                 if seat.running and seat.caller is not None:
-                    self._refuse(seat.caller, seat.ticket, (0, "the phone was silent, and its seat was freed"))
+                    self._refuse(seat.caller, seat.ticket, (0, "the phone was silent, and its seat was freed"), now)
                 self._free(seat, now)
         seats.follow_controller(now)
 
@@ -101,6 +99,10 @@ class Reception:
             seat = self._seats.by_phone.get(session.head.phone)
             if seat is not None and seat.running and seat.session is session and seat.sent < len(session.tokens):
                 self._desk.start(seat, session, now, 0.0)
+
+    def close(self) -> None:
+        for seat in self._seats.by_phone.values():
+            self._forget(seat)
 
     def touch_seated(self) -> None:
         for seat in self._seats.by_phone.values():
@@ -138,8 +140,10 @@ class Reception:
 
     def _request(self, caller: Caller, message: Ask | Resume, now: float) -> None:
         prompt_bytes = len(message.request.prompt) if isinstance(message, Ask) else 0
-        if refusal := self._admission.pace(caller.phone, prompt_bytes, now):
-            self._refuse(caller, message.ticket, refusal)
+        if not self.open or self._admission.early(caller.phone, now):
+            self._deferred[caller] = message
+        elif refusal := self._admission.pace(caller.phone, prompt_bytes, now):
+            self._refuse(caller, message.ticket, refusal, now)
         elif isinstance(message, Ask):
             self._ask(caller, message, now)
         else:
@@ -155,10 +159,15 @@ class Reception:
             return
         seat = self._seats.by_phone.get(caller.phone)
         others = len(self._seats) - (seat is not None)
-        if refusal := self._admission.ask(caller.phone, seat is not None, others, now):
+        refusal = self._admission.ask(caller.phone, seat is not None, others, now)
+        if not refusal and seat is not None:
+            self._forget(seat)
+        if not refusal and not self._verifier.reserve(name, ask.request):
+            refusal = full(caller.phone, now)
+        if refusal:
             if seat is not None and not seat.running:
                 self._free(seat, now)
-            self._refuse(caller, ask.ticket, refusal)
+            self._refuse(caller, ask.ticket, refusal, now)
             return
         session = self._table.open(name, Head(caller.phone, ask.request))
         self._seat(caller, Resume(ask.ticket, name, 0), session, now)
@@ -170,7 +179,7 @@ class Reception:
         if session is not None and resume.position <= len(session.tokens):
             seated = caller.phone in self._seats.by_phone
             if not seated and (refusal := self._admission.resume(caller.phone, len(self._seats), now)):
-                self._refuse(caller, resume.ticket, refusal)
+                self._refuse(caller, resume.ticket, refusal, now)
             else:
                 self._seat(caller, resume, session, now)
         elif may_fetch and self._visits.fetch(caller, resume, now):
@@ -191,6 +200,8 @@ class Reception:
         # A phone's word for its wait counts only when it has really been away.
         waited_s = min(resume.waited_ms / 1000, LONGEST_CLAIMED_WAIT_S) if seat.caller is not caller else 0.0
         self._vacate(seat, now)
+        if seat.session is not session:
+            self._forget(seat)
         seat.caller, seat.session, seat.lost_at = caller, session, None
         seat.ticket, seat.sent, seat.until = resume.ticket, resume.position, seats.served_s + SEAT_KEPT_S
         if seat.share_serial <= seats.table.applied:
@@ -199,7 +210,8 @@ class Reception:
             self._desk.touch(session)
             self._unshared[seat] = (session, now, waited_s)
 
-    def _refuse(self, caller: Caller, ticket: int, refusal: Refusal) -> None:
+    def _refuse(self, caller: Caller, ticket: int, refusal: Refusal, now: float) -> None:
+        self._admission.refused(caller.phone, refusal[0], now)
         self.refusals += 1
         caller.send(encode(Refuse(ticket, int(refusal[0] * 1000), refusal[1])))
 
@@ -214,6 +226,9 @@ class Reception:
 
     def _free(self, seat: Seat, now: float) -> None:
         self._vacate(seat, now)
+        self._forget(seat)
+        self._seats.free(seat, now)
+
+    def _forget(self, seat: Seat) -> None:
         if seat.session is not None:
             self._verifier.forget(seat.session.id)
-        self._seats.free(seat, now)

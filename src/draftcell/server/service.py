@@ -64,6 +64,7 @@ class Service:
 
     def close(self) -> None:
         self._premises.station.desks.remove(self.desk)
+        self.reception.close()
         self.desk.outbox.close()
         self.shares.close()
 
