@@ -4,6 +4,7 @@ import heapq
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
 from itertools import islice
+from math import inf
 from operator import itemgetter
 from pathlib import Path
 from tempfile import TemporaryFile
@@ -117,13 +118,14 @@ def read_history(path: Path) -> Iterator[Event]:
                     raise UserError(f"{path}: line {number}: {error}") from error
 
 
-def merge_histories(sources: Iterable[Path], out: Path, start_s: float) -> int:
+def merge_histories(sources: Iterable[Path], out: Path, start_s: float, from_s: float = -inf) -> int:
     """Write the sources' events to `out` in time order, counted from `start_s`. Returns how many lines were torn.
 
+    Events before `from_s` are left out.
     A process that is killed can leave half a line. Sorting goes through temporary files, so memory stays small.
     """
     torn: list[Path] = []
-    rows = (row for path in sources for row in _shifted(path, start_s, torn))
+    rows = (row for path in sources for row in _shifted(path, start_s, torn) if row[0] >= from_s)
     with ExitStack() as stack:
         runs: list[IO[bytes]] = []
         while chunk := sorted(islice(rows, LINES_SORTED_AT_ONCE), key=itemgetter(0)):

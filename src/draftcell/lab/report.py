@@ -1,7 +1,7 @@
 """report.json: the checker's verdicts, and the figures of a run."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from itertools import accumulate
 from math import ceil, inf
 from pathlib import Path
@@ -13,31 +13,13 @@ from msgspec import Struct
 
 from draftcell.lab.checker import Checker
 from draftcell.lab.checks.verdicts import Promise, Verdict
-from draftcell.lab.checks.waits import Outage, Wait
 from draftcell.lab.events import Event
+from draftcell.lab.resumes import FaultReport, Worst, fault_reports, worst_by_group
 from draftcell.lab.scenario import PhoneSpec, Scenario
 from draftcell.lab.tally import WINDOW_S, Work
+from draftcell.lab.times import Times
 
-GOOD_CHANNEL = 0.35
-DELIVERY_S = 0.05  # besides the radio, how long an ack may take to reach a phone from a server that has just died
 LEAST_STAY_S = 2.0  # a phone that was there for less of the measured time has no rate to speak of
-
-
-class Times(Struct):
-    """In seconds. All are 0 if there was nothing to time."""
-
-    count: int = 0
-    mean: float = 0.0
-    p50: float = 0.0
-    p99: float = 0.0
-    max: float = 0.0
-
-    @classmethod
-    def of(cls, values: Sequence[float]) -> "Times":
-        if not len(values):
-            return cls()
-        figures = np.mean(values), *np.percentile(values, [50, 99, 100])
-        return cls(len(values), *(round(float(figure), 4) for figure in figures))
 
 
 class PhoneReport(Struct):
@@ -73,20 +55,6 @@ class VerifierReport(Struct):
     busy: float
 
 
-class FaultReport(Struct):
-    """Resume times run to each waiting phone's next new token, from the fault or, if that counts, the repair."""
-
-    at_s: float
-    kind: str
-    target: str
-    cell: int
-    server: int | None
-    longest_wait_s: float
-    resume_s: Times
-    resume_good_channel_s: Times  # channel of 0.35 or better
-    resume_weak_channel_s: Times
-
-
 class ProcessReport(Struct):
     name: str
     cpu_s: float
@@ -109,11 +77,13 @@ class Report(Struct, kw_only=True):
     refused_phones: int
     promises: dict[Promise, Verdict]
     goodput_by_5_s: list[float]  # from the start, with the warm-up
+    worst_resumes: dict[str, Worst]  # by group of faults
     faults: list[FaultReport]
     verifiers: list[VerifierReport]
     processes: list[ProcessReport] = []  # the runner fills in these three
     load_lateness_s: Times | None = None
     extra: dict[str, Any] = {}
+    worst_cell: CellReport  # the one with the least goodput
     cells: list[CellReport]
     phones: list[PhoneReport]
 
@@ -127,6 +97,8 @@ def assess(history: Iterable[Event], scenario: Scenario, policy: str, clock_slac
     by_cell = defaultdict(list)
     for phone in phones:
         by_cell[phone.cell].append(phone)
+    cells = [_cell(cell, by_cell[cell], checker) for cell in scenario.cells]
+    faults = fault_reports(waits.outages, checker.phones)
     return Report(
         held=all(verdict.held for verdict in verdicts.values()),
         policy=policy,
@@ -145,9 +117,11 @@ def assess(history: Iterable[Event], scenario: Scenario, policy: str, clock_slac
             round(tokens / min(WINDOW_S, scenario.duration_s - index * WINDOW_S), 1)
             for index, tokens in enumerate(tally.window_tokens)
         ],
-        faults=[_fault(outage, checker.phones) for outage in waits.outages],
+        worst_resumes=worst_by_group(faults),
+        faults=faults,
         verifiers=[_verifier(server, work, scenario) for server, work in sorted(tally.work.items())],
-        cells=[_cell(cell, by_cell[cell], checker) for cell in scenario.cells],
+        worst_cell=min((cell for cell in cells if cell.phones), key=lambda cell: cell.goodput_tokens_s),
+        cells=cells,
         phones=phones,
     )
 
@@ -207,27 +181,4 @@ def _verifier(server: int, work: Work, scenario: Scenario) -> VerifierReport:
         batch_fill=round(work.sequences / max(work.batches * scenario.verifier.max_batch, 1), 4),
         drafted_per_sequence=round(work.drafted / max(work.sequences, 1), 3),
         busy=round(work.busy_s / _measured_s(scenario), 4),
-    )
-
-
-def _fault(outage: Outage, phones: list[PhoneSpec]) -> FaultReport:
-    fault = outage.fault
-    from_s = fault.t if outage.counted_from_s == inf else outage.counted_from_s
-    # An ack that was already on its way says nothing about resuming, so each phone's last wait to begin in time counts.
-    last: dict[int, Wait] = {}
-    for wait in outage.waits:
-        known = 0 <= wait.phone < len(phones)
-        if known and wait.start_s <= fault.t + phones[wait.phone].round_trip_ms / 2000 + DELIVERY_S:
-            last[wait.phone] = wait
-    resumes = [(wait.end_s - from_s, phones[wait.phone].channel) for wait in last.values() if wait.end_s >= from_s]
-    return FaultReport(
-        at_s=round(fault.t, 3),
-        kind=fault.kind,
-        target=fault.target,
-        cell=fault.cell,
-        server=fault.server,
-        longest_wait_s=round(max((wait.end_s - wait.start_s for wait in outage.waits), default=0), 4),
-        resume_s=Times.of([time for time, _ in resumes]),
-        resume_good_channel_s=Times.of([time for time, channel in resumes if channel >= GOOD_CHANNEL]),
-        resume_weak_channel_s=Times.of([time for time, channel in resumes if channel < GOOD_CHANNEL]),
     )

@@ -17,8 +17,9 @@ from draftcell.lab.events import merge_histories, read_history
 from draftcell.lab.faults import Faults
 from draftcell.lab.progress import Display
 from draftcell.lab.readback import Readback
-from draftcell.lab.report import Report, Times, assess, write_report
+from draftcell.lab.report import Report, assess, write_report
 from draftcell.lab.scenario import Scenario
+from draftcell.lab.times import Times
 from draftcell.lab.usage import Usage
 from draftcell.net.clock import RealClock
 from draftcell.settings import ControlSettings
@@ -112,7 +113,7 @@ def run_bench(scenario: Scenario, setup: Setup, out: Path) -> Report:
         folder = Path(name)
         run = asyncio.run(_play(scenario, setup, folder, out / LOGS, display))
         display.stage("Checking the promises")
-        torn = merge_histories(sorted(folder.glob("*.jsonl")), out / "history.jsonl", run.start)
+        torn = merge_histories(sorted(folder.glob("*.jsonl")), out / "history.jsonl", run.start, from_s=0)
         report = assess(read_history(out / "history.jsonl"), scenario, setup.control.policy)
         report.load_lateness_s = _lateness(folder)
         shutil.copyfile(folder / "scenario.toml", out / LOGS / "scenario.toml")

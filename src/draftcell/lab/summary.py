@@ -4,7 +4,9 @@ from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
-from draftcell.lab.report import GOOD_CHANNEL, Report, Times
+from draftcell.lab.report import Report
+from draftcell.lab.resumes import GOOD_CHANNEL
+from draftcell.lab.times import Times
 
 MOST_ROWS = 12
 EXAMPLES_SHOWN = 3
@@ -17,6 +19,8 @@ def print_summary(report: Report, console: Console | None = None) -> None:
         console.print(_cells(report))
     if report.faults:
         console.print(_faults(report))
+    if len(report.faults) > 1:
+        console.print(_worst_resumes(report))
     console.print()
     for promise, verdict in report.promises.items():
         name = "Bench rules" if promise == "bench" else promise.capitalize()
@@ -31,6 +35,9 @@ def print_summary(report: Report, console: Console | None = None) -> None:
 def _figures(report: Report) -> Table:
     table = Table.grid(padding=(0, 2))
     table.add_row("Goodput", f"[bold]{report.goodput_tokens_s:,.0f} tokens/s[/] under {report.policy}")
+    if len(report.cells) > 1:
+        worst, mean = report.worst_cell, report.goodput_tokens_s / len(report.cells)
+        table.add_row("Worst cell", f"{worst.goodput_tokens_s:,.0f} tokens/s in cell {worst.cell}; mean {mean:,.0f}")
     table.add_row("Slowest 5%", f"{report.slowest_5_percent_tokens_s:.2f} tokens/s")
     calm = f" ({report.longest_wait_without_fault_s:.2f} s outside failovers)" if report.faults else ""
     table.add_row("Longest wait", f"{report.longest_wait_s:.2f} s{calm}")
@@ -92,8 +99,16 @@ def _faults(report: Report) -> Table:
     return table
 
 
+def _worst_resumes(report: Report) -> Table:
+    table = figure_table("", "worst of", "faults", "all resumed", f"channel >= {GOOD_CHANNEL}", "longest wait")
+    for group, worst in report.worst_resumes.items():
+        times = worst.resume_s, worst.resume_good_channel_s, worst.longest_wait_s
+        table.add_row(group.replace("_", " "), str(worst.faults), *(f"{time:.2f} s" for time in times))
+    return table
+
+
 def figure_table(title: str, *headings: str) -> Table:
-    table = Table(title=f"\n{title}".rstrip(" "), title_justify="left", box=None, pad_edge=False)
+    table = Table(title=f"\n{title}" if title else " ", title_justify="left", box=None, pad_edge=False)
     for heading in headings:
         table.add_column(heading, justify="right")
     return table

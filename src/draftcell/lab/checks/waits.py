@@ -11,6 +11,7 @@ from draftcell.lab.events import Fault, Repair
 
 LONGEST_WAIT_S = 2.0
 RESUME_WITHIN_S = 5.0
+SETTLES_IN_S = 1.0  # a restarted server is catching up for about this long
 IN_FLIGHT_S = 0.25  # an ack sent just before a fault can arrive this long after it
 CUTS_PHONES = ("drop_phones", "restart_shaper")
 FROM_REPAIR = ("power_cut", "blackout", "lose_record", *CUTS_PHONES)
@@ -28,7 +29,14 @@ class Outage(Struct):
 
     fault: Fault
     counted_from_s: float  # the fault or its repair; infinite until a repair that is needed comes
+    repaired_s: float = inf
     waits: list[Wait] = []
+    longest_wait_s: float = 0.0
+
+    @property
+    def settled_s(self) -> float:
+        """A fault that is never repaired leaves a smaller cell, which is no longer an outage."""
+        return (self.fault.t if self.repaired_s == inf else self.repaired_s) + SETTLES_IN_S
 
     @property
     def earns_time(self) -> bool:
@@ -60,8 +68,11 @@ class Waits:
 
     def repair(self, repair: Repair) -> None:
         for outage in self.outages:
-            if outage.counted_from_s == inf and (outage.fault.kind, outage.fault.cell) == (repair.kind, repair.cell):
-                outage.counted_from_s = repair.t
+            fault = outage.fault
+            same = fault.kind in FROM_REPAIR or (fault.server == repair.server)
+            if outage.repaired_s == inf and (fault.kind, fault.cell) == (repair.kind, repair.cell) and same:
+                outage.repaired_s = repair.t
+                outage.counted_from_s = min(outage.counted_from_s, repair.t)
                 return
 
     def cut_off_s(self, cell: int, start_s: float, end_s: float) -> float:
@@ -73,18 +84,20 @@ class Waits:
     def judge(self, reply: Reply, end_s: float) -> None:
         """The reply's wait is over: new tokens came, the phone left or the run ended."""
         start_s = reply.progress_s
-        deadline_s = start_s + LONGEST_WAIT_S
+        wait_s, deadline_s = end_s - start_s, start_s + LONGEST_WAIT_S
         if interrupted := start_s <= reply.moved_s <= deadline_s:
             deadline_s = reply.moved_s + RESUME_WITHIN_S
         for outage, earns_time in self._by_cell[reply.cell]:
-            if start_s > outage.fault.t + IN_FLIGHT_S + self._slack_s:
+            began_before = start_s <= outage.fault.t + IN_FLIGHT_S + self._slack_s
+            if wait_s > outage.longest_wait_s and (began_before or end_s <= outage.repaired_s + RESUME_WITHIN_S):
+                outage.longest_wait_s = wait_s
+            if not began_before:
                 continue
             outage.waits.append(Wait(reply.phone, start_s, end_s))
             # A wait that was already too long when the fault came is not saved by it.
             if earns_time and (self._baseline or outage.fault.t <= deadline_s + self._slack_s):
                 deadline_s = max(deadline_s, outage.counted_from_s + RESUME_WITHIN_S + self._slack_s)
                 interrupted = True
-        wait_s = end_s - start_s
         if wait_s > self.longest_s[reply.cell]:
             self.longest_s[reply.cell] = wait_s
         if wait_s > self.longest_without_fault_s and not interrupted:
