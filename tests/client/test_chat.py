@@ -1,14 +1,15 @@
 import io
 
 import pytest
+from client.stub_cell import in_loop
 from rich.console import Console
 
-from draftcell.cli.chat import fit_prompt
+from draftcell.cli.chat import Conversation
 from draftcell.cli.connection import Connection, Phones
 from draftcell.cli.gateway import gateway
 from draftcell.cli.screen import ReplyScreen
+from draftcell.client import RequestError
 from draftcell.errors import UserError
-from draftcell.models.text import ChatMessage
 from draftcell.models.words import Words
 
 DIM = "\x1b[2m"
@@ -40,16 +41,29 @@ def test_a_reply_stays_text(terminal):
     assert "\x07" not in output and "\x9b" not in output
 
 
-def test_a_long_conversation_forgets_its_oldest_exchanges():
-    turns = [ChatMessage("assistant" if number % 2 else "user", str(number) * 4000) for number in range(7)]
-    prompt = fit_prompt(Words(), [ChatMessage("system", "Be brief.")], turns)
-    assert prompt == Words().chat_prompt([ChatMessage("system", "Be brief."), *turns[4:]])
+@in_loop
+async def test_a_long_conversation_forgets_its_oldest_exchanges_but_not_for_a_question_that_fails():
+    conversation, taken = Conversation(Words(), "Be brief."), []
+
+    async def answer(prompt):
+        if len(prompt) > 70:
+            raise RequestError("bad_request", "too long")
+        taken.append(prompt)
+        return "Yes"
+
+    await conversation.take_turn("A", answer)
+    await conversation.take_turn("B", answer)
+    with pytest.raises(RequestError):
+        await conversation.take_turn("long" * 20, answer)
+    await conversation.take_turn("C", answer)
+    assert taken[-1] == "system: Be brief.\nuser: B\nassistant: Yes\nuser: C\nassistant:"
 
 
-def test_bad_options_get_one_line(tmp_path):
+@in_loop
+async def test_bad_options_get_one_line(tmp_path):
     (tokens := tmp_path / "tokens").write_text("one\ntwo\none\n")
     with pytest.raises(UserError, match="must be ws://"):
-        Phones(Connection(server=["127.0.0.1:7400"]))
+        Phones(Connection(server=["127.0.0.1:7400"])).client()
     with pytest.raises(UserError, match="cannot read the tokens"):
         Phones(Connection(token_file=tmp_path / "missing"))
     with pytest.raises(UserError, match="has 2"):

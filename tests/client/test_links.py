@@ -42,11 +42,22 @@ def test_spares_wait_for_the_first_token_and_open_one_at_a_time():
 def test_a_phone_with_no_session_neither_dials_nor_speaks():
     world = admitted()
     ack(world, [0], finish=1)
+    world.wait(300)
+    world.check_sent([{"type": "Leave"}])
     world.sent.clear()
     world.wait(8000)
     world.close(A, "")
     world.check_no_dial(8000)
     assert world.sent == []
+
+
+def test_a_phone_that_asks_again_at_once_keeps_its_seat():
+    world = admitted()
+    ack(world, [0], finish=1)
+    world.wait(100)
+    world.ask(REQUEST | {"seed": 2})
+    world.wait(1000)
+    world.check_sent([{"type": "Ask", "ticket": 2}])
 
 
 def test_a_quiet_session_says_that_it_is_alive():

@@ -23,7 +23,9 @@ def text_of(tokens):
 @asynccontextmanager
 async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None):
     async with StubCell(reply) as cell:
-        clients = [Client(cell.urls, f"phone {number}", patience_s=patience_s) for number in range(phones)]
+        clients = [
+            Client(cell.urls, f"phone {number}", text=Words(), patience_s=patience_s) for number in range(phones)
+        ]
         gateway = Gateway(Pool(clients, queue, patience_s), Words(), "hash", 256, api_key)
         async with (
             gateway.listening("127.0.0.1", 0) as port,

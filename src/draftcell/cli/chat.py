@@ -4,7 +4,8 @@ import asyncio
 import secrets
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 from typing import Annotated
 
 from cyclopts import Parameter, validators
@@ -12,10 +13,9 @@ from rich.console import Console
 
 from draftcell.cli.connection import Connection, Phones
 from draftcell.cli.screen import ReplyScreen, printable
-from draftcell.client import Client, ClientError, Finish, Request
-from draftcell.models.load import load_text
+from draftcell.client import Client, ClientError, Finish, Request, RequestError
 from draftcell.models.text import ChatMessage, ReplyText, Text
-from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
+from draftcell.protocol.limits import MAX_REPLY_TOKENS
 
 INTERRUPTED = 130
 
@@ -48,23 +48,24 @@ def chat(
         The same seed and conversation give the same reply. Default: a new one each turn.
     """
     source = Phones(connection or Connection())
-    text, notes = load_text(source.model), Console(stderr=True, markup=False, highlight=False, emoji=False)
+    text, notes = source.text, Console(stderr=True, markup=False, highlight=False, emoji=False)
     interactive = question is None and sys.stdin.isatty()
-    opening, turns = [ChatMessage("system", system)] if system else [], list[ChatMessage]()
+    conversation = Conversation(text, system)
 
     async def connect() -> Client:
         return source.client()
+
+    async def answer(client: Client, prompt: str) -> str:
+        request = Request(prompt, secrets.randbits(63) if seed is None else seed, max_tokens, temperature)
+        return await _show_reply(client, text, request, notes)
 
     # The loop runs only during a reply, so that the prompt is a plain `input` with its editing and its Ctrl-C.
     with asyncio.Runner() as runner:
         client = runner.run(connect())
         try:
             for line in _questions(interactive) if question is None else [question]:
-                asked = ChatMessage("user", line)
-                prompt = fit_prompt(text, opening, [*turns, asked])
-                request = Request(prompt, secrets.randbits(63) if seed is None else seed, max_tokens, temperature)
                 try:
-                    turns += [asked, ChatMessage("assistant", runner.run(_show_reply(client, text, request, notes)))]
+                    runner.run(conversation.take_turn(line, partial(answer, client)))
                 except (ClientError, KeyboardInterrupt) as error:
                     notes.print(printable(f"draftcell: {error}" if str(error) else "stopped"), soft_wrap=True)
                     if not interactive:
@@ -77,13 +78,27 @@ def chat(
             runner.run(asyncio.sleep(0.01))
 
 
-def fit_prompt(text: Text, opening: list[ChatMessage], turns: list[ChatMessage]) -> str:
-    """Forget the oldest exchanges until the conversation fits in a prompt."""
-    for first in range(0, len(turns), 2):
-        prompt = text.chat_prompt(opening + turns[first:])
-        if len(prompt.encode(errors="replace")) <= MAX_PROMPT_BYTES:
-            break
-    return prompt
+class Conversation:
+    def __init__(self, text: Text, system: str | None) -> None:
+        self._text = text
+        self._opening = [ChatMessage("system", system)] if system else []
+        self._turns: list[ChatMessage] = []
+
+    async def take_turn(self, line: str, answer: Callable[[str], Awaitable[str]]) -> None:
+        """Only the cell knows how long a prompt its model takes, so the oldest exchanges go until it takes one.
+
+        A turn that fails forgets nothing.
+        """
+        turns = [*self._turns, ChatMessage("user", line)]
+        while True:
+            try:
+                reply = await answer(self._text.chat_prompt(self._opening + turns))
+                break
+            except RequestError as error:
+                if error.code != "bad_request" or len(turns) == 1:
+                    raise
+                del turns[:2]
+        self._turns = [*turns, ChatMessage("assistant", reply)]
 
 
 def _questions(interactive: bool) -> Iterator[str]:
@@ -102,17 +117,20 @@ def _questions(interactive: bool) -> Iterator[str]:
 async def _show_reply(client: Client, text: Text, request: Request, notes: Console) -> str:
     began, first_s = time.monotonic(), 0.0
     settled, parts, servers = ReplyText(text), [], list[str]()
-    with client.ask(request) as reply, ReplyScreen(Console()) as screen:
-        async for update in reply.updates(drafts=screen.shows_drafts):
-            if update.final:
-                first_s = first_s or time.monotonic() - began
-                parts.append(settled.feed(update.final))
-                screen.add(parts[-1])
-                if client.primary and [client.primary] != servers[-1:]:
-                    servers.append(client.primary)
-            screen.show(settled.preview(update.draft))
-        parts.append(settled.flush())
-        screen.add(parts[-1])
+    with client.ask(request) as reply:
+        await reply.admission()
+        with ReplyScreen(Console()) as screen:
+            async for update in reply.updates(drafts=screen.shows_drafts):
+                if update.final:
+                    first_s = first_s or time.monotonic() - began
+                    parts.append(settled.feed(update.final))
+                    screen.add(parts[-1])
+                    if client.primary and [client.primary] != servers[-1:]:
+                        servers.append(client.primary)
+                screen.show(settled.preview(update.draft))
+            parts.append(settled.flush())
+            screen.add(parts[-1])
+    client.leave()  # the loop is about to stop, and the seat would be held while the user reads
     if notes.is_terminal:
         count, cut = len(reply.tokens), " (the limit)" if reply.finish == Finish.LENGTH else ""
         rate = f"{count / (time.monotonic() - began):.0f} a second, the first in {first_s:.2f} s"

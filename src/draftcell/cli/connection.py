@@ -8,16 +8,15 @@ from typing import Annotated
 from cyclopts import Parameter, validators
 
 from draftcell.cli.fleet_option import LOCAL_FLEET
-from draftcell.client import Client
+from draftcell.client import Client, load_drafter, load_text, phone_tls
 from draftcell.errors import UserError
 from draftcell.lab.drafter import HashDrafter
 from draftcell.lab.rider import cell_urls
 from draftcell.models.base import Drafter
-from draftcell.models.load import STAND_IN, load_drafter
+from draftcell.models.load import STAND_IN
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
-from draftcell.net.tls import client_context
-from draftcell.settings import ModelSettings, TlsSettings, load_fleet
+from draftcell.settings import ModelSettings, load_fleet
 
 LOCAL_SERVERS = ["ws://127.0.0.1:7400", "ws://127.0.0.1:7403", "ws://127.0.0.1:7406"]
 STAND_IN_TOKENS_S = 60.0
@@ -58,24 +57,26 @@ class Phones:
         self._servers = options.server or (cell_urls(fleet, options.cell) if fleet else LOCAL_SERVERS)
         if not self._servers:
             raise UserError(f"{path}: cells: there is no cell {options.cell}")
-        for url in self._servers:
-            if not url.startswith(("ws://", "wss://")):
-                raise UserError(f"--server {url}: must be ws://HOST:PORT or wss://HOST:PORT")
-        self._tls = client_context(TlsSettings(ca=str(options.ca)) if options.ca else fleet.tls if fleet else None)
+        self._tls = phone_tls(options.ca or (fleet.tls.ca if fleet and fleet.tls else None))
         self.tokens = None if options.token_file is None else _read_tokens(options.token_file)
         self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
+        self.text = load_text(self.model)
 
     def client(self, number: int = 0) -> Client:
         """Call inside the event loop. With a token file, `number` picks the token."""
         credential = self.tokens[number] if self.tokens else self._issuer.issue("phone", secrets.token_hex(4))
-        return Client(
-            self._servers,
-            credential,
-            cell=self._options.cell,
-            drafter=self._new_drafter(number),
-            tls=self._tls,
-            patience_s=self._options.patience_s,
-        )
+        try:
+            return Client(
+                self._servers,
+                credential,
+                cell=self._options.cell,
+                text=self.text,
+                drafter=self._new_drafter(number),
+                tls=self._tls,
+                patience_s=self._options.patience_s,
+            )
+        except ValueError as error:
+            raise UserError(str(error)) from None
 
     def _new_drafter(self, number: int) -> Drafter | None:
         if self.drafter == STAND_IN:

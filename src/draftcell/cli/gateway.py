@@ -9,7 +9,7 @@ from draftcell.cli.connection import Connection, Phones
 from draftcell.errors import UserError
 from draftcell.gateway.app import Gateway
 from draftcell.gateway.pool import Pool
-from draftcell.models.load import STAND_IN, load_text
+from draftcell.models.load import STAND_IN
 from draftcell.net.credentials import Credentials
 from draftcell.net.process import prepare, stop_signal
 from draftcell.protocol.limits import MAX_REPLY_TOKENS, MAX_SEATS
@@ -59,13 +59,12 @@ def gateway(
     count = phones or (most if source.tokens else usual)
     if count > most:
         raise UserError(f"--phones {count}: each needs a token, and {options.token_file} has {most}")
-    text = load_text(source.model)
     prepare()
 
     async def run() -> None:
         pool = Pool([source.client(number) for number in range(count)], queue, options.patience_s)
         stop = stop_signal()
-        async with Gateway(pool, text, source.model, max_tokens, api_key or None).listening(host, port) as bound:
+        async with Gateway(pool, source.text, source.model, max_tokens, api_key or None).listening(host, port) as bound:
             print(f"Serving {source.model} at http://{host}:{bound}/v1, {count} at a time", flush=True)
             await stop.wait()
 

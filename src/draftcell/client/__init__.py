@@ -9,9 +9,13 @@ from draftcell.client.errors import (
     RequestError,
     UnavailableError,
 )
+from draftcell.client.tls import phone_tls
+from draftcell.models.load import load_drafter, load_text
+from draftcell.models.text import ChatMessage
 from draftcell.protocol.phone import Finish, Request
 
 __all__ = [
+    "ChatMessage",
     "Client",
     "ClientError",
     "ContradictionError",
@@ -23,4 +27,7 @@ __all__ = [
     "RequestError",
     "UnavailableError",
     "Update",
+    "load_drafter",
+    "load_text",
+    "phone_tls",
 ]

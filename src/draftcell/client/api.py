@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 from collections.abc import AsyncIterator, Sequence
+from functools import cache
 from typing import Self
 
 from msgspec import Struct
@@ -10,11 +11,15 @@ from msgspec import Struct
 from draftcell.client.errors import ClientError, RefusedError, UnavailableError
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import Listener
+from draftcell.client.tls import phone_tls
 from draftcell.models.base import Drafter
+from draftcell.models.text import ReplyText, Text
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Clock, Network
 from draftcell.protocol.phone import Finish, Request
+
+_system_tls = cache(phone_tls)  # reading the system's authorities takes tens of milliseconds
 
 
 class Update(Struct):
@@ -25,14 +30,17 @@ class Update(Struct):
 class Reply(Listener):
     """A reply under way. It advances whether or not anyone is reading, and has one reader."""
 
-    def __init__(self, clock: Clock, phone: Phone, request: Request, patience_s: float, wait_for_seat: bool) -> None:
+    def __init__(
+        self, clock: Clock, phone: Phone, text: Text | None, request: Request, patience_s: float, wait_for_seat: bool
+    ) -> None:
         self._clock = clock
         self._phone = phone
+        self._text = text
         self._patience_s = patience_s
         self._wait_for_seat = wait_for_seat
         self._news = asyncio.Event()
         self._error: ClientError | None = None
-        self._refusal: RefusedError | None = None
+        self._refusal: RefusedError | None = None  # the latest since the last token
         self._read = 0
         self._drafts_wanted = False
         self._session = phone.ask(request, self)
@@ -70,6 +78,17 @@ class Reply(Listener):
             else:
                 await self._wait()
 
+    async def text(self) -> AsyncIterator[str]:
+        """The final text as it grows: whole characters, and no part of a stop string."""
+        if self._text is None:
+            raise RuntimeError("text needs the model's tokenizer: pass text=load_text(MODEL) to the client")
+        settled = ReplyText(self._text, self._session.request.stop)
+        async for update in self.updates(drafts=False):
+            if piece := settled.feed(update.final):
+                yield piece
+        if piece := settled.flush():
+            yield piece
+
     async def __aiter__(self) -> AsyncIterator[int]:
         session = self._session
         while self._read < len(session.tokens) or not session.over:
@@ -98,12 +117,12 @@ class Reply(Listener):
         self._news.set()
 
     def refused(self, reason: str, retry_s: float) -> None:
-        if self._session.id is None:
-            self._refusal = RefusedError(reason, retry_s)
-            if not self._wait_for_seat:
-                self.cancel(self._refusal)
+        self._refusal = RefusedError(reason, retry_s)
+        if self._session.id is None and not self._wait_for_seat:
+            self.cancel(self._refusal)
 
     def advanced(self) -> None:
+        self._refusal = None
         self._news.set()
 
     def drafted(self) -> None:
@@ -125,15 +144,19 @@ class Reply(Listener):
             self._watchdog = self._clock.call_at(deadline, self._check_patience)
             return
         links = self._phone.links
+        if links.primary is not None and self._refusal is not None:
+            self.cancel(self._refusal)
+            return
         why = links.trouble if links.primary is None else f"{links.primary.url} is not sending any"
-        self.cancel(self._refusal or UnavailableError(f"no token for {self._patience_s:g} s: {why}"))
+        self.cancel(UnavailableError(f"no token for {self._patience_s:g} s: {why}"))
 
 
 class Client:
     """One phone: one credential, one seat and one reply at a time. Create it inside the event loop.
 
     `servers` needs only one live member of the cell, which names the rest. `credential` is the operator's token,
-    or any name if the cell has no secret. A reply fails once it has had no token for `patience_s`.
+    or any name if the cell has no secret. `text` is the tokenizer of the cell's model, which the cell then checks.
+    A reply fails once it has had no token for `patience_s`.
     """
 
     def __init__(
@@ -142,17 +165,22 @@ class Client:
         credential: str,
         *,
         cell: int = 0,
+        text: Text | None = None,
         drafter: Drafter | None = None,
         tls: ssl.SSLContext | None = None,
         patience_s: float = 30.0,
         network: Network | None = None,
     ) -> None:
+        if text is not None and drafter is not None and drafter.tokenizer != text.tokenizer:
+            raise ValueError("the drafter's tokenizer is not the model's")
         self._clock = RealClock()
+        self._text = text
         self._patience_s = patience_s
         self._reply: Reply | None = None
         self._closed = False
-        network = network or WebSocketNetwork(tls)
-        self._phone = Phone(self._clock, network, drafter or NoDrafter(), servers, cell, credential)
+        network = network or WebSocketNetwork(tls or _system_tls())
+        drafter = drafter or NoDrafter(0 if text is None else text.tokenizer)
+        self._phone = Phone(self._clock, network, drafter, servers, cell, credential)
 
     @property
     def primary(self) -> str | None:
@@ -162,14 +190,21 @@ class Client:
 
     def ask(self, request: Request, *, wait_for_seat: bool = True) -> Reply:
         """Start a reply. In a full cell it asks again when told to, or without `wait_for_seat` fails at once."""
-        if self._closed:
-            raise UnavailableError("the client is closed")
-        self._reply = Reply(self._clock, self._phone, request, self._patience_s, wait_for_seat)
+        self._check_open()
+        self._reply = Reply(self._clock, self._phone, self._text, request, self._patience_s, wait_for_seat)
         return self._reply
 
     def move(self, servers: Sequence[str], cell: int) -> None:
         """The rider is now at another station. A reply under way continues there."""
+        self._check_open()
         self._phone.move(servers, cell)
+
+    def leave(self) -> None:
+        """Give up the seat now, cancelling any reply under way. The links stay open for the next."""
+        if self._reply is not None and self._phone.session is not None:
+            self._reply.cancel()
+        else:
+            self._phone.cancel()
 
     def close(self) -> None:
         self._closed = True
@@ -182,3 +217,7 @@ class Client:
 
     async def __aexit__(self, *exception: object) -> None:
         self.close()
+
+    def _check_open(self) -> None:
+        if self._closed:
+            raise UnavailableError("the client is closed")

@@ -1,6 +1,7 @@
 """A phone: its links, its drafter and one session at a time. Plain callbacks, so the simulator runs it too."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from draftcell.client.drafting import LARGEST_COUNT, Pace
 from draftcell.client.errors import DeniedError
@@ -10,13 +11,16 @@ from draftcell.models.base import Drafter
 from draftcell.ports import Clock, Network
 from draftcell.protocol.phone import VERSION, Ack, Admit, Error, Hello, Leave, Refuse, Request, encode
 
+LONGEST_CREDENTIAL = 1024
 LEAVE = encode(Leave())
+LEAVE_AFTER_S = 0.2  # a phone that asks again sooner keeps its seat, and saves a message
 
 
 class NoDrafter:
     """For a phone with no model. It still gets the verifier's own token at every turn."""
 
-    tokenizer = 0
+    def __init__(self, tokenizer: int = 0) -> None:
+        self.tokenizer = tokenizer
 
     def begin(self, request: Request, tokens: Sequence[int], emit: Callable[[int], object]) -> None:
         pass
@@ -91,6 +95,8 @@ class Phone:
         session = self._latest
         if session is not None and message.ticket == session.ticket and not session.over:
             session.answered(message, by_primary)
+            if session.finish:
+                self._clock.call_at(self._clock.time() + LEAVE_AFTER_S, partial(self._leave_after, session))
 
     def denied(self, reason: str) -> None:
         if session := self.session:
@@ -100,8 +106,20 @@ class Phone:
         if session := self.session:
             session.tick(now)
 
+    def _leave_after(self, session: Session) -> None:
+        """The primary cannot know that the last ack arrived, so it holds the seat until it is told."""
+        if session is self._latest:
+            self.links.send(LEAVE)
+
     def _link_to(self, servers: Sequence[str], cell: int) -> Links:
         if isinstance(servers, str) or not servers:
             raise ValueError("servers must be a list with at least one URL")
+        for url in servers:
+            if not url.startswith(("ws://", "wss://")):
+                raise ValueError(f"{url}: a server must be ws://HOST:PORT or wss://HOST:PORT")
+        if not 0 <= cell <= LARGEST_COUNT:
+            raise ValueError(f"{cell}: a cell's number must be from 0 to {LARGEST_COUNT}")
+        if not 0 < len(self._credential) <= LONGEST_CREDENTIAL:
+            raise ValueError(f"a credential must have from 1 to {LONGEST_CREDENTIAL} characters")
         hello = Hello(VERSION, cell, self._credential, self._drafter.tokenizer)
         return Links(self._clock, self._network, servers, hello, self)

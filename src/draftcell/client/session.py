@@ -127,8 +127,9 @@ class Session:
         self._links.send(data)
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:
+        self.from_cell = None  # whichever server says so, this cell has saved the session
         if by_primary:
-            self._answer_by = self.from_cell = None
+            self._answer_by = None
             self._cancel_retry()
             self.chain.unsend()
         if self.id is None:

@@ -20,7 +20,7 @@ from draftcell.gateway.answers import Answer, Json, count_usage
 from draftcell.gateway.bodies import ChatBody, CompletionBody, check_supported
 from draftcell.gateway.errors import ApiError, bad_request, from_client
 from draftcell.gateway.pool import Pool
-from draftcell.models.text import ReplyText, Text
+from draftcell.models.text import Text
 
 MAX_BODY_BYTES = 256 << 10
 READER_PATIENCE_S = 30.0
@@ -100,23 +100,22 @@ class Gateway:
         except (msgspec.DecodeError, UnicodeError, RecursionError, UserError) as error:
             raise bad_request(str(error)) from error
         check_request(request)
-        answer, text = Answer(self._name, chat=kind is ChatBody), ReplyText(self._text, request.stop)
+        answer = Answer(self._name, chat=kind is ChatBody)
         async with self._pool.lease() as client:
             with client.ask(request, wait_for_seat=False) as reply:
                 # The status is held back until here, so that a refusal is one that the caller's library retries.
                 await reply.admission()
                 if body.stream:
                     counted = body.stream_options is not None and body.stream_options.include_usage
-                    return await _stream(http, self._chunks(reply, text, answer, request.prompt if counted else None))
-                tokens = [token async for token in reply]
-        usage = count_usage(self._text.count(request.prompt), len(tokens))
-        return web.json_response(answer.whole(text.feed(tokens) + text.flush(), reply.finish, usage))
+                    return await _stream(http, self._chunks(reply, answer, request.prompt if counted else None))
+                text = "".join([piece async for piece in reply.text()])
+        usage = count_usage(self._text.count(request.prompt), len(reply.tokens))
+        return web.json_response(answer.whole(text, reply.finish, usage))
 
-    async def _chunks(self, reply: Reply, text: ReplyText, answer: Answer, prompt: str | None) -> AsyncIterator[Json]:
-        async for update in reply.updates(drafts=False):
-            if settled := text.feed(update.final):
-                yield answer.chunk(settled)
-        yield answer.chunk(text.flush(), reply.finish)
+    async def _chunks(self, reply: Reply, answer: Answer, prompt: str | None) -> AsyncIterator[Json]:
+        async for piece in reply.text():
+            yield answer.chunk(piece)
+        yield answer.chunk("", reply.finish)
         if prompt is not None:
             yield answer.usage_chunk(count_usage(self._text.count(prompt), len(reply.tokens)))
 

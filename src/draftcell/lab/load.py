@@ -7,13 +7,13 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from itertools import accumulate
 
+from draftcell.client.tls import phone_tls
 from draftcell.history import History
 from draftcell.lab.preamble import Address, through_shaper
 from draftcell.lab.rider import Rider, cell_urls
 from draftcell.lab.scenario import PhoneSpec, Scenario
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
-from draftcell.net.tls import client_context
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.settings import Fleet
 
@@ -63,7 +63,7 @@ async def run_phones(
 ) -> None:
     """Run from `start` until the scenario ends or `stop` is set. Then every phone that is still there leaves."""
     clock = RealClock()
-    credentials, tls = Credentials(fleet.secret_file), client_context(fleet.tls)
+    credentials, tls = Credentials(fleet.secret_file), phone_tls(fleet.tls.ca) if fleet.tls else None
     urls = {cell: cell_urls(fleet, cell) for cell in shapers}
     riders = []
     for spec in specs:
