@@ -116,8 +116,8 @@ def _tune_interpreter() -> None:
 def _crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """An error in the core may have left its state half changed. A restart is safe, and going on is not."""
     error = context.get("exception")
-    # For a link that closes during its TLS handshake, uvloop reports a class and not an instance.
-    if not isinstance(error, BaseException) or isinstance(error, OSError):
+    # A library's fault on one connection has already closed that connection, and never reached the core.
+    if not isinstance(error, Exception) or isinstance(error, OSError) or "transport" in context:
         logger.debug("%s", context["message"])
         return
     logger.critical("stopping after an internal error", exc_info=error)
