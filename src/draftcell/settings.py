@@ -42,7 +42,7 @@ class ModelSettings(Table, frozen=True, kw_only=True):
 
 
 class ControlSettings(Table, frozen=True, kw_only=True):
-    policy: PolicyName = "loose"
+    policy: PolicyName = "flow"
     draft_length: Annotated[int, Meta(ge=0, le=MAX_DRAFT_TOKENS)] = 4  # for fifo
     floor_tokens_s: Annotated[float, Meta(ge=0, le=1000)] = 2.0
     equal_shares: bool = False

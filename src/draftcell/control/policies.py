@@ -2,6 +2,8 @@
 
 from draftcell.control.base import Controller
 from draftcell.control.cost import VerifierCost
+from draftcell.control.fifo import Fifo
+from draftcell.control.flow import Flow
 from draftcell.control.policy import Policy
 from draftcell.control.rounds import Lockstep, Loose, Naive
 from draftcell.control.verifier_only import VerifierOnly
@@ -9,6 +11,8 @@ from draftcell.errors import UserError
 from draftcell.settings import CellSettings, ControlSettings
 
 POLICIES: dict[str, type[Policy]] = {
+    "flow": Flow,
+    "fifo": Fifo,
     "lockstep": Lockstep,
     "loose": Loose,
     "naive": Naive,
