@@ -84,6 +84,8 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
     others = {member: witness for member, witness in poll.answers.items() if member != poll.me}
     reason = poll.handover
     if not reason:
+        if not poll.answers[poll.me].lost:
+            return ""
         members = [witness.lost for member, witness in others.items() if member.name in record.names]
         if record.primary in others and not others[record.primary].lost:
             return f"{record.primary.name} still leads"

@@ -15,7 +15,7 @@ class Crew:
         self.followers: dict[str, Follower] = {}
         self.joining: list[Member] = []  # awaited so that they can be listed
         self._context = context
-        self._preferred: list[str] = []
+        self.preferred: list[str] = []
 
     def of(self, member: Member) -> Follower | None:
         follower = self.followers.get(member.name)
@@ -25,12 +25,16 @@ class Crew:
         """Follow the first candidates that answer, keep calling those before them, and keep all who are listed."""
         context = self._context
         names = [member.name for member in bound]
-        self._preferred = []
+        self.preferred = []
+        leaving: list[str] = []
         for name in context.candidates:
-            if name != context.me.name and len(self._preferred) < context.standbys:
+            if name != context.me.name and len(self.preferred) < context.standbys:
                 names.append(name)
-                if self._may_serve(self.followers.get(name), now):
-                    self._preferred.append(name)
+                follower = self.followers.get(name)
+                if not _silent(follower, now):
+                    (leaving if _draining(follower) else self.preferred).append(name)
+        # Without any standby the cell would stop, so a draining one must do until another answers.
+        self.preferred = self.preferred or leaving[:1]
         self.followers = {name: self.followers.get(name) or Follower(name, now) for name in names}
 
     def choose(
@@ -61,7 +65,7 @@ class Crew:
             for follower in confirming
             if follower.member is not None
             and follower.member not in bound
-            and follower.name in self._preferred
+            and follower.name in self.preferred
             and (follower.member in self.joining or freshest - follower.fresh_at < CURRENT_S)
             and not failing(follower.member)
         ]
@@ -71,18 +75,16 @@ class Crew:
         steady = [f.name for f in confirming if f.member in kept]
         if not steady:
             return None
-        if self._preferred and all(name in steady for name in self._preferred):
-            spare = max(0, self._context.standbys - len(self._preferred))
-            others = [member for member in kept if member.name not in self._preferred]
+        if self.preferred and all(name in steady for name in self.preferred):
+            spare = max(0, self._context.standbys - len(self.preferred))
+            others = [member for member in kept if member.name not in self.preferred]
             staying = [member for member in others if not _draining(self.of(member))][:spare]
-            kept = [member for member in kept if member.name in self._preferred] + staying
+            kept = [member for member in kept if member.name in self.preferred] + staying
         return tuple(kept)
 
-    def _may_serve(self, follower: Follower | None, now: float) -> bool:
-        if follower is None:
-            return True
-        silent = follower.stage == Stage.CALLING and now - follower.heard_at > ANSWER_WITHIN_S
-        return not silent and not _draining(follower)
+
+def _silent(follower: Follower | None, now: float) -> bool:
+    return follower is not None and follower.stage == Stage.CALLING and now - follower.heard_at > ANSWER_WITHIN_S
 
 
 def _draining(follower: Follower | None) -> bool:

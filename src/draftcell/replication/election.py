@@ -55,7 +55,8 @@ class Election:
     def _read(self, record: Record | None, value: bytes | None) -> None:
         context = self._context
         now = context.clock.time()
-        if record is not None and self.stored is not None and record.epoch != self.stored.epoch:
+        seen = self.stored or context.copy.record
+        if record is not None and (seen is None or record.epoch > seen.epoch):
             # A new primary needs a moment to call, and what was said of the old one no longer counts.
             self._began_at, self.handover = now + YIELD_S, ""
             self._answers.clear()

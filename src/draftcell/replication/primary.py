@@ -155,7 +155,8 @@ class Primary:
             follower.member, follower.confirmed = sender, 0
         follower.condition, follower.lost_at = join.condition, None
         self._heard_at = follower.heard_at = now
-        if not join.condition.draining or sender.name in self.listing.record.names:
+        needed = sender.name in self.listing.record.names or self.crew.preferred == [sender.name]
+        if needed or not join.condition.draining:
             compare = follower.compare(self._context.cell, self.epoch, self._seq, self._copy.table)
             self._context.send(follower.name, compare)
 

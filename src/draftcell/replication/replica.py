@@ -50,7 +50,13 @@ class Replica:
 
     @property
     def spare(self) -> bool:
-        return self.election is not None and self.election.spare_since is not None
+        """The cell does not count on this server, although its primary may keep calling one that is draining."""
+        role, record = self.role, self.record
+        if isinstance(role, Primary) or (role.streaming and not role.lost):
+            return False
+        if record is None:
+            return self.election is not None and self.election.spare_since is not None
+        return self.context.me.name not in record.names
 
     def close(self) -> None:
         self._closed = True
@@ -69,7 +75,7 @@ class Replica:
         election.tick(now)
         copy, since = self.context.copy, election.spare_since
         if since is not None and role.lost and copy.table.sessions and now - since > self.context.retention_s:
-            copy.discard()
+            role.discard()
 
     def peer_lost(self, name: str) -> None:
         self.role.peer_lost(name)

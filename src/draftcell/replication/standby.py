@@ -25,6 +25,15 @@ class Standby:
     def lost(self) -> bool:
         return self.silent_s > SILENCE_S
 
+    @property
+    def streaming(self) -> bool:
+        return self._seq is not None
+
+    def discard(self) -> None:
+        """Drop the copy. Late messages of the stream that built it must not be confirmed on top of nothing."""
+        self._seq, self.in_step = None, False
+        self._copy.discard()
+
     def peer_lost(self, name: str) -> None:
         if self._copy.record is not None and self._copy.record.primary.name == name:
             self.silent_s = float("inf")

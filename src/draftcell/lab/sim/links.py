@@ -8,6 +8,8 @@ from draftcell.ports import Acceptor, Receiver
 from draftcell.protocol.limits import HELLO_WITHIN_S
 
 HANDSHAKE_BYTES = 156  # the request that opens a WebSocket
+RETRANSMIT_S = 0.2  # TCP's first retry; each later one waits twice as long
+KNOCK_AGAIN_S = 1.0  # the same, while a link is opening
 LOST = "the connection was lost"
 
 # Takes a message's size on the wire, and calls back when it has arrived.
@@ -19,7 +21,8 @@ Tap = Callable[[bytes, bytes], object]
 class Host:
     """A machine's network stack. It outlives the machine's processes."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, world: World, name: str) -> None:
+        self.world = world
         self.name = name
         self.process: Process | None = None
         self.powered = True
@@ -50,16 +53,15 @@ class End:
     far: "End"
 
     def __init__(self, host: Host, carry: Carrier, on_close: Callback | None = None) -> None:
-        self.open = True
+        self.open = False
         self.host = host
-        self._process = host.process
+        self._process: Process | None = None
         self._carry = carry
         self._on_close = on_close
         self._receiver: Receiver | None = None
         self._early: list[bytes] | None = None  # set until the handshake is over
         self._tap: Tap | None = None
         self._greeting = b""
-        host.ends[self] = None
 
     def send(self, data: bytes) -> None:
         if not self.open:
@@ -90,14 +92,21 @@ class End:
             self._shut()
             self._run(partial(self._tell_closed, reason))
 
-    def connect(self, world: World, receiver: Receiver, port: Port | None, far: "End") -> None:
+    def connect(self, receiver: Receiver, find: Callable[[], Port | None], far: "End") -> None:
         self._receiver, self._early, self.far, far.far = receiver, [], far, self
-        self._carry(HANDSHAKE_BYTES, partial(far._knock, port))
-        world.after(HELLO_WITHIN_S, self._give_up)
+        self._open()
+        self._carry(HANDSHAKE_BYTES, partial(far._knock, find, KNOCK_AGAIN_S))
+        self.host.world.after(HELLO_WITHIN_S, self._give_up)
 
-    def _knock(self, port: Port | None) -> None:
-        if port is None or not port.listening or port.process is not self._process:
-            self.abandon(quietly=not self.host.powered)
+    def _knock(self, find: Callable[[], Port | None], again_s: float) -> None:
+        if not self.far.open:
+            return
+        if not self.host.powered:
+            self.host.world.after(again_s, partial(self._knock, find, 2 * again_s))
+            return
+        self._open()
+        if (port := find()) is None or port.host is not self.host or not port.listening:
+            self.close(LOST)
         else:
             self._run(partial(self._accept, port))
 
@@ -119,12 +128,18 @@ class End:
 
     def _arrive(self, data: bytes) -> None:
         if not self.open:
-            if self.host.powered:
-                self._carry(0, self.far.broken)
+            self._reset(RETRANSMIT_S)
         elif self._process is None or not self._process.paused:
             self._tell(data)
         else:
             self._process.run(self, partial(self._tell, data))
+
+    def _reset(self, again_s: float) -> None:
+        """Answer a message for a link that is gone. A host without power cannot, so the sender's TCP tries again."""
+        if self.host.powered:
+            self._carry(0, self.far.broken)
+        elif self.far.open:
+            self.host.world.after(again_s, partial(self._reset, 2 * again_s))
 
     def _tell(self, data: bytes) -> None:
         self._greeting = self._greeting or data
@@ -141,6 +156,9 @@ class End:
             callback()
         else:
             self._process.run(self, callback)
+
+    def _open(self) -> None:
+        self.open, self._process, self.host.ends[self] = True, self.host.process, None
 
     def _shut(self) -> None:
         self.open = False

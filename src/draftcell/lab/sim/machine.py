@@ -38,7 +38,7 @@ class Machine:
     ) -> None:
         self.name = settings.name
         self.number = int(settings.name.removeprefix("s"))
-        self.host = Host(self.name)
+        self.host = Host(backhaul.world, self.name)
         self.folder = Folder(backhaul.world, hardware.sync_s)
         self.process = Process(backhaul.world)
         self.process.kill()

@@ -3,16 +3,15 @@
 from collections import Counter, deque
 from functools import partial
 
-from draftcell.lab.sim.links import End, Host, Port
+from draftcell.lab.sim.links import RETRANSMIT_S, End, Host, Port
 from draftcell.lab.sim.world import Callback, World
 from draftcell.ports import Receiver
 
 BYTES_PER_S = 125e6
-RETRANSMIT_S = 0.2  # once a path is back, TCP takes up to this long to notice
 
 
 class Backhaul:
-    """A cut path holds what is sent on it, as TCP's retransmissions do, and delivers it once the cut heals."""
+    """A cut path holds what is sent on it, as TCP's retransmissions do, until a retry finds the cut healed."""
 
     def __init__(self, world: World, delay_s: float, jitter_s: float) -> None:
         self.world = world
@@ -22,16 +21,16 @@ class Backhaul:
         self.messages: Counter[str] = Counter()  # by sender
         self.bytes: Counter[str] = Counter()
         self.cuts: Counter[tuple[str, str]] = Counter()  # from and to; faults may overlap
-        self.stalled: dict[Wire, None] = {}
 
     def listen(self, url: str, port: Port) -> None:
         self.ports[url] = port
 
     def dial(self, host: Host, url: str, receiver: Receiver) -> End:
         port = self.ports.get(url)
-        far_host = port.host if port else Host(url)
+        far_host = port.host if port else Host(self.world, url)
         end = End(host, Wire(self, host.name, far_host.name).carry)
-        end.connect(self.world, receiver, port, End(far_host, Wire(self, far_host.name, host.name).carry))
+        far = End(far_host, Wire(self, far_host.name, host.name).carry)
+        end.connect(receiver, partial(self.ports.get, url), far)
         return end
 
     def cut(self, paths: list[tuple[str, str]]) -> None:
@@ -39,9 +38,6 @@ class Backhaul:
 
     def heal(self, paths: list[tuple[str, str]]) -> None:
         self.cuts -= Counter(paths)
-        stalled, self.stalled = self.stalled, {}
-        for wire in stalled:
-            self.world.after(self.world.rng.uniform(0, RETRANSMIT_S), wire.retry)
 
 
 class Wire:
@@ -63,17 +59,17 @@ class Wire:
         self._free_at = max(when, self._free_at) + size_bytes / BYTES_PER_S
         world.call_at(self._free_at, partial(self._reach, arrive))
 
-    def retry(self) -> None:
+    def _retry(self, waited_s: float) -> None:
         while self._held:
             if self._path in self._backhaul.cuts:
-                self._backhaul.stalled[self] = None
+                self._backhaul.world.after(2 * waited_s, partial(self._retry, 2 * waited_s))
                 return
             self._held.popleft()()
 
     def _reach(self, arrive: Callback) -> None:
         if self._held or self._path in self._backhaul.cuts:
             if not self._held:
-                self._backhaul.stalled[self] = None
+                self._backhaul.world.after(RETRANSMIT_S, partial(self._retry, RETRANSMIT_S))
             self._held.append(arrive)
         else:
             arrive()

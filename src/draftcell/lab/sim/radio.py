@@ -21,8 +21,8 @@ class Station:
         self._url = url
         self._backhaul = backhaul
         self._record = record
-        self._host = Host(f"shaper{cell.id}")
-        self._air = Host(f"phones{cell.id}")
+        self._host = Host(backhaul.world, f"shaper{cell.id}")
+        self._air = Host(backhaul.world, f"phones{cell.id}")
         self._dark = 0  # how many faults keep the phones off the air
         self._forgotten: dict[str, float] = {}
         self._start()
@@ -38,7 +38,6 @@ class Station:
 
     def kill(self) -> None:
         self.go_dark()
-        self._backhaul.ports.pop(self._url, None)
         self._host.process = None
         self._host.break_links()
 
@@ -53,10 +52,10 @@ class Station:
         pipe = self._uplink.open(str(spec.phone), spec.channel, spec.round_trip_ms)
         end = End(self._air, partial(_up, pipe), pipe.close)
         if self._dark or port is None or (port.host.powered and not port.listening):
-            port = None
             pipe.close()  # the shaper finds that nobody listens before it charges for anything
             world.after(REFUSED_IN_S, end.broken)
-        end.connect(world, receiver, port, End(port.host if port else Host(url), lambda _, arrive: pipe.down(arrive)))
+        far = End(port.host if port else Host(world, url), lambda _, arrive: pipe.down(arrive))
+        end.connect(receiver, partial(self._backhaul.ports.get, url), far)
         return end
 
     def _start(self) -> None:
