@@ -1,73 +1,128 @@
 """The admin port: what an operator may read, and the few things that an operator may ask for."""
 
-from collections.abc import Callable
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from importlib.resources import files
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 
 from draftcell.errors import UserError
-from draftcell.net.credentials import Audience, Credentials
+from draftcell.net.credentials import Credentials
+from draftcell.protocol.admin import StoredSession
+from draftcell.server.admin_access import READERS, Access
+from draftcell.server.metrics.export import Exporter
+from draftcell.server.metrics.live import Live
 from draftcell.server.node import Node
 
-READERS: tuple[Audience, ...] = ("metrics", "admin")
 CELL = r"/cells/{cell:[0-9]{1,10}}"
+SESSIONS_A_STEP = 200  # between these, the batch loop runs
+PAGE = {
+    "/": ("index.html", "text/html"),
+    "/page.css": ("page.css", "text/css"),
+    "/page.js": ("page.js", "text/javascript"),
+    "/plot.js": ("plot.js", "text/javascript"),
+    "/watch.js": ("watch.js", "text/javascript"),
+}
+
+_encoder = msgspec.json.Encoder()
+
+
+class Admin:
+    def __init__(self, node: Node, access: Access) -> None:
+        self._node = node
+        self._access = access
+        self._live = Live(node)
+        self._registry = CollectorRegistry()
+        self._registry.register(Exporter(node, self._live))
+        ProcessCollector(registry=self._registry)
+
+    async def recording(self, app: web.Application) -> AsyncIterator[None]:
+        task = asyncio.create_task(self._live.record())
+        yield
+        task.cancel()
+
+    def command(self, act: Callable[[web.Request], object]) -> Handler:
+        async def handler(request: web.Request) -> web.Response:
+            act(request)
+            return await self.status(request)
+
+        return self._access.guard(handler, "admin")
+
+    async def status(self, request: web.Request) -> web.Response:
+        return _json(self._node.status())
+
+    async def health(self, request: web.Request) -> web.Response:
+        """Open to all, as probes carry no token. Only those who have one are told the reason."""
+        if not (problem := self._node.problem()):
+            return web.Response(text="ok\n")
+        return web.Response(status=503, text=f"{problem if self._access.allows(request, READERS) else 'unhealthy'}\n")
+
+    async def metrics(self, request: web.Request) -> web.Response:
+        headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
+        return web.Response(body=generate_latest(self._registry), headers=headers)
+
+    async def live(self, request: web.Request) -> web.Response:
+        try:
+            cell = msgspec.convert(request.query.get("cell"), int | None, strict=False)
+        except msgspec.ValidationError:
+            raise web.HTTPBadRequest(text="cell: must be a number\n") from None
+        return _json(self._live.view(cell))
+
+    async def sessions(self, request: web.Request) -> web.StreamResponse:
+        cell = self._node.cells.get(_cell(request))
+        if cell is None or not cell.serving:
+            raise UserError("this server is not the serving primary of that cell")
+        sessions = list(cell.context.copy.table.sessions.values())
+        response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
+        await response.prepare(request)
+        for first in range(0, len(sessions), SESSIONS_A_STEP):
+            step = [StoredSession(s.id.hex(), s.tokens.tolist()) for s in sessions[first : first + SESSIONS_A_STEP]]
+            await response.write(_encoder.encode_lines(step))
+            await asyncio.sleep(0)
+        return response
 
 
 def admin_app(node: Node, credentials: Credentials, reload: Callable[[], object]) -> web.Application:
-    def allowed(request: web.Request, audiences: tuple[Audience, ...]) -> bool:
-        header = request.headers.get("Authorization", "")
-        # A browser adds this header to no other site's request, so no web page can drain an open server.
-        forgeable = request.method not in ("GET", "HEAD") and not header.startswith("Bearer ")
-        return not forgeable and any(credentials.allows(audience, header) for audience in audiences)
-
-    def guarded(handler: Handler, *audiences: Audience) -> Handler:
-        async def guard(request: web.Request) -> web.StreamResponse:
-            if not allowed(request, audiences):
-                text = f"this call needs a token for {' or '.join(audiences)}\n"
-                raise web.HTTPUnauthorized(text=text, headers={"WWW-Authenticate": "Bearer"})
-            try:
-                return await handler(request)
-            except UserError as error:
-                raise web.HTTPConflict(text=f"{error}\n") from error
-
-        return guard
-
-    def command(act: Callable[[web.Request], object]) -> Handler:
-        async def handler(request: web.Request) -> web.Response:
-            act(request)
-            return await status(request)
-
-        return guarded(handler, "admin")
-
-    async def status(request: web.Request) -> web.Response:
-        return web.Response(body=msgspec.json.encode(node.status()), content_type="application/json")
-
-    async def health(request: web.Request) -> web.Response:
-        """Open to all, as probes carry no token. Only those who have one are told the reason."""
-        if not (problem := node.problem()):
-            return web.Response(text="ok\n")
-        return web.Response(status=503, text=f"{problem if allowed(request, READERS) else 'unhealthy'}\n")
-
-    async def sessions(request: web.Request) -> web.Response:
-        stored = node.stored(_cell(request))
-        if stored is None:
-            raise UserError("this server is not the serving primary of that cell")
-        return web.Response(body=msgspec.json.Encoder().encode_lines(stored), content_type="application/jsonl")
-
-    app = web.Application()
+    access = Access(credentials, node)
+    admin, app = Admin(node, access), web.Application()
+    app.cleanup_ctx.append(admin.recording)
+    app.on_response_prepare.append(access.add_headers)
     app.add_routes(
         [
-            web.get("/health", health),
-            web.get("/status", guarded(status, *READERS)),
-            web.get(f"{CELL}/sessions", guarded(sessions, "admin")),
-            web.post(f"{CELL}/recover", command(lambda request: node.recover(_cell(request)))),
-            web.post("/drain", command(lambda _: node.drain())),
-            web.delete("/drain", command(lambda _: node.undrain())),
-            web.post("/reload", command(lambda _: reload())),
+            *(web.get(path, _asset(*asset)) for path, asset in PAGE.items()),
+            web.get("/health", admin.health),
+            web.get("/status", access.guard(admin.status, *READERS)),
+            web.get("/metrics", access.guard(admin.metrics, *READERS)),
+            web.get("/live", access.guard(admin.live, *READERS)),
+            web.options("/live", _preflight),
+            web.get(f"{CELL}/sessions", access.guard(admin.sessions, "admin"), allow_head=False),
+            web.post(f"{CELL}/recover", admin.command(lambda request: node.recover(_cell(request)))),
+            web.post("/drain", admin.command(lambda _: node.drain())),
+            web.delete("/drain", admin.command(lambda _: node.undrain())),
+            web.post("/reload", admin.command(lambda _: reload())),
         ]
     )
     return app
+
+
+def _asset(name: str, content_type: str) -> Handler:
+    body = files("draftcell.server").joinpath("page", name).read_bytes()
+
+    async def handler(request: web.Request) -> web.Response:
+        return web.Response(body=body, content_type=content_type, charset="utf-8")
+
+    return handler
+
+
+async def _preflight(request: web.Request) -> web.Response:
+    return web.Response(status=204)
+
+
+def _json(value: object) -> web.Response:
+    return web.Response(body=_encoder.encode(value), content_type="application/json")
 
 
 def _cell(request: web.Request) -> int:

@@ -13,6 +13,7 @@ from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
 from draftcell.server.callers import Caller
 from draftcell.server.handover import successor
+from draftcell.server.metrics.meter import CellMeter
 from draftcell.server.service import STALLED_DISK_S, Premises, Service
 from draftcell.settings import CellSettings
 
@@ -25,6 +26,7 @@ class Cell:
         self.context = context
         self.replica = Replica(context, self)
         self.service: Service | None = None
+        self.meter = CellMeter(context.clock)
         self.callers: dict[str, list[Caller]] = {}
         self._premises = premises
         self._standing: tuple[peer.Record | None, bool] = (None, False)
@@ -143,7 +145,7 @@ class Cell:
     # From the replica.
 
     def begin(self, primary: Primary) -> None:
-        self.service = Service(self.context, self.settings, self._premises, primary)
+        self.service = Service(self.context, self.settings, self._premises, primary, self.meter)
 
     def end(self) -> None:
         if self.service is not None:

@@ -8,6 +8,7 @@ from draftcell.models.base import Job, Verdict, Verifier
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.phone import Ack, Admit, Draft, Finish, Order, stamp
 from draftcell.replication.primary import Primary
+from draftcell.server.metrics.meter import CellMeter
 from draftcell.server.outbox import Outbox
 from draftcell.server.seats import Seat, Seats
 from draftcell.sessions.drafts import Chain
@@ -20,18 +21,24 @@ Turn = tuple[Seat, Job]
 
 class Desk:
     def __init__(
-        self, primary: Primary, table: Table, controller: Controller, seats: Seats, outbox: Outbox, verifier: Verifier
+        self,
+        primary: Primary,
+        table: Table,
+        controller: Controller,
+        seats: Seats,
+        outbox: Outbox,
+        verifier: Verifier,
+        meter: CellMeter,
     ) -> None:
         self.primary = primary
         self.controller = controller
         self.seats = seats
         self.outbox = outbox
         self.running = 0  # sessions
-        self.tokens = 0  # acknowledged in this epoch
+        self.meter = meter
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
         self._table = table
         self._verifier = verifier
-        self._committed = 0
 
     def start(self, seat: Seat, session: Session, now: float, waited_s: float) -> None:
         """Admit the session, show the phone all that it lacks, and give it turns."""
@@ -45,6 +52,7 @@ class Desk:
         if not session.finish:
             seat.running = True
             self.running += 1
+            self.meter.started(seat.number, now, len(session.tokens))
             remaining = session.head.request.max_tokens - len(session.tokens)
             order = self.controller.start(seat.number, now, remaining, waited_s)
         tokens = session.tokens[seat.sent :].tolist()
@@ -107,11 +115,11 @@ class Desk:
             pieces.append(session.piece(job.position))
             seat.chain.committed(tokens)
             seat.sent += len(tokens)
-            self._committed += len(tokens)
             remaining = 0 if verdict.finish else job.request.max_tokens - seat.sent
             outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), len(seat.chain.held), remaining))
             gains.append((seat, job, verdict))
         if outcomes:
+            self.outbox.afterwards.append(partial(self.meter.acknowledged, now, outcomes))
             self._acknowledge(now, gains, self.controller.verified(now, outcomes))
         if empty:
             self._give_back(now, empty)
@@ -124,9 +132,6 @@ class Desk:
                 self.outbox.messages.append(
                     (seat.caller, Ack(seat.ticket, seat.sent, [], Finish.NOT_YET, stamp(now), order))
                 )
-        if self._committed:
-            self.outbox.afterwards.append(partial(self._count, self._committed))
-            self._committed = 0
         self.outbox.flush()
 
     def _acknowledge(self, now: float, gains: list[tuple[Seat, Job, Verdict]], orders: list[Order]) -> None:
@@ -137,6 +142,7 @@ class Desk:
                     (seat.caller, Ack(seat.ticket, job.position, verdict.tokens, verdict.finish, at, order))
                 )
             if verdict.finish:
+                self.meter.finished(seat.number, now, verdict.finish, seat.sent)
                 self.stop(seat, now)
                 # The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long.
                 seat.until = self.seats.served_s + SEAT_KEPT_S
@@ -148,6 +154,3 @@ class Desk:
             seat.job = None
         if seats:
             self.controller.returned([seat.number for seat in seats], now)
-
-    def _count(self, tokens: int) -> None:
-        self.tokens += tokens

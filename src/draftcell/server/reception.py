@@ -25,7 +25,6 @@ class Reception:
         self, desk: Desk, table: Table, verifier: Verifier, visits: Visits, most_seats: Callable[[], int]
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
-        self.refusals = 0
         self._desk = desk
         self._seats = desk.seats
         self._table = table
@@ -212,7 +211,7 @@ class Reception:
 
     def _refuse(self, caller: Caller, ticket: int, refusal: Refusal, now: float) -> None:
         self._admission.refused(caller.phone, refusal[0], now)
-        self.refusals += 1
+        self._desk.meter.refused(refusal[1])
         caller.send(encode(Refuse(ticket, int(refusal[0] * 1000), refusal[1])))
 
     def _withdraw(self, caller: Caller) -> None:

@@ -12,6 +12,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.server.borrower import Borrower
 from draftcell.server.desk import Desk
+from draftcell.server.metrics.meter import CellMeter
 from draftcell.server.outbox import Outbox
 from draftcell.server.reception import Reception
 from draftcell.server.seats import Seats
@@ -45,7 +46,9 @@ class Premises:
 
 
 class Service:
-    def __init__(self, context: Context, settings: CellSettings, premises: Premises, primary: Primary) -> None:
+    def __init__(
+        self, context: Context, settings: CellSettings, premises: Premises, primary: Primary, meter: CellMeter
+    ) -> None:
         fleet, table, clock = premises.fleet, context.copy.table, context.clock
         self.primary = primary
         self.heard_at = clock.time()  # from any phone
@@ -55,11 +58,11 @@ class Service:
         shaper = fleet.url(settings.shaper) if settings.shaper else None
         self.shares = ShareTable(context, primary.epoch, premises.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
-        self.desk = Desk(primary, table, controller, seats, Outbox(primary, clock), premises.verifier)
+        self.desk = Desk(primary, table, controller, seats, Outbox(primary, clock), premises.verifier, meter)
         visits = Visits(context.cell, premises.holders, context.send)
         self.reception: Reception = Reception(self.desk, table, premises.verifier, visits, self._most_seats)
         self.borrower = Borrower(context, self.desk)
-        self._counts = deque([(clock.time(), 0)], maxlen=GOODPUT_WINDOW_S + 1)
+        self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
         premises.station.desks.append(self.desk)
 
     def close(self) -> None:
@@ -76,7 +79,7 @@ class Service:
         self.borrower.tick(now, premises.fleet.neighbours(self._context.me.name) if packed else [])
         self.desk.save(now)
         if now - self._counts[-1][0] >= 1:
-            self._counts.append((now, self.desk.tokens))
+            self._counts.append((now, self.desk.meter.tokens))
 
     def goodput_tokens_s(self) -> float:
         (first_at, first), (last_at, last) = self._counts[0], self._counts[-1]

@@ -10,6 +10,7 @@ from draftcell.ports import Clock, Timer
 from draftcell.protocol.phone import Request
 from draftcell.server.desk import Desk, Turn
 from draftcell.server.lender import Guests, Lender
+from draftcell.server.metrics.meter import BatchMeter
 
 LEAST_LEAD_S = 0.002
 MOST_LEAD_S = 0.015
@@ -25,6 +26,7 @@ class Station:
         self.desks: list[Desk] = []
         self.measured = False  # the verifier's cost is known, so admission can follow it
         self.batches = 0  # running or queued
+        self.meter = BatchMeter()
         self._verifier = verifier
         self._cost = cost
         self._clock = clock
@@ -99,6 +101,8 @@ class Station:
             self._due_at = verified.end + (self._last_s if self.batches else 0.0)
             if observe:
                 self._cost.observe(len(jobs), drafted, verified.end - verified.start)
+            if self.measured:
+                self.meter.verified(len(jobs), drafted, verified.end - verified.start)
             if self._on_batch is not None:
                 self._on_batch(verified.start, verified.end, len(jobs), drafted)
             then(verified)

@@ -1,0 +1,60 @@
+"""Who may call the admin port, and what a browser may do with it."""
+
+import re
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from draftcell.errors import UserError
+from draftcell.net.credentials import Audience, Credentials
+from draftcell.server.node import Node
+
+READERS: tuple[Audience, ...] = ("metrics", "admin")
+LOCAL_HOST = re.compile(r"(localhost|127(\.[0-9]{1,3}){3}|\[::1\])(:[0-9]+)?")
+
+
+class Access:
+    def __init__(self, credentials: Credentials, node: Node) -> None:
+        self._credentials = credentials
+        self._node = node
+
+    def allows(self, request: web.Request, audiences: tuple[Audience, ...]) -> bool:
+        header, fleet = request.headers.get("Authorization", ""), self._node.premises.fleet
+        if fleet.secret_file is None:
+            # Loopback is open to every page in the operator's browser. Such a page cannot add this header unasked,
+            # and it gives itself away if it has pointed its own name at loopback.
+            known = LOCAL_HOST.fullmatch(request.host) or fleet.url(request.host, "http") in self._origins()
+            return bool(known) and (request.method in ("GET", "HEAD") or header.startswith("Bearer "))
+        return any(self._credentials.allows(audience, header) for audience in audiences)
+
+    def guard(self, handler: Handler, *audiences: Audience) -> Handler:
+        async def guarded(request: web.Request) -> web.StreamResponse:
+            if not self.allows(request, audiences):
+                text = f"this call needs a token for {' or '.join(audiences)}\n"
+                raise web.HTTPUnauthorized(text=text, headers={"WWW-Authenticate": "Bearer"})
+            try:
+                return await handler(request)
+            except UserError as error:
+                raise web.HTTPConflict(text=f"{error}\n") from error
+
+        return guarded
+
+    async def add_headers(self, request: web.Request, response: web.StreamResponse) -> None:
+        """The live page of one server may read that of the others, which lets it follow a cell through a failover."""
+        origins, headers = self._origins(), response.headers
+        headers["Cache-Control"] = "no-store"
+        headers["X-Content-Type-Options"] = "nosniff"
+        if request.path == "/":
+            sources = " ".join(origins)
+            policy = f"default-src 'self'; img-src data:; connect-src 'self' {sources}; frame-ancestors 'none'"
+            headers["Content-Security-Policy"] = policy
+        elif request.path == "/live" and (origin := request.headers.get("Origin")) in origins:
+            headers["Access-Control-Allow-Origin"] = origin
+            headers["Access-Control-Allow-Headers"] = "Authorization"
+            headers["Access-Control-Max-Age"] = "600"
+
+    def _origins(self) -> list[str]:
+        """The servers that share a cell with this one."""
+        fleet = self._node.premises.fleet
+        names = {self._node.me.name, *(name for cell in self._node.cells.values() for name in cell.context.candidates)}
+        return [fleet.admin_url(server) for server in fleet.servers if server.name in names]

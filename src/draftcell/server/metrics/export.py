@@ -1,0 +1,142 @@
+"""/metrics. Where vLLM has the same measure, the name is vLLM's under our prefix. No label names a phone."""
+
+from collections.abc import Iterator
+from itertools import accumulate
+from typing import get_args
+
+from prometheus_client import Metric
+from prometheus_client.registry import Collector
+
+from draftcell.protocol.admin import Role
+from draftcell.protocol.limits import WHOLE_UPLINK
+from draftcell.server.cell import Cell
+from draftcell.server.metrics.live import Live
+from draftcell.server.metrics.meter import Histogram
+from draftcell.server.node import Node
+
+# Those that end in _total are counters.
+HELP = {
+    "healthy": "1 unless work is waiting and nothing advances.",
+    "draining": "1 while the server is moving its work away, or has done so.",
+    "batch_slots": "The most sequences in a batch.",
+    "batch_sequences_total": "Sequences verified.",
+    "lent_sequences_total": "Sequences verified for other servers.",
+    "batch_seconds": "The verifier's time for a batch.",
+    "iteration_tokens": "Positions checked in a batch.",
+    "role": "1 for this server's role in the cell.",
+    "epoch": "The newest epoch that this server has seen.",
+    "serving": "1 if this server is the primary, and its standbys are confirming it.",
+    "standbys": "Standbys in step with this primary.",
+    "standbys_wanted": "Standbys that the cell should have.",
+    "sessions": "Sessions stored, finished or not.",
+    "connected_phones": "Phones with a link to this server.",
+    "seats": "Phones that hold a seat.",
+    "num_requests_running": "Sessions that are being given turns.",
+    "num_requests_waiting": "Sessions that have a seat, and wait for the shaper to give them a share.",
+    "generation_tokens_total": "Tokens acknowledged. Its rate is goodput.",
+    "request_success_total": "Replies finished.",
+    "refusals_total": "Requests told to try again.",
+    "spec_decode_num_drafts_total": "Drafts checked.",
+    "spec_decode_num_draft_tokens_total": "Drafted tokens checked.",
+    "spec_decode_num_accepted_tokens_total": "Drafted tokens kept.",
+    "time_to_first_token_seconds": "From admission to the first ack.",
+    "inter_token_latency_seconds": "From one of a session's acks, or its admission, to the next.",
+    "e2e_request_latency_seconds": "From admission to the last token, for replies that were not resumed.",
+    "request_generation_tokens": "The length of finished replies.",
+    "save_seconds": "From a batch's commit until every copy has synced it.",
+    "longest_wait_seconds": "The longest that a session has waited for an ack in the last minute.",
+    "uplink_allotted_ratio": "The sum of the shares.",
+    "uplink_smallest_share_ratio": "The smallest share of a seated phone.",
+    "uplink_largest_share_ratio": "The largest share of a seated phone.",
+    "shaper_silence_seconds": "Since the shaper last answered this primary.",
+}
+
+Labels = dict[str, str]
+Reading = tuple[str, Labels, float | Histogram]
+
+
+class Exporter(Collector):
+    def __init__(self, node: Node, live: Live) -> None:
+        self._node = node
+        self._live = live
+
+    def collect(self) -> list[Metric]:
+        families: dict[str, Metric] = {}
+        for name, labels, value in self._readings():
+            full = f"draftcell_{name}"
+            if name not in families:
+                kind = "histogram" if isinstance(value, Histogram) else "counter" if "_total" in name else "gauge"
+                families[name] = Metric(full.removesuffix("_total"), HELP[name], kind)
+            add = families[name].add_sample
+            if isinstance(value, Histogram):
+                for bound, count in zip([*map(float, value.bounds), "+Inf"], accumulate(value.counts), strict=True):
+                    add(f"{full}_bucket", labels | {"le": str(bound)}, count)
+                add(f"{full}_count", labels, value.count)
+                add(f"{full}_sum", labels, value.sum)
+            else:
+                add(full, labels, value)
+        return list(families.values())
+
+    def _readings(self) -> Iterator[Reading]:
+        node, premises = self._node, self._node.premises
+        yield "healthy", {}, not node.problem()
+        yield "draining", {}, premises.draining
+        yield "batch_slots", {}, premises.verifier.max_batch
+        yield "batch_sequences_total", {}, premises.station.meter.sequences
+        yield "lent_sequences_total", {}, node.lender.sequences
+        yield "batch_seconds", {}, premises.station.meter.seconds
+        yield "iteration_tokens", {}, premises.station.meter.tokens
+        for cell in node.cells.values():
+            labels = {"cell": str(cell.settings.id)}
+            yield from _standing(cell, labels)
+            # A standby's zeroes let Prometheus see the first rise after a takeover. A spare's would be only bulk.
+            if cell.meter.tokens or not cell.replica.spare:
+                yield from _work(cell, labels)
+                yield "longest_wait_seconds", labels, self._live.longest_wait_s(cell)
+            yield from _leading(cell, labels)
+
+
+def _standing(cell: Cell, labels: Labels) -> Iterator[Reading]:
+    status, context = cell.status(), cell.context
+    for role in get_args(Role):
+        yield "role", labels | {"role": role}, role == status.role
+    yield "epoch", labels, status.epoch
+    yield "serving", labels, status.serving
+    yield "sessions", labels, status.sessions
+    yield "connected_phones", labels, len(cell.callers)
+    if status.role == "primary":
+        yield "standbys", labels, len(status.standbys)
+        yield "standbys_wanted", labels, min(context.standbys, len(context.candidates) - 1)
+
+
+def _work(cell: Cell, labels: Labels) -> Iterator[Reading]:
+    meter = cell.meter
+    yield "generation_tokens_total", labels, meter.tokens
+    for reason, count in meter.finishes.items():
+        yield "request_success_total", labels | {"finished_reason": reason}, count
+    for reason, count in meter.refusals.items():
+        yield "refusals_total", labels | {"reason": reason}, count
+    yield "spec_decode_num_drafts_total", labels, meter.drafts
+    yield "spec_decode_num_draft_tokens_total", labels, meter.drafted
+    yield "spec_decode_num_accepted_tokens_total", labels, meter.accepted
+    yield "time_to_first_token_seconds", labels, meter.first_tokens
+    yield "inter_token_latency_seconds", labels, meter.waits
+    yield "e2e_request_latency_seconds", labels, meter.replies
+    yield "request_generation_tokens", labels, meter.reply_tokens
+    yield "save_seconds", labels, meter.saves
+
+
+def _leading(cell: Cell, labels: Labels) -> Iterator[Reading]:
+    if (service := cell.service) is None:
+        return
+    seats, shares = service.desk.seats.by_number.values(), service.shares.shares.values()
+    unstarted = [s for s in seats if not s.running and s.caller and s.session and not s.session.finish]
+    yield "seats", labels, len(seats)
+    yield "num_requests_running", labels, service.desk.running
+    yield "num_requests_waiting", labels, len(unstarted)
+    yield "uplink_allotted_ratio", labels, sum(shares) / WHOLE_UPLINK
+    if shares:
+        yield "uplink_smallest_share_ratio", labels, min(shares) / WHOLE_UPLINK
+        yield "uplink_largest_share_ratio", labels, max(shares) / WHOLE_UPLINK
+    if service.shares.url:
+        yield "shaper_silence_seconds", labels, cell.context.clock.time() - service.shares.heard_at

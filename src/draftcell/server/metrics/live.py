@@ -1,0 +1,165 @@
+"""What the live page shows: the last two minutes second by second, each phone as it is now, and the log."""
+
+import asyncio
+import logging
+from collections import deque
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from draftcell.control.policy import Policy
+from draftcell.protocol.admin import ServerStatus
+from draftcell.protocol.limits import WHOLE_UPLINK
+from draftcell.replication.context import logger
+from draftcell.server.cell import Cell
+from draftcell.server.node import Node
+
+SAMPLE_EVERY_S = 1.0
+KEPT_SAMPLES = 120
+KEPT_EVENTS = 50
+RECENT_SAMPLES = 60  # so that a scrape each minute misses no long wait
+
+
+class Totals(NamedTuple):
+    at: float
+    tokens: int
+    drafted: int
+    accepted: int
+    saves: int
+    saved_s: float
+    batches: int
+    sequences: int
+
+
+class Sample(Struct):
+    at: float  # like every time here, by the clock that `View.now` reads
+    epoch: int
+    goodput_tokens_s: float
+    fill: float
+    kept: float | None
+    save_s: float | None
+    wait_s: float
+
+
+class Phone(Struct, array_like=True):
+    name: str
+    agreement: float | None
+    length: float
+    share: float
+    wait_s: float
+
+
+class Event(Struct):
+    at: float
+    text: str
+
+
+class View(Struct):
+    """GET /live"""
+
+    now: float
+    status: ServerStatus
+    about: str
+    cell: int | None
+    servers: dict[str, str]  # the admin URLs of those that hold the cell
+    samples: list[Sample]  # only from seconds in which this server led it
+    phones: list[Phone]
+    events: list[Event]
+
+
+class Live(logging.Handler):
+    def __init__(self, node: Node) -> None:
+        super().__init__(logging.INFO)
+        self._node = node
+        self._time = asyncio.get_running_loop().time
+        self._events: deque[Event] = deque(maxlen=KEPT_EVENTS)
+        self._samples: dict[int, deque[Sample]] = {}
+        self._totals: dict[int, Totals] = {}
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self._events.append(Event(self._time(), record.getMessage()))
+
+    async def record(self) -> None:
+        logger.addHandler(self)
+        try:
+            while True:
+                self.sample()
+                await asyncio.sleep(SAMPLE_EVERY_S)
+        finally:
+            logger.removeHandler(self)
+
+    def sample(self) -> None:
+        cells, before = self._node.cells, self._totals
+        self._samples = {number: self._samples.get(number, deque(maxlen=KEPT_SAMPLES)) for number in cells}
+        self._totals = {number: self._count(cell) for number, cell in cells.items()}
+        for number, cell in cells.items():
+            if cell.service is not None and number in before:
+                gain = Totals(*(new - old for new, old in zip(self._totals[number], before[number], strict=True)))  # type: ignore[arg-type]
+                slots = gain.batches * self._node.premises.verifier.max_batch
+                sample = Sample(
+                    at=self._time(),
+                    epoch=cell.service.primary.epoch,
+                    goodput_tokens_s=round(gain.tokens / gain.at),
+                    fill=_ratio(gain.sequences, slots) or 0.0,
+                    kept=_ratio(gain.accepted, gain.drafted),
+                    save_s=_ratio(gain.saved_s, gain.saves),
+                    wait_s=round(_wait_s(cell), 3),
+                )
+                self._samples[number].append(sample)
+            cell.meter.longest_wait_s = 0.0
+
+    def longest_wait_s(self, cell: Cell) -> float:
+        since = self._time() - RECENT_SAMPLES * SAMPLE_EVERY_S
+        recent = [sample.wait_s for sample in self._samples.get(cell.settings.id, ()) if sample.at > since]
+        return max([_wait_s(cell), *recent])
+
+    def view(self, number: int | None) -> View:
+        """Without a number, the cell shown is this server's own, or else the first that it holds."""
+        node, fleet = self._node, self._node.premises.fleet
+        ranked = sorted(node.cells.values(), key=lambda cell: (cell.settings.home != node.me.name, cell.replica.spare))
+        cell = next((cell for cell in ranked if number in (None, cell.settings.id)), None)
+        about = f"policy {fleet.control.policy}, model {fleet.model.name}, batches of {fleet.model.max_batch}"
+        view = View(self._time(), node.status(), about, None, {}, [], [], list(self._events))
+        if cell is not None:
+            record = cell.replica.record
+            holders = filter(None, map(fleet.server, record.names if record else []))
+            view.cell, view.phones = cell.settings.id, _phones(cell)
+            view.servers = {server.name: fleet.admin_url(server) for server in holders}
+            view.samples = list(self._samples.get(view.cell, ()))
+        return view
+
+    def _count(self, cell: Cell) -> Totals:
+        meter, batches = cell.meter, self._node.premises.station.meter
+        ours = meter.tokens, meter.drafted, meter.accepted, meter.saves.count, meter.saves.sum
+        return Totals(self._time(), *ours, batches.seconds.count, batches.sequences)
+
+
+def _ratio(part: float, whole: float) -> float | None:
+    return round(part / whole, 5) if whole else None
+
+
+def _wait_s(cell: Cell) -> float:
+    """The longest wait that has just ended, or that is still going on."""
+    now, served_at = cell.context.clock.time(), cell.meter.served_at
+    seats = cell.service.desk.seats.by_number.values() if cell.service else ()
+    oldest = min((served_at[seat.number] for seat in seats if seat.running), default=now)
+    return max(cell.meter.longest_wait_s, now - oldest)
+
+
+def _phones(cell: Cell) -> list[Phone]:
+    if cell.service is None:
+        return []
+    now, meter, shares = cell.context.clock.time(), cell.meter, cell.service.shares.shares
+    policy = cell.service.desk.controller
+    agreement = policy.estimates.crowd.agreement.round(3).tolist() if isinstance(policy, Policy) else None
+    return [
+        Phone(
+            seat.phone,
+            agreement and agreement[number],
+            int(meter.length[number] * 100) / 100,
+            shares.get(seat.phone, 0) / WHOLE_UPLINK,
+            int((now - meter.served_at[number]) * 100) / 100,
+        )
+        for number, seat in cell.service.desk.seats.by_number.items()
+        if seat.running
+    ]

@@ -1,0 +1,107 @@
+"""The counts that the batch loop keeps. They are plain numbers, since this runs for every ack."""
+
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Sequence
+
+from draftcell.control.base import Outcome
+from draftcell.ports import Clock
+from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.phone import Finish
+
+WAITS_S = (0.05, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 5.0, 10.0)
+REPLIES_S = (0.5, 1.0, 2.5, 5.0, 10.0, 20.0, 40.0, 60.0, 120.0, 240.0, 480.0)
+STEPS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)
+TOKENS = (1, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 4096, 8192)
+LENGTH_FADE = 0.25  # the weight of a phone's latest turn in its usual draft length
+
+
+class Histogram:
+    def __init__(self, bounds: Sequence[float]) -> None:
+        self.bounds = bounds
+        self.counts = [0] * (len(bounds) + 1)
+        self.sum = 0.0
+
+    @property
+    def count(self) -> int:
+        return sum(self.counts)
+
+    def add(self, value: float) -> None:
+        self.counts[bisect_left(self.bounds, value)] += 1
+        self.sum += value
+
+
+class BatchMeter:
+    """One for each verifier."""
+
+    def __init__(self) -> None:
+        self.sequences = 0
+        self.seconds = Histogram(STEPS_S)
+        self.tokens = Histogram(TOKENS)
+
+    def verified(self, sequences: int, drafted: int, took_s: float) -> None:
+        self.sequences += sequences
+        self.seconds.add(took_s)
+        self.tokens.add(sequences + drafted)
+
+
+class CellMeter:
+    """One for each cell on a server. It outlasts epochs, so its counts only rise.
+
+    Every time is taken from this server's clock, so that no phone can raise an alert by what it claims.
+    """
+
+    def __init__(self, clock: Clock) -> None:
+        self.tokens = self.drafts = self.drafted = self.accepted = 0
+        self.refusals = Counter({"full": 0, "other": 0})
+        self.finishes = Counter({"stop": 0, "length": 0})
+        self.waits = Histogram(WAITS_S)
+        self.first_tokens = Histogram(WAITS_S)
+        self.replies = Histogram(REPLIES_S)
+        self.reply_tokens = Histogram(TOKENS)
+        self.saves = Histogram(STEPS_S)
+        self.longest_wait_s = 0.0  # among those that have ended since the live view last looked
+        self.served_at = [0.0] * MAX_SEATS
+        self.length = [0.0] * MAX_SEATS
+        self._asked_at: list[float | None] = [None] * MAX_SEATS  # None for a session that began elsewhere or earlier
+        self._clock = clock
+
+    def started(self, seat: int, now: float, position: int) -> None:
+        self.served_at[seat], self.length[seat] = now, 0.0
+        self._asked_at[seat] = None if position else now
+
+    def refused(self, reason: str) -> None:
+        self.refusals["full" if reason.startswith("the cell is full") else "other"] += 1
+
+    def finished(self, seat: int, now: float, finish: Finish, tokens: int) -> None:
+        self.finishes["length" if finish == Finish.LENGTH else "stop"] += 1
+        self.reply_tokens.add(tokens)
+        if (asked_at := self._asked_at[seat]) is not None:
+            self.replies.add(now - asked_at)
+
+    def acknowledged(self, committed_at: float, outcomes: list[Outcome]) -> None:
+        """The batch is saved, and its acks have gone out."""
+        now, served_at, length, asked_at = self._clock.time(), self.served_at, self.length, self._asked_at
+        counts, waits = self.waits.counts, []
+        tokens = drafts = drafted = accepted = 0
+        for outcome in outcomes:
+            seat, checked, gained = outcome.seat, outcome.checked, outcome.gained
+            since = served_at[seat]
+            served_at[seat] = now
+            waits.append(now - since)
+            counts[bisect_left(WAITS_S, now - since)] += 1
+            if since == asked_at[seat]:
+                self.first_tokens.add(now - since)
+            length[seat] += (checked - length[seat]) * LENGTH_FADE
+            tokens += gained
+            if checked:
+                drafts += 1
+                drafted += checked
+                accepted += gained - 1
+        self.tokens += tokens
+        self.drafts += drafts
+        self.drafted += drafted
+        self.accepted += accepted
+        self.waits.sum += sum(waits)
+        self.longest_wait_s = max(self.longest_wait_s, *waits)
+        self.saves.add(now - committed_at)

@@ -1,0 +1,71 @@
+// Follows one cell across its servers, so that the page carries on when the server that it came from dies.
+
+const WITHIN_MS = 900;
+const KEPT_S = 120;
+
+export const clock = () => performance.now() / 1000;
+
+export class Watch {
+  cell = null;
+  /** For each admin URL: the last answer, whether the last call was answered, and what turns its clock into ours. */
+  sources = new Map([[location.origin, {}]]);
+
+  /** Asks every known server once. Returns false if one of them wants a token, or a better one. */
+  async poll(token) {
+    const headers = token ? { Authorization: `Bearer ${token}` } : {};
+    const query = this.cell === null ? "" : `?cell=${this.cell}`;
+    let denied = false;
+    const ask = async ([url, source]) => {
+      try {
+        const response = await fetch(`${url}/live${query}`, { headers, signal: AbortSignal.timeout(WITHIN_MS) });
+        denied ||= response.status === 401;
+        source.up = response.ok;
+        if (response.ok) this.#take(source, await response.json());
+      } catch {
+        source.up = false;
+      }
+    };
+    await Promise.all([...this.sources].map(ask));
+    return !denied;
+  }
+
+  #take(source, view) {
+    const local = (item) => ({ ...item, at: item.at + clock() - view.now, server: view.status.name });
+    // A restarted server has forgotten what it did, so keep what was seen of its last life.
+    if (source.view && source.view.status.start !== view.status.start) {
+      source.before = { samples: source.samples.slice(-KEPT_S), events: source.events.slice(-KEPT_S) };
+    }
+    source.view = view;
+    source.samples = [...(source.before?.samples ?? []), ...view.samples.map(local)];
+    source.events = [...(source.before?.events ?? []), ...view.events.map(local)];
+    this.cell ??= view.cell;
+    const names = [...this.sources.values()].map((known) => known.view?.status.name);
+    for (const [name, url] of Object.entries(view.servers)) {
+      if (!names.includes(name) && !this.sources.has(url)) this.sources.set(url, { name });
+    }
+  }
+
+  /** Each server, with what it says of the cell. */
+  get servers() {
+    return [...this.sources.values()]
+      .filter((source) => source.view || source.name)
+      .map(({ name, view, up }) => ({
+        name: view?.status.name ?? name,
+        up,
+        view,
+        standing: up ? view.status.cells.find(({ cell }) => cell === this.cell) : undefined,
+      }))
+      .sort((one, other) => one.name.localeCompare(other.name));
+  }
+
+  /** A deposed primary may not know it yet, so the highest epoch wins. */
+  get primary() {
+    const claims = this.servers.filter(({ standing }) => standing?.role === "primary");
+    return claims.sort((one, other) => other.standing.epoch - one.standing.epoch)[0];
+  }
+
+  /** The samples or events of all servers, oldest first. */
+  merged(kind) {
+    return [...this.sources.values()].flatMap((source) => source[kind] ?? []).sort((one, other) => one.at - other.at);
+  }
+}
