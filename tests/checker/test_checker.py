@@ -258,3 +258,11 @@ def test_check_refuses_what_is_not_a_history(tmp_path, text, complaint):
     (tmp_path / "bad.jsonl").write_bytes(text)
     with pytest.raises(UserError, match=complaint):
         check(str(tmp_path / "run.toml"), tmp_path / "bad.jsonl")
+
+
+def test_the_worst_resumes_are_grouped_and_a_standbys_return_counts_against_it():
+    standby = [fault(12.5, "pause", "standby"), Repair(14.5, "pause", "standby", 0, 0)]
+    history = honest([1, 2, 3, 4, 5, 6.2, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16.75, 18, 19])
+    worst = report([*history, fault(5.5), Repair(7, "kill", "primary", 0, 0), *standby]).worst_resumes
+    assert (worst["primary_crash"].resume_s, worst["standby"].longest_wait_s, len(worst)) == (0.7, 1.75, 2)
+    assert list(report([*history, fault(13), *standby]).worst_resumes) == ["overlapping"]

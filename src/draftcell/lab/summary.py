@@ -10,6 +10,7 @@ from draftcell.lab.times import Times
 
 MOST_ROWS = 12
 EXAMPLES_SHOWN = 3
+LATE_LOAD_S = 0.1
 
 
 def print_summary(report: Report, console: Console | None = None) -> None:
@@ -30,6 +31,8 @@ def print_summary(report: Report, console: Console | None = None) -> None:
             console.print(Text(f"    {example}"), soft_wrap=True)
     if report.baseline_waits_over_2_s:
         console.print(f"{report.policy} is a baseline, and missed the 2 s {report.baseline_waits_over_2_s:,} times.")
+    if report.load_lateness_s and report.load_lateness_s.p99 > LATE_LOAD_S:
+        console.print("\nThe simulated phones were short of CPU, so the times above are partly this machine's.")
 
 
 def _figures(report: Report) -> Table:
