@@ -105,7 +105,8 @@ def test_admission_follows_reading_speed(tiny):
     assert "reads only 130" in verifier.objection(Request("x" * 140, 0, 5))
     first, second, third = (Session(Request("x" * 49, n, 60)) for n in range(3))
     assert [verifier.reserve(s.id, s.request) for s in (first, second, third, first)] == [True, True, False, True]
-    tiny.batch({first: [], second: []})
+    tiny.step(first), tiny.step(second)
+    assert verifier.rebuild_s() == pytest.approx(2 * 51 / 100)
     assert not verifier.reserve(third.id, third.request)
     assert verifier.reserve(b"brief", Request("x" * 49, 0, 10))
     verifier.forget(b"brief")

@@ -48,6 +48,9 @@ class Verifier(Protocol):
     def reserve(self, session: bytes, request: Request) -> bool:
         """Whether a new session can be taken on now, beside the others. Its room is held until `forget`."""
 
+    def rebuild_s(self) -> float:
+        """How long another server would take to read the live sessions, if they moved there now."""
+
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         """Start a batch, or queue it behind the one that is running. Draft tokens may be any integers."""
 

@@ -50,6 +50,9 @@ class HashVerifier:
     def reserve(self, session: bytes, request: Request) -> bool:
         return True
 
+    def rebuild_s(self) -> float:
+        return 0.0
+
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         cost = self._settings
         tokens = len(jobs) + sum(len(job.draft) for job in jobs)

@@ -10,9 +10,11 @@ REBUILD_S = 3.0  # of the 5 s to resume; the rest is the takeover, and the turns
 
 @dataclass
 class _Claim:
-    unread: int  # prompt tokens, until the first token comes
+    prompt: int
     longest: int  # what a new primary might have to read
     seen_at: float
+    reply: int = 0
+    read: bool = False  # it has had a token from this verifier
 
 
 class Backlog:
@@ -24,23 +26,28 @@ class Backlog:
     def __contains__(self, session: bytes) -> bool:
         return session in self._claims
 
-    def fits(self, unread: int, longest: int, read_tokens_s: float, now: float) -> bool:
+    def fits(self, prompt: int, longest: int, read_tokens_s: float, now: float) -> bool:
         """A lone session always fits, so that the slowest verifier still serves one."""
-        self._claims = {key: claim for key, claim in self._claims.items() if now - claim.seen_at < SEAT_KEPT_S}
-        claims = self._claims.values()
+        claims = self._live(now)
         return not claims or (
-            unread + sum(claim.unread for claim in claims) <= PROMPTS_S * read_tokens_s
+            prompt + sum(claim.prompt + claim.reply for claim in claims if not claim.read) <= PROMPTS_S * read_tokens_s
             and longest + sum(claim.longest for claim in claims) <= REBUILD_S * read_tokens_s
         )
 
-    def add(self, session: bytes, unread: int, longest: int, now: float) -> None:
-        self._claims[session] = _Claim(unread, longest, now)
+    def live_tokens(self, now: float) -> int:
+        return sum(claim.prompt + claim.reply for claim in self._live(now))
 
-    def served(self, session: bytes, got_tokens: bool, now: float) -> None:
+    def add(self, session: bytes, prompt: int, longest: int, now: float) -> None:
+        self._claims[session] = _Claim(prompt, longest, now)
+
+    def served(self, session: bytes, position: int, gained: int, now: float) -> None:
         if claim := self._claims.get(session):
-            claim.seen_at = now
-            if got_tokens:
-                claim.unread = 0
+            claim.seen_at, claim.reply = now, position + gained
+            claim.read |= gained > 0
 
     def remove(self, session: bytes) -> None:
         self._claims.pop(session, None)
+
+    def _live(self, now: float) -> list[_Claim]:
+        self._claims = {key: claim for key, claim in self._claims.items() if now - claim.seen_at < SEAT_KEPT_S}
+        return list(self._claims.values())

@@ -60,6 +60,9 @@ class RealVerifier:
             self._backlog.add(session, *claim, now)
         return fits
 
+    def rebuild_s(self) -> float:
+        return self._backlog.live_tokens(self._clock.time()) / self._batches.read_tokens_s
+
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         for job in jobs:
             if job.session not in self._backlog:  # it was admitted elsewhere, and is never turned away
@@ -84,7 +87,7 @@ class RealVerifier:
         """If the model raised, so does this. The batch is never answered, and the server treats that as a hang."""
         verified = work.result()
         for job, verdict in zip(jobs, verified.verdicts, strict=True):
-            self._backlog.served(job.session, bool(verdict.tokens), verified.end)
+            self._backlog.served(job.session, job.position, len(verdict.tokens), verified.end)
             if verdict.finish:
                 self._backlog.remove(job.session)
         done(verified)
