@@ -1,0 +1,71 @@
+// One reply's final tokens, the drafted chain that continues them, and the order that says when to send it.
+// Every limit is kept as a position in the reply, so it stays true while tokens become final.
+
+const MOST_IN_A_DRAFT = 64;
+
+export class Chain {
+  final = [];
+  draft = [];
+
+  #maxTokens;
+  #sentTo = 0;
+  #draftTo = 0;
+  #order = null;
+
+  constructor(maxTokens) {
+    this.#maxTokens = maxTokens;
+  }
+
+  get wantsMore() {
+    return this.#end < this.#draftTo;
+  }
+
+  get #end() {
+    return this.final.length + this.draft.length;
+  }
+
+  /** Appends final tokens, and says whether the rest of the chain still stands. */
+  commit(tokens) {
+    const agrees = tokens.every((token, index) => token === this.draft[index]);
+    this.final.push(...tokens);
+    this.draft = agrees ? this.draft.slice(tokens.length) : [];
+    if (!agrees) this.#sentTo = 0;
+    return agrees;
+  }
+
+  /** The primary has forgotten the chain. It is kept, to be sent again under the next order. */
+  unsend() {
+    this.#sentTo = 0;
+    this.#order = null;
+  }
+
+  follow({ position, tokens, stamp, order }) {
+    const at = (length) => Math.min(position + tokens.length + length, this.#maxTokens);
+    this.#draftTo = at(order.draft_max);
+    this.#order = {
+      sendAt: order.send_at > 0 ? at(order.send_at) : Infinity,
+      step: order.step,
+      sendTo: at(order.send_max),
+      stamp,
+      arrivedAt: performance.now(),
+    };
+  }
+
+  /** The drafts that the order wants now, which then count as sent. */
+  takeDue() {
+    const order = this.#order;
+    if (!order || this.#end < order.sendAt) return [];
+    order.sendAt = order.step > 0 ? Math.min(this.#end + order.step, order.sendTo) : Infinity;
+
+    const start = this.final.length;
+    const end = Math.min(this.#end, order.sendTo);
+    const held_ms = Math.round(performance.now() - order.arrivedAt);
+    const drafts = [];
+    for (let position = Math.max(start, this.#sentTo); position < end; position = this.#sentTo) {
+      this.#sentTo = Math.min(end, position + MOST_IN_A_DRAFT);
+      const tokens = this.draft.slice(position - start, this.#sentTo - start);
+      drafts.push({ position, tokens, follows: position > start, stamp: order.stamp, held_ms });
+    }
+    return drafts;
+  }
+}

@@ -1,0 +1,69 @@
+// Runs the app's drafter one token at a time. A model has one cache, so a new run starts only once the last has
+// ended, even if that was for another reply.
+import { PhoneError } from "./error.js";
+import { isCount } from "./wire.js";
+
+const PACE_WEIGHT = 0.2;
+const SLOWEST_PACE_US = 60e6;
+
+export class Drafting {
+  #drafter;
+  #session = null;
+  #abort = new AbortController();
+  #run = null;
+  #busy = false;
+  #paceUs = null;
+
+  constructor(drafter) {
+    this.#drafter = drafter;
+  }
+
+  get paceUs() {
+    return Math.ceil(this.#paceUs);
+  }
+
+  /** Abandons the present run. The next one continues `session`'s final tokens; null starts none. */
+  restart(session) {
+    this.#abort.abort();
+    this.#abort = new AbortController();
+    this.#session = session;
+  }
+
+  /** Drafts until the session's chain is as long as its order allows. */
+  async wake() {
+    if (this.#busy || !this.#drafter) return;
+    this.#busy = true;
+    while (this.#run?.signal.aborted || (this.#session?.chain.wantsMore && !this.#run?.done)) {
+      const session = this.#session;
+      const signal = this.#run?.signal ?? this.#abort.signal;
+      try {
+        if (signal.aborted) await this.#endRun();
+        else await this.#draftOne(session, signal);
+      } catch (cause) {
+        // A drafter may answer its signal by throwing, as fetch does.
+        if (!signal.aborted) session.abandon(new PhoneError("drafter", `the drafter failed: ${cause}`, { cause }));
+      }
+    }
+    this.#busy = false;
+  }
+
+  async #endRun() {
+    const { guesses } = this.#run;
+    this.#run = null;
+    await guesses.return?.();
+  }
+
+  async #draftOne(session, signal) {
+    const startedAt = performance.now();
+    this.#run ??= { signal, guesses: this.#drafter.draft(session.request, [...session.chain.final], signal) };
+    const { value, done } = await this.#run.guesses.next();
+    this.#run.done = done;
+    if (done || signal.aborted) return;
+    if (!isCount(value)) throw new TypeError(`${value} is not a token id`);
+
+    const tookUs = Math.min(1000 * (performance.now() - startedAt), SLOWEST_PACE_US);
+    this.#paceUs ??= tookUs;
+    this.#paceUs += PACE_WEIGHT * (tookUs - this.#paceUs);
+    session.extend(value);
+  }
+}

@@ -1,0 +1,3 @@
+export { PhoneError } from "./error.js";
+export { HashDrafter, hashTarget } from "./hash.js";
+export { Phone } from "./phone.js";

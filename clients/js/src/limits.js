@@ -1,0 +1,42 @@
+// A server closes the link on a message that breaks a limit, and that looks like a fault. So the app's input is
+// checked here first, or the phone would dial for ever.
+import { PhoneError } from "./error.js";
+import { isCount } from "./wire.js";
+
+// Half of a surrogate pair has no UTF-8 form.
+const isText = (value) => typeof value === "string" && !/\p{Surrogate}/u.test(value);
+const isWide = (value) => (Number.isSafeInteger(value) || typeof value === "bigint") && value >= 0 && value < 2n ** 64n;
+const isStop = (value) => isText(value) && value !== "" && [...value].length <= 64;
+const isAddress = (value) => /^wss?:\/\//.test(value) && URL.canParse(value);
+const randomSeed = () => crypto.getRandomValues(new BigUint64Array(1))[0];
+
+function demand(holds, message) {
+  if (!holds) throw new PhoneError("bad_request", message);
+}
+
+export function checkIdentity(credential, tokenizer) {
+  demand(isText(credential) && credential !== "", "credential must be a phone token or a name");
+  demand(isWide(tokenizer), "the drafter's tokenizer must be a whole number");
+}
+
+export function checkStation(servers, cell) {
+  const listed = Array.isArray(servers) && servers.length > 0 && servers.every(isAddress);
+  demand(listed, "servers must be a list of ws:// or wss:// addresses");
+  demand(isCount(cell), "cell must be a whole number");
+}
+
+/** The app's request, with its defaults filled in. */
+export function checkRequest({ prompt, seed = randomSeed(), maxTokens = 256, temperature = 0, stop = [], ...rest }) {
+  const [unknown] = Object.keys(rest);
+  demand(!unknown, `${unknown} is not one of prompt, seed, maxTokens, temperature and stop`);
+  demand(isText(prompt), "prompt must be well-formed text");
+  demand(new TextEncoder().encode(prompt).length <= 16384, "prompt must be at most 16,384 bytes");
+  demand(isWide(seed), "seed must be from 0 to 2^64 - 1, and a BigInt from 2^53 on");
+  demand(isCount(maxTokens) && maxTokens >= 1 && maxTokens <= 8192, "maxTokens must be from 1 to 8,192");
+  demand(Number.isFinite(temperature) && temperature >= 0 && temperature <= 10, "temperature must be from 0 to 10");
+  demand(
+    Array.isArray(stop) && stop.length <= 8 && stop.every(isStop),
+    "stop must be a list of up to 8 strings, each of 1 to 64 characters",
+  );
+  return Object.freeze({ prompt, seed, maxTokens, temperature, stop: [...stop] });
+}

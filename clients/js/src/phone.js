@@ -1,0 +1,91 @@
+import { Drafting } from "./drafting.js";
+import { PhoneError } from "./error.js";
+import { checkIdentity, checkRequest, checkStation } from "./limits.js";
+import { Links } from "./links.js";
+import { Reply } from "./reply.js";
+import { Session } from "./session.js";
+
+const TICK_MS = 50;
+
+/** Asks a cell for replies, one at a time, and hides its failovers. It dials only while a reply is running. */
+export class Phone {
+  #hello;
+  #WebSocket;
+  #drafting;
+  #links;
+  #session = null;
+  #tickets = 0;
+  #timer = null;
+
+  constructor({ servers, credential, cell = 0, drafter = null, WebSocket = globalThis.WebSocket }) {
+    const tokenizer = drafter?.tokenizer ?? 0;
+    checkIdentity(credential, tokenizer);
+    checkStation(servers, cell);
+    if (!WebSocket) throw new PhoneError("bad_request", "there is no global WebSocket here, so pass one");
+    this.#hello = { type: "Hello", version: 1, credential, tokenizer };
+    this.#WebSocket = WebSocket;
+    this.#drafting = new Drafting(drafter);
+    this.#enter(servers, cell);
+  }
+
+  /** The address of the serving primary, or null while there is none. */
+  get primary() {
+    return this.#links.primary?.url ?? null;
+  }
+
+  ask(request) {
+    if (this.#running) throw new PhoneError("busy", "a phone has one reply at a time, so cancel the last one first");
+    this.#session = new Session(checkRequest(request), ++this.#tickets, this.#drafting);
+    this.#session.enter(this.#hello.cell, this.#links);
+    this.#timer ??= setInterval(() => this.#tick(), TICK_MS);
+    this.#tick();
+    return new Reply(this.#session);
+  }
+
+  /** Goes to another station's cell. A running reply continues there. */
+  move({ servers, cell }) {
+    checkStation(servers, cell);
+    this.#running?.leave();
+    this.#links.close();
+    this.#enter(servers, cell);
+    this.#running?.enter(cell, this.#links);
+    this.#tick();
+  }
+
+  /** Cancels a running reply, and closes every link. */
+  close() {
+    this.#running?.abandon();
+    this.#links.close();
+    this.#tick();
+  }
+
+  get #running() {
+    return this.#session?.running ? this.#session : null;
+  }
+
+  #enter(servers, cell) {
+    this.#hello = { ...this.#hello, cell };
+    this.#links = new Links({
+      servers: [...servers],
+      hello: this.#hello,
+      WebSocket: this.#WebSocket,
+      onSwitch: () => this.#running?.ask(),
+      onMessage: (message, fromPrimary) => this.#running?.receive(message, fromPrimary),
+      onDenied: (reason) => this.#running?.abandon(new PhoneError("denied", reason)),
+      // Browsers slow a hidden tab's timers but not its sockets, so the servers' messages keep the seat alive too.
+      afterEvent: () => this.#tick(),
+    });
+  }
+
+  #tick() {
+    this.#links.dropDead();
+    const session = this.#running;
+    if (session) {
+      session.tick();
+      this.#links.dial({ spares: session.chain.final.length > 0 });
+    } else {
+      clearInterval(this.#timer);
+      this.#timer = null;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+/** What an app sees of a session. It fires `change` when its tokens or its draft change, and when it ends. */
+export class Reply extends EventTarget {
+  #session;
+
+  constructor(session) {
+    super();
+    this.#session = session;
+    // A listener may call the phone, so it runs after the phone has finished with the message in hand.
+    session.addEventListener("change", () => queueMicrotask(() => this.dispatchEvent(new Event("change"))));
+  }
+
+  /** The request with its defaults. Asking it again continues the same reply. */
+  get request() {
+    return this.#session.request;
+  }
+
+  /** The final tokens so far. */
+  get tokens() {
+    return [...this.#session.chain.final];
+  }
+
+  /** The drafter's guesses at what follows them. */
+  get draft() {
+    return [...this.#session.chain.draft];
+  }
+
+  /** "end", "length", "stop" or "cancelled"; null while the reply runs, and after an error. */
+  get finish() {
+    return this.#session.finish;
+  }
+
+  cancel() {
+    this.#session.abandon();
+  }
+
+  /** Gives each final token once, in order, and then throws if the reply failed. Leaving the loop cancels it. */
+  async *[Symbol.asyncIterator]() {
+    const session = this.#session;
+    const { final } = session.chain;
+    try {
+      for (let given = 0; given < final.length || session.running;) {
+        if (given < final.length) yield final[given++];
+        else await new Promise((wake) => session.addEventListener("change", wake, { once: true }));
+      }
+      if (session.error) throw session.error;
+    } finally {
+      this.cancel();
+    }
+  }
+}

@@ -1,0 +1,156 @@
+// One request's side of the protocol: asking, resuming, taking acks and sending drafts.
+import { Chain } from "./chain.js";
+import { PhoneError } from "./error.js";
+
+const ALIVE_MS = 2000;
+const ANSWER_MS = 3000;
+const SLOWEST_UPLOAD_MS_A_BYTE = 4;
+const FINISHES = [null, "end", "length", "stop"];
+
+export class Session extends EventTarget {
+  finish = null;
+  error = null;
+
+  #ticket;
+  #drafting;
+  #links;
+  #cell;
+  /** The session's id and the cell that last admitted it. */
+  #admitted = null;
+  /** When to ask again. It is null once the primary has admitted the session. */
+  #askAt = 0;
+  #sentAt = 0;
+  #progressAt = performance.now();
+
+  constructor(request, ticket, drafting) {
+    super();
+    this.request = request;
+    this.chain = new Chain(request.maxTokens);
+    this.#ticket = ticket;
+    this.#drafting = drafting;
+    drafting.restart(this);
+  }
+
+  get running() {
+    return !this.finish && !this.error;
+  }
+
+  enter(cell, links) {
+    this.#cell = cell;
+    this.#links = links;
+    this.ask();
+  }
+
+  /** Sends `Ask` or `Resume`, if there is a primary to hear it. */
+  ask() {
+    this.chain.unsend();
+    const bytes = this.#send({ ticket: this.#ticket, ...(this.#admitted ? this.#resume() : this.#firstAsk()) });
+    this.#askAt = performance.now() + ANSWER_MS + bytes * SLOWEST_UPLOAD_MS_A_BYTE;
+  }
+
+  tick() {
+    const now = performance.now();
+    if (this.#askAt !== null && now >= this.#askAt) this.ask();
+    else if (this.#admitted && now - this.#sentAt >= ALIVE_MS) this.#send({ type: "Alive" });
+  }
+
+  receive(message, fromPrimary) {
+    if (message.ticket !== this.#ticket) return;
+    if (message.type === "Ack") this.#takeAck(message, fromPrimary);
+    else if (!fromPrimary) return;
+    else if (message.type === "Admit") this.#admit(message.session);
+    else if (message.type === "Refuse") this.#askAt = performance.now() + message.retry_ms;
+    else if (message.type === "Error") this.#end({ error: new PhoneError(message.code, message.message) });
+  }
+
+  extend(token) {
+    this.chain.draft.push(token);
+    this.#sendDrafts();
+    this.#changed();
+  }
+
+  leave() {
+    this.#send({ type: "Leave" });
+  }
+
+  /** Ends the reply from this side, with an error or else as cancelled, and frees the seat. */
+  abandon(error) {
+    if (!this.running) return;
+    this.leave();
+    this.#end(error ? { error } : { finish: "cancelled" });
+  }
+
+  #firstAsk() {
+    return { type: "Ask", request: { ...this.request, max_tokens: this.request.maxTokens } };
+  }
+
+  #resume() {
+    const { session, cell } = this.#admitted;
+    return {
+      type: "Resume",
+      session,
+      position: this.chain.final.length,
+      waited_ms: Math.round(performance.now() - this.#progressAt),
+      from_cell: cell === this.#cell ? null : cell,
+    };
+  }
+
+  #admit(session) {
+    this.#admitted = { session, cell: this.#cell };
+    this.#askAt = null;
+    this.chain.unsend();
+  }
+
+  #takeAck(ack, fromPrimary) {
+    const { final } = this.chain;
+    const answered = this.#askAt === null;
+    if (ack.position > final.length) {
+      if (answered) this.ask();
+      return;
+    }
+    const known = final.length - ack.position;
+    if (ack.tokens.slice(0, known).some((token, index) => token !== final[ack.position + index])) {
+      this.abandon(new PhoneError("contradiction", "the cell changed a token that it had made final"));
+      return;
+    }
+    const fresh = ack.tokens.slice(known);
+    if (fresh.length > 0) this.#progressAt = performance.now();
+    if (!this.chain.commit(fresh)) this.#drafting.restart(this);
+    if (ack.finish !== 0) {
+      this.#end({ finish: FINISHES[ack.finish] ?? "end" });
+      return;
+    }
+    if (fromPrimary && answered) {
+      this.chain.follow(ack);
+      this.#sendDrafts();
+    }
+    this.#drafting.wake();
+    this.#changed();
+  }
+
+  #sendDrafts() {
+    for (const draft of this.chain.takeDue()) {
+      const padding = new Uint8Array(this.#links.padding * draft.tokens.length);
+      this.#send({ type: "Draft", ...draft, pace_us: this.#drafting.paceUs, padding });
+    }
+  }
+
+  #send(message) {
+    if (!this.#links.primary) return 0;
+    this.#sentAt = performance.now();
+    return this.#links.send(message);
+  }
+
+  #end({ finish = null, error = null }) {
+    this.finish = finish;
+    this.error = error;
+    this.chain.draft = [];
+    this.#drafting.restart(null);
+    this.#drafting.wake();
+    this.#changed();
+  }
+
+  #changed() {
+    this.dispatchEvent(new Event("change"));
+  }
+}

@@ -1,0 +1,75 @@
+// Messages as objects with a `type` and the field names of docs/protocol.md, to bytes and back.
+import { Decoder, Encoder } from "@msgpack/msgpack";
+
+export const isCount = (value) => Number.isInteger(value) && value >= 0 && value < 2 ** 31;
+
+const same = (value) => value;
+const narrow = (value) => (typeof value === "bigint" && value <= Number.MAX_SAFE_INTEGER ? Number(value) : value);
+
+// A kind of field knows how to `read` a decoded value, and how to `write` one for the encoder.
+function checked(name, fits, write = same) {
+  const read = (raw) => {
+    const value = narrow(raw);
+    if (!fits(value)) throw new TypeError(`expected ${name}`);
+    return value;
+  };
+  return { read, write };
+}
+
+const count = checked("a count", isCount);
+const countOrNil = checked("a count or nil", (value) => value === null || isCount(value));
+const number = checked("a number", Number.isFinite);
+const bool = checked("a bool", (value) => typeof value === "boolean");
+const str = checked("a str", (value) => typeof value === "string");
+const bin = checked("a bin", (value) => value instanceof Uint8Array);
+const array = checked("an array", Array.isArray);
+// The encoder writes a Number of 2³² or more as a float, which servers refuse, and spends nine bytes on any BigInt.
+const wide = checked(
+  "an integer",
+  (value) => typeof value === "bigint" || Number.isInteger(value),
+  (value) => (value < 2 ** 32 ? Number(value) : BigInt(value)),
+);
+
+const listOf = (kind) => ({ read: (raw) => array.read(raw).map(kind.read), write: same });
+
+function record(kinds) {
+  const fields = Object.entries(kinds);
+  return {
+    read: (raw) => Object.fromEntries(fields.map(([name, kind], index) => [name, kind.read(array.read(raw)[index])])),
+    write: (value) => fields.map(([name, kind]) => kind.write(value[name])),
+  };
+}
+
+const request = record({ prompt: str, seed: wide, max_tokens: count, temperature: number, stop: listOf(str) });
+const order = record({ send_at: count, step: count, send_max: count, draft_max: count });
+const tokens = listOf(count);
+
+const MESSAGES = [
+  [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide }],
+  [1, "Ask", { ticket: count, request }],
+  [2, "Resume", { ticket: count, session: bin, position: count, waited_ms: count, from_cell: countOrNil }],
+  [3, "Draft", { position: count, tokens, follows: bool, stamp: count, held_ms: count, pace_us: count, padding: bin }],
+  [4, "Alive", {}],
+  [5, "Leave", {}],
+  [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }],
+  [17, "Admit", { ticket: count, session: bin }],
+  [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
+  [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],
+  [20, "Error", { ticket: count, code: str, message: str }],
+].map(([tag, type, kinds]) => ({ tag, type, ...record(kinds) }));
+
+const encoder = new Encoder({ useBigInt64: true });
+const decoder = new Decoder({ useBigInt64: true });
+
+export function encode(message) {
+  const { tag, write } = MESSAGES.find(({ type }) => type === message.type);
+  return encoder.encode([tag, ...write(message)]);
+}
+
+/** Throws unless the bytes hold a known message with every field, as servers send them. */
+export function decode(bytes) {
+  const [first, ...fields] = array.read(decoder.decode(bytes));
+  const known = MESSAGES.find(({ tag }) => tag === narrow(first));
+  if (!known) throw new TypeError(`no message has the tag ${first}`);
+  return { type: known.type, ...known.read(fields) };
+}

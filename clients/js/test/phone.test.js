@@ -1,0 +1,186 @@
+// What the shared vectors leave out: the protocol's other rules, the app's input, and drafters that misbehave.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { HashDrafter, hashTarget, Phone } from "../src/index.js";
+import { Script, settle } from "./script.js";
+
+const [A, B] = ["ws://a", "ws://b"];
+const ASK = { do: "ask", request: { prompt: "Hi", seed: 2, max_tokens: 100 } };
+
+const receive = (url, type, fields) => ({ do: "receive", url, message: { type, ...fields } });
+const status = (url, fields) =>
+  receive(url, "Status", { epoch: 1, serving: true, servers: [A], padding: 0, ...fields });
+const admit = (url) => receive(url, "Admit", { ticket: 1, session: "00".repeat(12) });
+function ack(url, position, tokens, length = 0) {
+  const order = { send_at: length, step: 0, send_max: length, draft_max: length };
+  return receive(url, "Ack", { ticket: 1, position, tokens, finish: 0, stamp: 7, order });
+}
+const wait = (ms) => ({ do: "wait", ms });
+const dials = (url, within_ms = 0) => ({ check: "dials", url, within_ms });
+const sent = (...messages) => ({ check: "sent", messages });
+const outcome = (is) => ({ check: "outcome", is });
+
+const asked = (fields) => [ASK, dials(A), status(A, fields), sent({ type: "Ask" })];
+const admitted = (fields) => [...asked(fields), admit(A)];
+const dialsSpare = [...admitted({ servers: [A, B] }), ack(A, 0, [10]), dials(B, 1100)];
+const withSpare = [...dialsSpare, status(B, { serving: false, servers: [A, B] })];
+
+test("an admitted phone is heard from every 3 s", async (t) => {
+  const script = new Script(t);
+  await script.run(...admitted(), wait(10_000), sent());
+  const times = [0, ...script.alives, script.now];
+  assert.ok(
+    times.slice(1).every((time, index) => time - times[index] <= 3000),
+    `${times}`,
+  );
+});
+
+test("an unanswered Ask is sent again", (t) =>
+  new Script(t).run(...asked(), wait(2900), sent(), wait(400), sent({ type: "Ask", ticket: 1 })));
+
+test("time spent suspended does not kill a link", async (t) => {
+  const script = new Script(t);
+  await script.run(...admitted(), { do: "mute", url: A });
+  script.now += 60_000;
+  await script.run({ check: "no dial", within_ms: 1000 }, dials(B, 1000));
+});
+
+test("a spare's Refuse, Error and order are not obeyed, but its tokens count", (t) =>
+  new Script(t).run(
+    ...withSpare,
+    receive(B, "Refuse", { ticket: 1, retry_ms: 10, reason: "full" }),
+    receive(B, "Error", { ticket: 1, code: "replaced", message: "" }),
+    ack(B, 1, [11], 4),
+    wait(100),
+    sent(),
+    outcome("running"),
+    { check: "drafter stopped" },
+    { check: "tokens", final: [10, 11] },
+  ));
+
+test("a denial on a spare does not end the reply", (t) =>
+  new Script(t).run(
+    ...dialsSpare,
+    { do: "close", url: B, reason: "denied: no" },
+    { check: "no dial", within_ms: 5000 },
+    outcome("running"),
+  ));
+
+for (const padding of [0, 3]) {
+  test(`a switch closes the old link only with padding, here ${padding}`, async (t) => {
+    const script = new Script(t);
+    await script.run(...withSpare, status(B, { epoch: 2, padding }), sent({ url: B, type: "Resume" }));
+    assert.equal(script.sockets.get(A).closed === true, padding > 0);
+  });
+}
+
+test("a standby that is cut off does not keep the phone from the others", (t) =>
+  new Script(t).run(
+    ASK,
+    dials(A),
+    status(A, { serving: false }),
+    { check: "no dial", within_ms: 1400 },
+    dials(B, 200),
+  ));
+
+for (const [name, data] of Object.entries({ text: "hello", "a wrong field": Uint8Array.of(0x93, 17, 1, 5).buffer })) {
+  test(`a server that sends ${name} is left for another`, async (t) => {
+    const script = new Script(t);
+    await script.run(...admitted());
+    script.sockets.get(A).onmessage({ data });
+    await script.run(dials(B), outcome("running"));
+  });
+}
+
+test("leaving the loop frees the seat, and an idle phone does not dial", async (t) => {
+  const script = new Script(t);
+  await script.run(...admitted(), ack(A, 0, [10]));
+  for await (const token of script.reply) if (token === 10) break;
+  await script.run(
+    sent({ type: "Leave" }),
+    { do: "close", url: A, reason: "" },
+    { check: "no dial", within_ms: 5000 },
+    outcome("cancelled"),
+  );
+});
+
+test("a chain too long for one Draft goes in two", (t) => {
+  const tokens = Array.from({ length: 70 }, (_, index) => index + 1);
+  return new Script(t).run(
+    ...admitted(),
+    ack(A, 0, [], 70),
+    { do: "draft", tokens },
+    sent(
+      { position: 0, tokens: tokens.slice(0, 64), follows: false },
+      { position: 64, tokens: tokens.slice(64), follows: true },
+    ),
+  );
+});
+
+test("a phone with no drafter gets its tokens", (t) =>
+  new Script(t, null).run(...admitted(), ack(A, 0, [10], 4), sent(), { check: "tokens", final: [10] }));
+
+test("a slow drafter's stale token is dropped, and its runs never overlap", async (t) => {
+  const log = [];
+  let release;
+  async function* draft(request, tokens) {
+    log.push(`start after ${tokens}`);
+    try {
+      yield await new Promise((resolve) => (release = resolve));
+    } finally {
+      log.push("end");
+    }
+  }
+  const script = new Script(t, { draft });
+  await script.run(...admitted(), ack(A, 0, [10], 1), ack(A, 1, [11], 1));
+  assert.deepEqual(log, ["start after 10"]);
+  release(99);
+  await settle();
+  assert.deepEqual(log, ["start after 10", "end", "start after 10,11"]);
+  await script.run(sent(), { check: "tokens", final: [10, 11], draft: [] });
+});
+
+const BROKEN_DRAFTERS = {
+  throws: () => assert.fail("out of memory"),
+  async *"gives no token id"() {
+    yield 1.5;
+  },
+};
+for (const [name, draft] of Object.entries(BROKEN_DRAFTERS)) {
+  test(`a drafter that ${name} ends the reply, and keeps what was final`, (t) =>
+    new Script(t, { draft }).run(...admitted(), ack(A, 0, [10], 1), sent({ type: "Leave" }), outcome("drafter"), {
+      check: "tokens",
+      final: [10],
+    }));
+}
+
+test("input beyond a limit is refused by name, before any dial", async (t) => {
+  const { phone, dialled } = new Script(t);
+  const bad = {
+    prompt: [undefined, "é".repeat(8193), "🚂".slice(0, 1)],
+    seed: [-1, 0.5, 2 ** 53, 2n ** 64n, "2"],
+    maxTokens: [0, 8193, 1.5],
+    max_tokens: [5],
+    temperature: [-1, 10.5, NaN],
+    stop: ["x", [""], ["x".repeat(65)], Array(9).fill("x")],
+  };
+  for (const [name, values] of Object.entries(bad)) {
+    const refusal = { code: "bad_request", message: new RegExp(`^${name} `) };
+    for (const value of values) assert.throws(() => phone.ask({ prompt: "Hi", [name]: value }), refusal);
+  }
+  assert.throws(() => new Phone({ servers: ["localhost:7400"], credential: "ada" }), /servers must/);
+  assert.deepEqual(dialled, []);
+
+  phone.ask({ prompt: "é".repeat(8192), seed: 2n ** 64n - 1n, maxTokens: 8192, stop: ["🚂".repeat(64)] });
+  assert.throws(() => phone.ask({ prompt: "Hi" }), { code: "busy" });
+});
+
+test("the hash drafter continues the target from any point", async () => {
+  const request = { prompt: "Hi", seed: 2, maxTokens: 8 };
+  const target = await hashTarget(request);
+  const drafter = new HashDrafter({ agreement: 1, tokensPerSecond: 1000 });
+  for (const start of [0, 3, 5]) {
+    const guesses = drafter.draft(request, target.slice(0, start), new AbortController().signal);
+    assert.deepEqual([(await guesses.next()).value, (await guesses.next()).value], target.slice(start, start + 2));
+  }
+});

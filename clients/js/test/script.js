@@ -1,0 +1,185 @@
+// Runs a script in the format of tests/vectors against a real Phone, with a fake clock, network and drafter.
+import assert from "node:assert/strict";
+import { Phone } from "../src/index.js";
+import { decode, encode } from "../src/wire.js";
+
+const BINARY = { Resume: "session", Admit: "session", Draft: "padding" };
+const TIMES = ["held_ms", "waited_ms"];
+const HEARTBEAT_MS = 1000;
+
+export const settle = () => new Promise(setImmediate);
+
+/** A vector's message, with its hex and its decimal strings turned into what they stand for. */
+export function fromJson(json) {
+  const message = structuredClone(json);
+  const binary = BINARY[message.type];
+  if (binary in message) message[binary] = Uint8Array.from(Buffer.from(message[binary], "hex"));
+  if (typeof message.request?.seed === "string") message.request.seed = BigInt(message.request.seed);
+  return message;
+}
+
+class HeldDrafter {
+  startedAfter = null;
+  /** Set while the phone is waiting for a token. */
+  produce = null;
+
+  async *draft(request, tokens, signal) {
+    this.startedAfter = tokens;
+    signal.addEventListener("abort", () => this.produce?.(0));
+    for (;;) {
+      const token = await new Promise((resolve) => (this.produce = resolve));
+      this.produce = null;
+      yield token;
+    }
+  }
+}
+
+export class Script {
+  now = 0;
+  sockets = new Map();
+  dialled = [];
+  sent = [];
+  alives = [];
+
+  #timers;
+  #cell = 0;
+
+  constructor(test, drafter = new HeldDrafter()) {
+    this.#timers = test.mock.timers;
+    this.#timers.enable({ apis: ["setInterval"] });
+    // Not test.mock.method, which records a stack trace for every call.
+    performance.now = () => this.now;
+    test.after(() => delete performance.now);
+    this.drafter = drafter;
+    const servers = ["ws://a", "ws://b", "ws://c"];
+    this.phone = new Phone({ servers, credential: "ada", drafter, WebSocket: this.#socketClass() });
+  }
+
+  async run(...steps) {
+    for (const step of steps) {
+      try {
+        await (step.do ? this.#actions[step.do] : this.#checks[step.check])(step);
+      } catch (cause) {
+        throw new Error(`at ${this.now} ms, ${JSON.stringify(step)}: ${cause.message}`, { cause });
+      }
+      await settle();
+    }
+  }
+
+  #socketClass() {
+    const script = this;
+    return class {
+      constructor(url) {
+        this.url = url;
+        script.sockets.set(url, this);
+        script.dialled.push(this);
+        queueMicrotask(() => this.onopen?.());
+      }
+
+      send(bytes) {
+        assert.ok(!this.closed, `${this.url} is closed`);
+        const message = decode(bytes);
+        if (!this.hello) this.hello = message;
+        else if (message.type === "Alive") script.alives.push(script.now);
+        else script.sent.push({ url: this.url, ...message });
+      }
+
+      close() {
+        this.closed = true;
+      }
+    };
+  }
+
+  #deliver(socket, message) {
+    assert.ok(!socket.closed, `the phone has closed ${socket.url}`);
+    if (message.type === "Status") Object.assign(socket, { status: message, repeatAt: this.now + HEARTBEAT_MS });
+    socket.onmessage({ data: encode(message).buffer });
+  }
+
+  async #pass(ms, until = () => false) {
+    for (let left = ms; left > 0 && !until(); left--) {
+      this.now++;
+      for (const socket of this.sockets.values()) {
+        if (!socket.closed && !socket.muted && this.now >= socket.repeatAt) this.#deliver(socket, socket.status);
+      }
+      this.#timers.tick(1);
+      await null;
+    }
+    await settle();
+  }
+
+  async #read(reply) {
+    const seen = (this.seen = { tokens: [], outcome: "running" });
+    try {
+      for await (const token of reply) seen.tokens.push(token);
+      seen.outcome = reply.finish === "cancelled" ? "cancelled" : "finished";
+    } catch (error) {
+      seen.outcome = error.code;
+    }
+  }
+
+  #actions = {
+    ask: ({ request: { max_tokens, ...rest } }) => {
+      this.reply = this.phone.ask({ ...rest, maxTokens: max_tokens });
+      this.#read(this.reply);
+    },
+    cancel: () => this.reply.cancel(),
+    move: ({ servers, cell }) => {
+      this.#cell = cell;
+      this.phone.move({ servers, cell });
+    },
+    receive: ({ url, message }) => this.#deliver(this.sockets.get(url), fromJson(message)),
+    close: ({ url, reason }) => {
+      this.sockets.get(url).close();
+      this.sockets.get(url).onclose({ reason });
+    },
+    mute: ({ url }) => (this.sockets.get(url).muted = true),
+    draft: async ({ tokens }) => {
+      for (const token of tokens) {
+        assert.ok(this.drafter.produce, `the drafter may not produce ${token}`);
+        this.drafter.produce(token);
+        await settle();
+      }
+    },
+    wait: ({ ms }) => this.#pass(ms),
+  };
+
+  #checks = {
+    dials: async ({ url, within_ms }) => {
+      await this.#pass(within_ms, () => this.dialled.length > 0);
+      const hello = { type: "Hello", version: 1, cell: this.#cell, credential: "ada", tokenizer: 0 };
+      assert.deepEqual(
+        this.dialled.splice(0).map((socket) => [socket.url, socket.hello]),
+        [[url, hello]],
+      );
+    },
+    "no dial": async ({ within_ms }) => {
+      await this.#pass(within_ms);
+      assert.deepEqual(
+        this.dialled.map(({ url }) => url),
+        [],
+      );
+    },
+    sent: ({ messages }) => {
+      const expected = messages.map(fromJson);
+      const comparable = (message, wanted = message) =>
+        Object.fromEntries(
+          Object.entries(wanted).map(([name, value]) => {
+            const near = TIMES.includes(name) && Math.abs(message[name] - value) <= 1;
+            return [name, near ? value : message[name]];
+          }),
+        );
+      assert.deepEqual(
+        this.sent.splice(0).map((message, index) => comparable(message, expected[index])),
+        expected,
+      );
+    },
+    tokens: ({ final, draft }) => {
+      assert.deepEqual(this.seen.tokens, final);
+      if (draft) assert.deepEqual(this.reply.draft, draft);
+    },
+    "drafter stopped": () => assert.equal(this.drafter.produce, null),
+    "drafter after": ({ tokens }) => assert.deepEqual(this.drafter.startedAfter, tokens),
+    outcome: ({ is }) => assert.equal(this.seen.outcome, is),
+  };
+}
