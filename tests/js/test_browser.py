@@ -16,7 +16,6 @@ import threading
 
 import msgspec
 import pytest
-
 from tools import need
 
 pytestmark = [pytest.mark.cluster, pytest.mark.timeout(120)]

@@ -117,6 +117,7 @@ export class Session extends EventTarget {
     if (fresh.length > 0) this.#progressAt = performance.now();
     if (!this.chain.commit(fresh)) this.#drafting.restart(this);
     if (ack.finish !== 0) {
+      this.leave();
       this.#end({ finish: FINISHES[ack.finish] ?? "end" });
       return;
     }

@@ -104,6 +104,12 @@ test("leaving the loop frees the seat, and an idle phone does not dial", async (
   );
 });
 
+test("a whole reply frees the seat", (t) => {
+  const last = ack(A, 0, [10, 0]);
+  last.message.finish = 1;
+  return new Script(t).run(...admitted(), last, sent({ type: "Leave" }), outcome("finished"));
+});
+
 test("a chain too long for one Draft goes in two", (t) => {
   const tokens = Array.from({ length: 70 }, (_, index) => index + 1);
   return new Script(t).run(
