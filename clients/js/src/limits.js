@@ -16,7 +16,7 @@ function demand(holds, message) {
 
 export function checkIdentity(credential, tokenizer) {
   demand(isText(credential) && credential !== "", "credential must be a phone token or a name");
-  demand(isWide(tokenizer), "the drafter's tokenizer must be a whole number");
+  demand(isWide(tokenizer), "tokenizer must be a whole number");
 }
 
 export function checkStation(servers, cell) {

@@ -17,8 +17,14 @@ export class Phone {
   #tickets = 0;
   #timer = null;
 
-  constructor({ servers, credential, cell = 0, drafter = null, WebSocket = globalThis.WebSocket }) {
-    const tokenizer = drafter?.tokenizer ?? 0;
+  constructor({
+    servers,
+    credential,
+    cell = 0,
+    drafter = null,
+    tokenizer = drafter?.tokenizer ?? 0,
+    WebSocket = globalThis.WebSocket,
+  }) {
     checkIdentity(credential, tokenizer);
     checkStation(servers, cell);
     if (!WebSocket) throw new PhoneError("bad_request", "there is no global WebSocket here, so pass one");
