@@ -10,7 +10,7 @@ demo: .venv/run
 	$(BIN)/draftcell demo
 
 test: .venv/dev
-	@.ci/get-etcd .venv/tools
+	@.ci/get-tools .venv/tools
 	$(BIN)/pytest -q -n auto --maxprocesses 12 -m "not cluster and not models"
 	$(BIN)/pytest -q -n $(WORKERS) -m "cluster and not models"
 	$(BIN)/pytest -q -m models

@@ -10,6 +10,7 @@ from contextlib import closing, contextmanager
 
 from msgspec.structs import replace
 
+from draftcell.client import Client
 from draftcell.lab.certificates import local_tls
 from draftcell.lab.processes import DRAFTCELL, Children, Ports
 from draftcell.net.credentials import Credentials
@@ -47,6 +48,10 @@ class RealFleet:
     def kill(self, name):
         self.servers[name].process.kill()
         self.servers[name].process.wait()
+
+    def client(self, phone, **options):
+        urls = [self.settings.phone_url(server) for server in self.settings.servers]
+        return Client(urls, self.credentials.issue("phone", phone), tls=self.tls, **options)
 
     def run(self, *arguments):
         command = [*DRAFTCELL, *map(str, arguments), "--fleet", self.file]

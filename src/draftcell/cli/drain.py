@@ -9,6 +9,7 @@ from cyclopts import Parameter
 
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
 from draftcell.net.admin_client import AdminClient
+from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet, ServerSettings, load_fleet
 
 LOOK_EVERY_S = 0.1
@@ -22,9 +23,10 @@ def drain(
     undo: Annotated[bool, Parameter(negative=())] = False,
     timeout_s: Seconds = 60.0,
 ) -> None:
-    """Move a server's work to the others, and wait until it is safe to stop. Exits with 1 if that takes too long.
+    """Move a server's work to the others, and wait until it is safe to stop.
 
-    The server takes no work until it restarts, or until the drain is undone.
+    The server takes no work until it restarts, or until the drain is undone. Exits with 1 if the wait is too long,
+    or, with nothing changed, if a cell would be left without a standby.
 
     Examples: `draftcell drain north --fleet fleet.toml`, `draftcell drain north --undo --fleet fleet.toml`
 
@@ -41,9 +43,21 @@ def drain(
     sys.exit(asyncio.run(_drain(settings, named_server(settings, server), undo, timeout_s)))
 
 
+async def _stranded(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> int | None:
+    """A cell that would be left without a standby. It would call back a server that was said to be safe to stop."""
+    holders = {cell.id: names for cell in fleet.cells if server.name in (names := fleet.candidates(cell))}
+    others = {name for names in holders.values() for name in names} - {server.name}
+    answers = await admin.statuses(named_server(fleet, name) for name in others)
+    willing = {name for name, answer in answers.items() if isinstance(answer, ServerStatus) and not answer.draining}
+    return next((cell for cell, names in holders.items() if len(willing.intersection(names)) < 2), None)
+
+
 async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, timeout_s: float) -> int:
     began = time.monotonic()
     async with AdminClient(fleet) as admin:
+        if not undo and (cell := await _stranded(admin, fleet, server)) is not None:
+            print(f"{server.name} was not drained: cell {cell} needs two other servers that take work", file=sys.stderr)
+            return 1
         status = await admin.call("DELETE" if undo else "POST", server, "/drain")
         while status.draining:
             waited_s = time.monotonic() - began
@@ -52,7 +66,7 @@ async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, timeout_s: fl
                 print(f"{server.name} is drained after {waited_s:.1f} s, and safe to stop")
                 return 0
             if waited_s > timeout_s:
-                why = status.problem or "a cell needs two other healthy servers before one can leave it"
+                why = status.problem or "the others have yet to take them on"
                 print(f"{server.name} is still draining, and holds {held}: {why}", file=sys.stderr)
                 return 1
             await asyncio.sleep(LOOK_EVERY_S)

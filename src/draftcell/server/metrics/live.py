@@ -74,7 +74,7 @@ class Live(logging.Handler):
         self._time = asyncio.get_running_loop().time
         self._events: deque[Event] = deque(maxlen=KEPT_EVENTS)
         self._samples: dict[int, deque[Sample]] = {}
-        self._totals: dict[int, Totals] = {}
+        self._totals: dict[tuple[int, int], Totals] = {}  # by cell and epoch
 
     def emit(self, record: logging.LogRecord) -> None:
         self._events.append(Event(self._time(), record.getMessage()))
@@ -91,22 +91,22 @@ class Live(logging.Handler):
     def sample(self) -> None:
         cells, before = self._node.cells, self._totals
         self._samples = {number: self._samples.get(number, deque(maxlen=KEPT_SAMPLES)) for number in cells}
-        self._totals = {number: self._count(cell) for number, cell in cells.items()}
-        for number, cell in cells.items():
-            if cell.service is not None and number in before:
-                gain = Totals(*(new - old for new, old in zip(self._totals[number], before[number], strict=True)))  # type: ignore[arg-type]
-                slots = gain.batches * self._node.premises.verifier.max_batch
+        # A second in which this server took over would show as a slump, since another served the rest of it.
+        self._totals = {(n, c.service.primary.epoch): self._count(c) for n, c in cells.items() if c.service is not None}
+        for (number, epoch), new in self._totals.items():
+            if (old := before.get((number, epoch))) is not None:
+                slots = (new.batches - old.batches) * self._node.premises.verifier.max_batch
                 sample = Sample(
-                    at=self._time(),
-                    epoch=cell.service.primary.epoch,
-                    goodput_tokens_s=round(gain.tokens / gain.at),
-                    fill=_ratio(gain.sequences, slots) or 0.0,
-                    kept=_ratio(gain.accepted, gain.drafted),
-                    save_s=_ratio(gain.saved_s, gain.saves),
-                    wait_s=round(_wait_s(cell), 3),
+                    at=new.at,
+                    epoch=epoch,
+                    goodput_tokens_s=round((new.tokens - old.tokens) / (new.at - old.at)),
+                    fill=_ratio(new.sequences - old.sequences, slots) or 0.0,
+                    kept=_ratio(new.accepted - old.accepted, new.drafted - old.drafted),
+                    save_s=_ratio(new.saved_s - old.saved_s, new.saves - old.saves),
+                    wait_s=round(_wait_s(cells[number]), 3),
                 )
                 self._samples[number].append(sample)
-            cell.meter.longest_wait_s = 0.0
+                cells[number].meter.longest_wait_s = 0.0
 
     def longest_wait_s(self, cell: Cell) -> float:
         since = self._time() - RECENT_SAMPLES * SAMPLE_EVERY_S
@@ -140,8 +140,9 @@ def _ratio(part: float, whole: float) -> float | None:
 
 def _wait_s(cell: Cell) -> float:
     """The longest wait that has just ended, or that is still going on."""
-    now, served_at = cell.context.clock.time(), cell.meter.served_at
-    seats = cell.service.desk.seats.by_number.values() if cell.service else ()
+    if cell.service is None:
+        return 0.0
+    now, served_at, seats = cell.context.clock.time(), cell.meter.served_at, cell.service.desk.seats.by_number.values()
     oldest = min((served_at[seat.number] for seat in seats if seat.running), default=now)
     return max(cell.meter.longest_wait_s, now - oldest)
 

@@ -58,7 +58,7 @@ function showHistory(samples) {
   const marks = samples
     .filter((sample, index) => index && sample.epoch > samples[index - 1].epoch)
     .map(({ at, server }) => [now - at, server]);
-  const series = (read) => samples.map((sample) => [now - sample.at, read(sample)]);
+  const series = (read) => samples.map((sample) => [now - sample.at, read(sample), sample.epoch]);
   overTime($("goodput-plot"), series((sample) => sample.goodput_tokens_s), marks, 10);
   overTime($("fill-plot"), series((sample) => sample.fill * 100), marks, 100);
   overTime($("wait-plot"), series((sample) => sample.wait_s), marks, PROMISED_WAIT_S + 0.5, [PROMISED_WAIT_S, "promised"]);

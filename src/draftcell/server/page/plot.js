@@ -39,7 +39,7 @@ function frame(svg, xTicks, xName, most, limit) {
   return { x, y };
 }
 
-/** `points` are [seconds ago, value]. `marks` are [seconds ago, the new primary]. The axis reaches at least `least`. */
+/** `points` are [seconds ago, value, epoch], with a line for each epoch. `marks` are [seconds ago, the new primary]. */
 export function overTime(svg, points, marks, least, limit) {
   const recent = ([ago]) => ago <= 120;
   const shown = points.filter(recent);
@@ -52,7 +52,10 @@ export function overTime(svg, points, marks, least, limit) {
     namedAt = x(-ago);
     svg.append(shape("text", { class: "mark", x: namedAt, y: MARGIN.top - 6, "text-anchor": "middle" }, name));
   }
-  svg.append(shape("polyline", { points: shown.map(([ago, value]) => `${x(-ago)},${y(value)}`).join(" ") }));
+  for (const epoch of new Set(shown.map((point) => point[2]))) {
+    const line = shown.filter((point) => point[2] === epoch).map(([ago, value]) => `${x(-ago)},${y(value)}`);
+    svg.append(shape("polyline", { points: line.join(" ") }));
+  }
 }
 
 /** `points` are [agreement from 0 to 1, value, the phone's name]. */

@@ -10,7 +10,7 @@ export class Watch {
   /** For each admin URL: the last answer, whether the last call was answered, and what turns its clock into ours. */
   sources = new Map([[location.origin, {}]]);
 
-  /** Asks every known server once. Returns false if one of them wants a token, or a better one. */
+  /** Asks every known server, and then those that they name. Returns false if one of them wants a token, or a better one. */
   async poll(token) {
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const query = this.cell === null ? "" : `?cell=${this.cell}`;
@@ -26,6 +26,7 @@ export class Watch {
       }
     };
     await Promise.all([...this.sources].map(ask));
+    await Promise.all([...this.sources].filter(([, source]) => source.up === undefined).map(ask));
     return !denied;
   }
 
@@ -48,7 +49,7 @@ export class Watch {
   /** Each server, with what it says of the cell. */
   get servers() {
     return [...this.sources.values()]
-      .filter((source) => source.view || source.name)
+      .filter((source) => source.up !== undefined && (source.view || source.name))
       .map(({ name, view, up }) => ({
         name: view?.status.name ?? name,
         up,

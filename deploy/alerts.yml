@@ -1,0 +1,93 @@
+# Prometheus alert rules. They assume one fleet, scraped every 15 s or more often as the job "draftcell".
+groups:
+  - name: draftcell promises
+    rules:
+      - alert: DraftcellCellNotServed
+        expr: max by (cell) (draftcell_serving) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "Cell {{ $labels.cell }} has no serving primary. `draftcell status` says what it is waiting for."
+
+      - alert: DraftcellCellVanished
+        expr: count by (cell) (last_over_time(draftcell_serving[10m])) unless count by (cell) (draftcell_serving)
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "No server reports cell {{ $labels.cell }}. Its servers are all down, or it left the fleet file."
+
+      - alert: DraftcellLongWait
+        expr: max by (cell) (draftcell_longest_wait_seconds) > 2
+        labels: { severity: page }
+        annotations:
+          summary: "A phone in cell {{ $labels.cell }} went without a token for more than the promised 2 s."
+
+      - alert: DraftcellSharesBroken
+        expr: >
+          max by (cell) (draftcell_uplink_allotted_ratio) > 1
+          or min by (cell) (draftcell_uplink_smallest_share_ratio) < 0.001
+        labels: { severity: page }
+        annotations:
+          summary: "The shares of cell {{ $labels.cell }} exceed its uplink, or one is under the 0.1% floor."
+
+      - alert: DraftcellUnhealthy
+        expr: draftcell_healthy == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "Work is waiting on {{ $labels.instance }} and nothing advances. Its /health says why."
+
+  - name: draftcell risks
+    rules:
+      - alert: DraftcellServerDown
+        expr: up{job="draftcell"} == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: DraftcellCrashLoop
+        expr: changes(process_start_time_seconds{job="draftcell"}[10m]) >= 3
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. A server stops rather than break a promise; read its log."
+
+      - alert: DraftcellShortOfStandbys
+        expr: max by (cell) (draftcell_standbys_wanted - draftcell_standbys) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Cell {{ $labels.cell }} has fewer standbys in step than it should."
+
+      - alert: DraftcellFlapping
+        expr: max by (cell) (draftcell_epoch) - max by (cell) (draftcell_epoch offset 10m) > 6
+        labels: { severity: ticket }
+        annotations:
+          summary: "Cell {{ $labels.cell }} has changed hands more than six times in ten minutes."
+
+      - alert: DraftcellSlowSaves
+        expr: histogram_quantile(0.99, sum by (cell, le) (rate(draftcell_save_seconds_bucket[5m]))) > 0.25
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Saves in cell {{ $labels.cell }} are slow. Look at its servers' disks and links."
+
+      - alert: DraftcellFull
+        expr: sum by (cell) (rate(draftcell_refusals_total{reason="full"}[2m])) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Cell {{ $labels.cell }} is turning phones away."
+
+      - alert: DraftcellShaperSilent
+        expr: max by (cell) (draftcell_shaper_silence_seconds) > 10
+        labels: { severity: ticket }
+        annotations:
+          summary: "The shaper of cell {{ $labels.cell }} is not taking shares."
+
+      - alert: DraftcellFewFilesLeft
+        expr: process_open_fds{job="draftcell"} / process_max_fds > 0.8
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is running out of file descriptors."

@@ -1,0 +1,75 @@
+"""`status`, `drain`, `reload` and `recover`, on real servers."""
+
+import asyncio
+import json
+
+import pytest
+from msgspec.structs import replace
+from real_fleet import real_fleet, until
+
+from draftcell.client import Request
+from draftcell.settings import CellSettings
+
+pytestmark = pytest.mark.cluster
+
+
+def ask(fleet):
+    async def reply():
+        async with fleet.client("rider") as client:
+            return [token async for token in client.ask(Request("Next train?", 1, 8))]
+
+    return asyncio.run(reply())
+
+
+def test_drain_undo_and_reload(tmp_path):
+    with real_fleet(tmp_path, secure=True) as fleet:
+        table, epoch = fleet.run("status"), str(fleet.cell("a")["epoch"])
+        assert table.returncode == 0
+        assert table.stdout.splitlines()[1].split() == ["0", "a", "b", "c", epoch, "0", "0", "serving"]
+
+        assert "safe to stop" in fleet.run("drain", "a").stdout
+        seen = json.loads(fleet.run("status", "--json").stdout)
+        assert [server["drained"] for server in seen["servers"]] == [True, False, False]
+        assert (seen["cells"][0]["serving"], seen["cells"][0]["note"]) == (True, "serving with 1 of 2 standbys")
+
+        stuck = fleet.run("drain", "b")
+        assert stuck.returncode == 1
+        assert stuck.stderr == "b was not drained: cell 0 needs two other servers that take work\n"
+        assert [fleet.cell(name)["role"] == "spare" for name in "abc"] == [True, False, False]
+        assert fleet.run("drain", "a", "--undo").stdout == "a takes work again\n"
+        fleet.settled("a")
+
+        good = replace(fleet.settings, cells=(*fleet.settings.cells, CellSettings(id=7, home="b")))
+        fleet.write(replace(good, model=replace(good.model, seed=2)))
+        refused = fleet.run("reload", "c")
+        assert refused.returncode == 1
+        assert refused.stderr == "c: model: changing this needs a restart; nothing was reloaded\n"
+        assert fleet.cell("c", 7) == {}
+        fleet.write(good)
+        assert fleet.run("reload").stdout == "3 of 3 servers reloaded\n"
+        fleet.settled("b", 7)
+
+
+def test_a_lost_record_is_recovered_with_its_sessions(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        assert ask(fleet)
+        saved = fleet.http("a", "/cells/0/sessions")
+        assert "nothing to recover" in fleet.run("recover").stdout
+        for name in "abc":
+            fleet.kill(name)
+        for path in tmp_path.glob("records.sqlite*"):
+            path.unlink()
+        for name in "ab":
+            fleet.start(name)
+        until(lambda: fleet.cell("a") and fleet.http("a", "/health", audience=None)[0] == 503)
+        waiting = fleet.run("status")
+        assert waiting.returncode == 1
+        assert "the cell record is missing" in waiting.stdout
+        early = fleet.run("recover", 0)
+        assert (early.returncode, early.stderr) == (1, "cell 0: it can be recovered once c answers\n")
+
+        fleet.start("c")
+        until(lambda: fleet.cell("c"))
+        assert "cell 0: recovered; a leads" in fleet.run("recover", 0).stdout
+        assert fleet.http("a", "/cells/0/sessions") == saved
+        assert fleet.http("a", "/health", audience=None) == (200, "ok\n")
