@@ -93,10 +93,10 @@ class Drafter:
 
 
 class World(Listener):
-    def __init__(self):
+    def __init__(self, servers=SERVERS, name="ada"):
         self.clock, self.drafter = Clock(), Drafter()
         self.links, self.dialled, self.sent = {}, [], []
-        self.phone = Phone(self.clock, self, self.drafter, SERVERS, 0, "ada")
+        self.phone = Phone(self.clock, self, self.drafter, servers, 0, name)
 
     def dial(self, url, receiver):
         self.dialled.append(url)

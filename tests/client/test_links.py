@@ -14,9 +14,9 @@ def status(world, url, epoch=1, serving=False, servers=SERVERS):
     world.receive(url, {"type": "Status", "epoch": epoch, "serving": serving, "servers": servers, "padding": 0})
 
 
-def ack(world, tokens, finish=0):
+def ack(world, tokens, finish=0, url=A):
     message = {"type": "Ack", "ticket": 1, "position": len(world.session.tokens), "stamp": 0, "order": {}}
-    world.receive(A, message | {"tokens": tokens, "finish": finish})
+    world.receive(url, message | {"tokens": tokens, "finish": finish})
 
 
 def admitted(servers=SERVERS):
@@ -115,6 +115,45 @@ def test_while_every_server_is_down_the_likeliest_is_tried_most():
     assert 20 <= dials[A] <= 35
     assert 5 <= dials[B] <= 12
     assert 5 <= dials[C] <= 12
+
+
+@pytest.mark.parametrize("dark_ms", range(1000, 5000, 130))
+def test_the_likeliest_is_dialled_first_whenever_the_radio_comes_back(dark_ms):
+    world = World()
+    world.ask(REQUEST)
+    for _ in range(dark_ms // 10):
+        world.wait(10)
+        while world.dialled:
+            world.close(world.dialled.pop(), "no signal")
+    world.check_dials(A, 600)
+
+
+def test_a_spare_outlasts_a_short_unlisting_of_its_server():
+    world = admitted()
+    ack(world, [5])
+    world.check_dials(B, 2000)
+    status(world, B)
+    status(world, A, serving=True, servers=[A])
+    world.wait(20_000)
+    assert world.links[B].open
+    world.wait(15_000)
+    assert not world.links[B].open
+
+
+def test_with_tls_a_crowd_dials_a_newly_listed_standby_over_seconds():
+    primary, standby, delays = "wss://a", "wss://b", []
+    for name in range(100):
+        world = World([primary], str(name))
+        world.ask(REQUEST)
+        status(world, primary, serving=True, servers=[primary])
+        world.receive(primary, {"type": "Admit", "ticket": 1, "session": "00" * 12})
+        ack(world, [5], url=primary)
+        world.wait(10_000)
+        world.dialled.clear()
+        status(world, primary, serving=True, servers=[primary, standby])
+        world.check_dials(standby, 3100)
+        delays.append(world.clock.now - 10)
+    assert max(sum(start <= delay < start + 0.5 for delay in delays) for start in delays) < 33
 
 
 def test_garbage_from_a_server_costs_only_that_link():

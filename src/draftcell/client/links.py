@@ -17,11 +17,14 @@ TICK_S = 0.5
 SILENCE_S = 2.5
 STALL_S = 0.25  # a tick this late means that the silence was this process's own
 HANDSHAKE_S = 2.5  # how long an opening link has the uplink to itself
+TLS_HANDSHAKE_S = 4.0
 OPEN_WITHIN_S = 12.0
 TAKEOVER_S = 1.5  # how long an open link is given to name the primary, before others are tried at a guess
 REDIAL_LIKELIEST_S = 0.4
 REDIAL_S = 1.2
 SPARE_GAP_S = 1.0
+TLS_SPREAD_S = 3.0  # a cell's TLS handshakes take a server a second, and it must go on confirming writes meanwhile
+UNLISTED_KEPT_S = 30.0  # a standby that was only slow is soon listed again
 MOST_MEMBERS = 16
 
 
@@ -43,6 +46,7 @@ class Line:
         self.url = url
         self.status: Status | None = None  # None while the link is opening
         self.heard_at = now
+        self.listed_at = now  # when its server was last known to be a member
         self._links = links
         self.link = network.dial(url, self)
 
@@ -67,9 +71,12 @@ class Links:
         self._owner = owner
         self._seeds = list(servers)
         self._members = self._seeds
+        secure = self._seeds[0].startswith("wss:")
+        self._handshake_s, self._spread_s = (TLS_HANDSHAKE_S, TLS_SPREAD_S) if secure else (HANDSHAKE_S, 0.0)
         self._lines: dict[str, Line] = {}
         self._last_primary: Line | None = None
         self._redial_at: dict[str, float] = {}
+        self._likeliest_failed_at = 0.0
         self._unhurried_at = 0.0  # no spare is opened, and no guess dialled beside an open link, before this
         self._needed = False
         self._stopped = False
@@ -118,7 +125,10 @@ class Links:
     def closed(self, line: Line, reason: str) -> None:
         if self._stopped:
             return
-        self._forget(line, reason, REDIAL_LIKELIEST_S if line.url == self._members[0] else REDIAL_S)
+        likeliest = line.url == self._members[0]
+        if likeliest:
+            self._likeliest_failed_at = self._clock.time()
+        self._forget(line, reason, REDIAL_LIKELIEST_S if likeliest else REDIAL_S)
         if reason.startswith(DENIED) and self.primary is None:
             self._owner.denied(reason.removeprefix(DENIED))
         self._dial_next()
@@ -127,13 +137,16 @@ class Links:
         """Epochs are compared only among open links, so a cell that was set up afresh is followed too."""
         opened = line.status is None
         line.status = status
-        if opened:
-            self._hold_off(TAKEOVER_S if self.primary is None else SPARE_GAP_S)
+        if opened and self.primary is None:
+            self._hold_off(TAKEOVER_S)
         switch = status.serving and (self.primary is None or status.epoch > self.epoch)
         if switch:
             self._drop_backlog(line)
             self.primary, self.epoch, self.flowing = line, status.epoch, False
-            self._hold_off(SPARE_GAP_S)
+        if self.primary is not None and (switch or opened):
+            self._hold_off(SPARE_GAP_S, self._spread_s)
+        elif line is self.primary and not {*status.servers} <= {*self._members}:
+            self._hold_off(0, self._spread_s)
         if line is self.primary:
             self.padding = status.padding
             self._members = status.servers[:MOST_MEMBERS] or self._members
@@ -179,7 +192,9 @@ class Links:
             elif now - line.heard_at > (SILENCE_S if line.status else OPEN_WITHIN_S):
                 line.link.close()
                 self._forget(line, "it fell silent", SILENCE_S)
-            elif self.flowing and line is not self.primary and line.url not in self._members:
+            elif line is self.primary or line.url in self._members:
+                line.listed_at = now
+            elif self.flowing and now - line.listed_at > UNLISTED_KEPT_S:
                 line.link.close()
                 self._forget(line, "it is not a member", 0)
         self._dial_next()
@@ -209,15 +224,19 @@ class Links:
         due = {url: self._redial_at.get(url, 0.0) for url in urls if url not in lines}
         if not due:
             return due
-        free_at = max((line.heard_at + HANDSHAKE_S for line in lines.values() if not line.status), default=0.0)
+        free_at = max((line.heard_at + self._handshake_s for line in lines.values() if not line.status), default=0.0)
         advised = any(line.status for line in lines.values())
+        # When the radio comes back, the first dial takes the uplink. So guesses follow a failure of the likeliest.
+        next_try = due.get(self._members[0], 0.0)
         for url, at in due.items():
+            if not advised and self._likeliest_failed_at < at < next_try < self._likeliest_failed_at + REDIAL_S:
+                at = next_try
             urgent = searching and (url == self._members[0] or not advised)
             due[url] = max(at, free_at, 0.0 if urgent else self._unhurried_at)
         return due
 
-    def _hold_off(self, seconds: float) -> None:
-        self._unhurried_at = self._clock.time() + self._about(seconds)
+    def _hold_off(self, seconds: float, spread_s: float = 0.0) -> None:
+        self._unhurried_at = self._clock.time() + self._about(seconds) + self._jitter.uniform(0, spread_s)
 
     def _about(self, seconds: float) -> float:
         """Spread out, so that a cell's phones do not all dial at once."""
