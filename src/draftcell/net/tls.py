@@ -12,6 +12,7 @@ def server_context(settings: TlsSettings | None) -> ssl.SSLContext | None:
     if settings.cert is None:
         raise UserError("tls.cert: a certificate is needed in order to listen")
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.num_tickets = 0  # resuming a TLS session costs a phone more uplink than starting one
     _load_certificate(context, settings.cert, settings.key)
     return context
 

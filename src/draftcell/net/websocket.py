@@ -9,6 +9,7 @@ from http import HTTPStatus
 import picows
 from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
+from draftcell.net.gate import Gate
 from draftcell.ports import Acceptor, Receiver
 from draftcell.protocol.limits import HELLO_WITHIN_S
 
@@ -21,7 +22,7 @@ Opener = Callable[[str, int], Awaitable[socket.socket]]
 
 
 class WebSocketLink(picows.WSListener):
-    def __init__(self, attach: Acceptor, most_bytes: int) -> None:
+    def __init__(self, attach: Callable[["WebSocketLink"], Receiver], most_bytes: int) -> None:
         self._attach = attach
         self._most_bytes = most_bytes
         self._transport: WSTransport | None = None
@@ -30,6 +31,7 @@ class WebSocketLink(picows.WSListener):
         self._parts = bytearray()
         self._reason = "the connection was lost"
         self._closed = False
+        self.file_number = -1
         self.dialling: asyncio.Task[None] | None = None
 
     def send(self, data: bytes) -> None:
@@ -55,6 +57,7 @@ class WebSocketLink(picows.WSListener):
             return
         self.dialling = None
         self._transport = transport
+        self.file_number = transport.underlying_transport.get_extra_info("socket").fileno()
         transport.underlying_transport.set_write_buffer_limits(high=4 * self._most_bytes)
         self._receiver = self._attach(self)
         for data in self._early:
@@ -167,18 +170,24 @@ async def listen(
     authorized: Callable[[str], bool] = lambda header: True,
 ) -> asyncio.Server:
     """Accept links whose Authorization header passes, and whose messages have `most_bytes` at most."""
+    gate = Gate(host, port)
+
+    def attach(link: WebSocketLink) -> Receiver:
+        gate.handshaking.pop(link.file_number, None)
+        return accept(link)
 
     def upgrade(request: picows.WSUpgradeRequest) -> WebSocketLink | picows.WSUpgradeResponseWithListener:
         if authorized(request.headers.get("Authorization", "")):
-            return WebSocketLink(accept, most_bytes)
+            return WebSocketLink(attach, most_bytes)
         refusal = picows.WSUpgradeResponse.create_error_response(HTTPStatus.UNAUTHORIZED, b"credentials needed\n")
         return picows.WSUpgradeResponseWithListener(refusal, None)
 
     return await picows.ws_create_server(
         upgrade,
-        host,
-        port,
+        sock=gate,
+        use_aiofastnet=True,  # which accepts through the socket's own method
         ssl=tls,
+        ssl_handshake_timeout=HELLO_WITHIN_S if tls else None,
         backlog=4096,
         max_frame_size=most_bytes,
         websocket_handshake_timeout=HELLO_WITHIN_S,
