@@ -12,7 +12,8 @@ def prepare() -> None:
     """Log to standard error, and allow enough sockets: the usual 1,024 is a third of what a full cell needs."""
     logging.basicConfig(format="%(asctime)s %(message)s")
     logging.getLogger("draftcell").setLevel(logging.INFO)
-    logging.getLogger("picows").setLevel(logging.CRITICAL)  # it has a line for every connection
+    for library in ("picows", "aiofastnet"):  # they have a line for every connection
+        logging.getLogger(library).setLevel(logging.CRITICAL)
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     wanted = MOST_FILES if hard == resource.RLIM_INFINITY else min(hard, MOST_FILES)
     if soft != resource.RLIM_INFINITY and soft < wanted:

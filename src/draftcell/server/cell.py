@@ -12,12 +12,9 @@ from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
 from draftcell.server.callers import Caller
-from draftcell.server.handover import successor
 from draftcell.server.metrics.meter import CellMeter
 from draftcell.server.service import STALLED_DISK_S, Premises, Service
 from draftcell.settings import CellSettings
-
-HANDOVER_EVERY_S = 0.3
 
 
 class Cell:
@@ -32,7 +29,7 @@ class Cell:
         self._standing: tuple[peer.Record | None, bool] = (None, False)
         self._status = self._encode_status()
         self._beat: deque[Caller] = deque()  # those still to be looked at in this round of heartbeats
-        self._beat_ends_at = self._handover_at = 0.0
+        self._beat_ends_at = 0.0
 
     def close(self) -> None:
         self.replica.close()
@@ -43,12 +40,9 @@ class Cell:
         self.replica.tick(now, elapsed_s)
         if (service := self.service) is not None:
             service.tick(now, elapsed_s)
-            if now >= self._handover_at:
-                self._handover_at = now + HANDOVER_EVERY_S / 3
-                choice = successor(service.primary, now, self.settings.home, self.condition(), service.trouble(now))
-                if choice is not None:
-                    self._handover_at = now + HANDOVER_EVERY_S
-                    service.primary.hand_over(*choice)
+            if service.handover.due(now):
+                rebuild_s = self._premises.verifier.rebuild_s()
+                service.handover.consider(now, self.settings.home, self.condition(), service.trouble(now), rebuild_s)
         standing = (self.replica.record, self.serving)
         if standing != self._standing:
             self._standing = standing

@@ -4,29 +4,57 @@ from draftcell.protocol.peer import Condition
 from draftcell.replication.follower import Follower
 from draftcell.replication.primary import Primary
 
+LOOK_EVERY_S = 0.1
+ASK_EVERY_S = 0.3
 RECENT_S = 0.5
-SETTLED_S = 3.0  # that a server stands by before a planned handover goes to it
-PATIENCE_S = 20.0  # for the last phones to open their spare links
+SETTLED_S = 3.0  # that the home server stands by before its cell goes back
+LINKED = 0.995  # of the phones, with a spare link to the successor
+STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
+LONGEST_REBUILD_S = 1.0  # of the verifier's caches, so that a planned move keeps every wait under 2 s
+DRAIN_PATIENCE_S = 15.0
 
 
-def successor(primary: Primary, now: float, home: str, own: Condition, trouble: str) -> tuple[Follower, str] | None:
-    """`trouble` is why this server cannot serve the cell, if it cannot."""
-    fit = [
-        (follower, follower.condition)
-        for member in primary.listing.record.standbys
-        if (follower := primary.crew.of(member)) is not None and follower.condition is not None
-        if follower.confirming and now - follower.fresh_at < RECENT_S and follower.condition.healthy
-    ]
-    fit.sort(key=lambda pair: (pair[1].draining, pair[0].name != home, pair[1].seats))
-    if trouble:
-        return (fit[0][0], trouble) if fit else None
-    for follower, condition in fit:
-        # Phones that have a spare link to the successor resume in a round trip; the others must dial.
-        standing_s = now - follower.in_step_at
-        share = 1.0 if standing_s < SETTLED_S else 0.995 if standing_s < PATIENCE_S else 0.5
-        if not condition.draining and condition.phones >= share * own.phones:
-            if own.draining:
-                return follower, "it is draining"
-            if follower.name == home and standing_s >= SETTLED_S:
-                return follower, "the cell's home server is back"
-    return None
+class Handover:
+    def __init__(self, primary: Primary) -> None:
+        self._primary = primary
+        self._look_at = 0.0
+        self._draining_since: float | None = None
+        self._linked: dict[str, tuple[int, float]] = {}  # by standby: the most phones that it has had, and since when
+
+    def due(self, now: float) -> bool:
+        return now >= self._look_at
+
+    def consider(self, now: float, home: str, own: Condition, trouble: str, rebuild_s: float) -> None:
+        """`trouble` is why this server cannot serve the cell, if it cannot."""
+        self._look_at = now + LOOK_EVERY_S
+        self._draining_since = (self._draining_since or now) if own.draining else None
+        fit = self._fit(now, home)
+        out_of_patience = now - (self._draining_since or now) > DRAIN_PATIENCE_S
+        for follower, condition in fit:
+            # Phones that have a spare link to the successor resume in a round trip; the others must dial.
+            linked = condition.phones >= LINKED * own.phones or now - self._linked[follower.name][1] > STRAGGLERS_S
+            smooth = not condition.draining and ((linked and rebuild_s <= LONGEST_REBUILD_S) or out_of_patience)
+            reason = trouble
+            if not reason and smooth and own.draining:
+                reason = "it is draining"
+            elif not reason and smooth and follower.name == home and now - follower.in_step_at >= SETTLED_S:
+                reason = "the cell's home server is back"
+            if reason:
+                self._look_at = now + ASK_EVERY_S
+                self._primary.hand_over(follower, reason)
+                return
+
+    def _fit(self, now: float, home: str) -> list[tuple[Follower, Condition]]:
+        """The standbys that could take the cell, best first."""
+        primary = self._primary
+        listed = [
+            (follower, follower.condition)
+            for member in primary.listing.record.standbys
+            if (follower := primary.crew.of(member)) is not None and follower.condition is not None
+        ]
+        before, self._linked = self._linked, {}
+        for follower, condition in listed:
+            most, since = before.get(follower.name, (-1, now))
+            self._linked[follower.name] = (condition.phones, now) if condition.phones > most else (most, since)
+        fit = [(f, c) for f, c in listed if f.confirming and now - f.fresh_at < RECENT_S and c.healthy]
+        return sorted(fit, key=lambda pair: (pair[1].draining, pair[0].name != home, pair[1].seats))

@@ -10,7 +10,7 @@ from draftcell.server.admission import Admission, Refusal, full, objection
 from draftcell.server.callers import Caller
 from draftcell.server.desk import Desk
 from draftcell.server.seats import Seat
-from draftcell.server.visits import Visits
+from draftcell.server.visits import Visit, Visits
 from draftcell.sessions.table import Session, Table
 
 REVIEW_EVERY_S = 0.1
@@ -25,6 +25,7 @@ class Reception:
         self, desk: Desk, table: Table, verifier: Verifier, visits: Visits, most_seats: Callable[[], int]
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
+        self.closing = False  # new sessions are refused
         self._desk = desk
         self._seats = desk.seats
         self._table = table
@@ -75,8 +76,8 @@ class Reception:
         for caller, message in deferred.items():
             self._request(caller, message, now)
         self.start_shared(now)
-        for caller, resume in self._visits.overdue(now):
-            self._refuse(caller, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
+        for visit in self._visits.overdue(now):
+            self._welcome(visit, now)
         if now >= self._review_at:
             self._review_at = now + REVIEW_EVERY_S
             self._admission.forget(now)
@@ -110,17 +111,22 @@ class Reception:
         self._desk.outbox.flush()
 
     def fetched(self, answer: Fetched, now: float) -> None:
-        """The rider's old cell has answered. Only what that cell saved is taken, never the phone's word."""
-        settled = self._visits.answered(answer)
-        if settled is None:
-            return
-        caller, resume, piece = settled
+        if (visit := self._visits.answered(answer)) is not None:
+            self._welcome(visit, now)
+
+    def _welcome(self, visit: Visit, now: float) -> None:
+        """Only what the rider's old cell saved is taken, never the phone's word."""
+        caller, resume, piece = visit.caller, visit.resume, visit.longest
         if piece is not None:
             piece.touched = self._table.clock
             self._table.merge(piece)
             self._desk.outbox.pieces.append(piece)
             self.adopted([piece], now)
-        self._resume(caller, resume, now, may_fetch=False)
+        session = self._table.sessions.get(resume.session)
+        if visit.final or (session is not None and resume.position <= len(session.tokens)):
+            self._resume(caller, resume, now)
+        else:
+            self._refuse(caller, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
 
     def _inherit(self, now: float) -> None:
         """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""
@@ -145,8 +151,8 @@ class Reception:
             self._refuse(caller, message.ticket, refusal, now)
         elif isinstance(message, Ask):
             self._ask(caller, message, now)
-        else:
-            self._resume(caller, message, now, may_fetch=True)
+        elif not self._visits.fetch(caller, message, now):
+            self._resume(caller, message, now)
 
     def _ask(self, caller: Caller, ask: Ask, now: float) -> None:
         if reason := objection(ask.request) or self._verifier.objection(ask.request):
@@ -154,14 +160,14 @@ class Reception:
             return
         name = session_id(caller.phone, ask.request)
         if name in self._table.sessions:
-            self._resume(caller, Resume(ask.ticket, name, 0), now, may_fetch=False)
+            self._resume(caller, Resume(ask.ticket, name, 0), now)
             return
         seat = self._seats.by_phone.get(caller.phone)
         others = len(self._seats) - (seat is not None)
         refusal = self._admission.ask(caller.phone, seat is not None, others, now)
         if not refusal and seat is not None:
             self._forget(seat)
-        if not refusal and not self._verifier.reserve(name, ask.request):
+        if not refusal and (self.closing or not self._verifier.reserve(name, ask.request)):
             refusal = full(caller.phone, now)
         if refusal:
             if seat is not None and not seat.running:
@@ -171,7 +177,7 @@ class Reception:
         session = self._table.open(name, Head(caller.phone, ask.request))
         self._seat(caller, Resume(ask.ticket, name, 0), session, now)
 
-    def _resume(self, caller: Caller, resume: Resume, now: float, may_fetch: bool) -> None:
+    def _resume(self, caller: Caller, resume: Resume, now: float) -> None:
         session = self._table.sessions.get(resume.session)
         if session is not None and session.head.phone != caller.phone:
             session = None
@@ -181,8 +187,6 @@ class Reception:
                 self._refuse(caller, resume.ticket, refusal, now)
             else:
                 self._seat(caller, resume, session, now)
-        elif may_fetch and self._visits.fetch(caller, resume, now):
-            return
         elif session is None:
             error = Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired")
             self._desk.outbox.post(caller, error)

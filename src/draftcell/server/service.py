@@ -12,6 +12,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.server.borrower import Borrower
 from draftcell.server.desk import Desk
+from draftcell.server.handover import Handover
 from draftcell.server.metrics.meter import CellMeter
 from draftcell.server.outbox import Outbox
 from draftcell.server.reception import Reception
@@ -61,6 +62,7 @@ class Service:
         self.desk = Desk(primary, table, controller, seats, Outbox(primary, clock), premises.verifier, meter)
         visits = Visits(context.cell, premises.holders, context.send)
         self.reception: Reception = Reception(self.desk, table, premises.verifier, visits, self._most_seats)
+        self.handover = Handover(primary)
         self.borrower = Borrower(context, self.desk)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
         premises.station.desks.append(self.desk)
@@ -73,6 +75,8 @@ class Service:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         premises = self._premises
+        # A successor must rebuild a real model's caches, so a draining server first lets its replies run out.
+        self.reception.closing = premises.draining and premises.verifier.rebuild_s() > 0
         self.reception.tick(now, elapsed_s, self.primary.serving(now) and premises.station.measured)
         sessions = sum(desk.running for desk in premises.station.desks)
         packed = premises.fleet.lend and self.desk.running and sessions > PACKED_BATCHES * premises.verifier.max_batch

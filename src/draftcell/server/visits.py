@@ -1,6 +1,7 @@
 """Riders who have come from another station, while their sessions are fetched from that station's cell.
 
-Any saved copy that is long enough will do, so the old cell's primary and standbys are all asked at once.
+The old cell's primary has all that was saved. Its standbys are asked too, so that a rider need not wait for a cell
+that is failing over: a reply depends only on its request, so tokens that the phone never got can be made again.
 """
 
 from collections.abc import Callable
@@ -9,7 +10,6 @@ from dataclasses import dataclass
 from draftcell.protocol.peer import Fetch, Fetched, Piece
 from draftcell.protocol.phone import Resume
 from draftcell.server.callers import Caller
-from draftcell.sessions.table import TOKEN_BYTES
 
 ANSWER_WITHIN_S = 1.0
 
@@ -19,6 +19,8 @@ class Visit:
     caller: Caller
     resume: Resume
     until: float
+    longest: Piece | None = None
+    final: bool = False  # the old cell's serving primary has answered
 
 
 class Visits:
@@ -43,19 +45,18 @@ class Visits:
         if visit is not None and visit.caller is caller:
             del self._visits[caller.phone]
 
-    def answered(self, answer: Fetched) -> tuple[Caller, Resume, Piece | None] | None:
-        """The visit and the session's copy, once the answers settle it."""
+    def answered(self, answer: Fetched) -> Visit | None:
+        """The visit, if this answer settles it."""
         visit, piece = self._visits.get(answer.phone), answer.piece
         if visit is None or visit.resume.session != answer.session:
             return None
-        enough = piece is not None and len(piece.tokens) >= visit.resume.position * TOKEN_BYTES
-        if not (enough or answer.final):
-            return None
-        del self._visits[answer.phone]
-        return visit.caller, visit.resume, piece
+        if piece is not None and (visit.longest is None or len(piece.tokens) > len(visit.longest.tokens)):
+            visit.longest = piece
+        visit.final = answer.final
+        return self._visits.pop(answer.phone) if visit.final else None
 
-    def overdue(self, now: float) -> list[tuple[Caller, Resume]]:
+    def overdue(self, now: float) -> list[Visit]:
         late = [visit for visit in self._visits.values() if now > visit.until]
         for visit in late:
             del self._visits[visit.caller.phone]
-        return [(visit.caller, visit.resume) for visit in late]
+        return late
