@@ -1,6 +1,7 @@
-"""The shaper's CPU and lateness under the heaviest packaged load: `python benchmarks/shaper.py`
+"""The shaper's CPU and lateness under the heaviest packaged load: `python benchmarks/shaper.py [RATE]`
 
-1,000 phones hold three links each. They send 10,000 messages a second, and a stub server answers with 13,000.
+1,000 phones hold three links each. They send RATE messages a second, 10,000 by default, and a stub server answers
+with 1.3 times as many.
 """
 
 import asyncio
@@ -23,7 +24,7 @@ from draftcell.net.process import prepare
 from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.settings import ControlSettings, save_fleet
 
-PHONES, LINKS, RATE, SECONDS, ROUND_TRIP_MS = 1000, 3, 10_000, 10, 20
+PHONES, LINKS, SECONDS, ROUND_TRIP_MS = 1000, 3, 10, 20
 STAMP = struct.Struct("d22x")
 OWED_S = ROUND_TRIP_MS / 1000 + (STAMP.size + 6 + 52) * 8 / 400_000
 
@@ -55,11 +56,11 @@ async def serve(port):
     await (await listen(LOOPBACK, port, Stub)).serve_forever()
 
 
-async def measure(folder, children, ports):
+async def measure(folder, children, ports, rate=10_000):
     fleet, address = fleet_for(load_scenario("fast-verifier"), ControlSettings(), ports), (LOOPBACK, next(ports))
     save_fleet(folder / "fleet.toml", fleet)
     server = fleet.servers[0]
-    await children.start("stub", sys.executable, __file__, server.port).listening((LOOPBACK, server.port))
+    await children.start("stub", sys.executable, __file__, "stub", server.port).listening((LOOPBACK, server.port))
     shaper = children.start(
         "shaper", *DRAFTCELL, "shaper", "--fleet", folder / "fleet.toml", "--listen", "{}:{}".format(*address)
     )
@@ -75,7 +76,7 @@ async def measure(folder, children, ports):
     process.cpu_percent()
     began, sent = time.monotonic(), 0
     while (now := time.monotonic()) < began + SECONDS:
-        while sent < (now - began) * RATE:
+        while sent < (now - began) * rate:
             links[sent % PHONES * LINKS].send(STAMP.pack(time.monotonic()))
             sent += 1
         await asyncio.sleep(0.001)
@@ -90,7 +91,7 @@ async def measure(folder, children, ports):
 
 if __name__ == "__main__":
     prepare()
-    if sys.argv[1:]:
-        uvloop.run(serve(int(sys.argv[1])))
+    if sys.argv[1:2] == ["stub"]:
+        uvloop.run(serve(int(sys.argv[2])))
     with TemporaryDirectory() as name, closing(Ports()) as ports, closing(Children(Path(name))) as children:
-        uvloop.run(measure(Path(name), children, ports))
+        uvloop.run(measure(Path(name), children, ports, *map(int, sys.argv[1:])))

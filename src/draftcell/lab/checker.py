@@ -31,6 +31,7 @@ class Checker:
         self.waits = Waits(self.verdicts, scenario.cells, policy in BASELINES, clock_slack_s, waits_from_s)
         self.tally = Tally(scenario)
         self.replies: dict[str, Reply] = {}
+        self.loads: list[events.Load] = []
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
         self._batches = Batches(self.verdicts, scenario.verifier, clock_slack_s)
         self._waiting: dict[int, Reply] = {}  # by phone, the admitted reply that has not ended
@@ -74,6 +75,8 @@ class Checker:
                 self.waits.repair(event)
                 if event.kind == "restart_shaper":
                     self._shares.restart(event.cell, event.t)
+            case events.Load():
+                self.loads.append(event)
             case events.Stored():
                 if event.session in self.replies:
                     check_stored(self.replies[event.session], event, self.verdicts)

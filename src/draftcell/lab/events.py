@@ -93,7 +93,18 @@ class Stored(Base):
     tokens: list[int]
 
 
-Event = Ask | Admit | Refuse | Ack | Leave | Move | Shares | Batch | Fault | Repair | Stored
+class Load(Base):
+    """How late a process of the lab ran its timers, over its whole life."""
+
+    probes: int
+    late_mean_ms: float
+    late_p50_ms: float
+    late_p99_ms: float
+    late_max_ms: float
+    of: str = "phones"  # or "shaper"
+
+
+Event = Ask | Admit | Refuse | Ack | Leave | Move | Shares | Batch | Fault | Repair | Stored | Load
 KNOWN = {kind.__name__.lower() for kind in get_args(Event)}
 
 

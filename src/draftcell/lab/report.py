@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from draftcell.lab.checker import Checker
 from draftcell.lab.checks.verdicts import Promise, Verdict
-from draftcell.lab.events import Event
+from draftcell.lab.events import Event, Load
 from draftcell.lab.resumes import FaultReport, Worst, fault_reports, worst_by_group
 from draftcell.lab.scenario import PhoneSpec, Scenario
 from draftcell.lab.tally import WINDOW_S, Work
@@ -80,8 +80,9 @@ class Report(Struct, kw_only=True):
     worst_resumes: dict[str, Worst]  # by group of faults
     faults: list[FaultReport]
     verifiers: list[VerifierReport]
-    processes: list[ProcessReport] = []  # the runner fills in these three
-    load_lateness_s: Times | None = None
+    load_lateness_s: Times | None
+    shaper_lateness_s: Times | None
+    processes: list[ProcessReport] = []  # the runner fills in these two
     extra: dict[str, Any] = {}
     worst_cell: CellReport  # the one with the least goodput
     cells: list[CellReport]
@@ -120,6 +121,8 @@ def assess(history: Iterable[Event], scenario: Scenario, policy: str, clock_slac
         worst_resumes=worst_by_group(faults),
         faults=faults,
         verifiers=[_verifier(server, work, scenario) for server, work in sorted(tally.work.items())],
+        load_lateness_s=_lateness([load for load in checker.loads if load.of == "phones"]),
+        shaper_lateness_s=_lateness([load for load in checker.loads if load.of == "shaper"]),
         worst_cell=min((cell for cell in cells if cell.phones), key=lambda cell: cell.goodput_tokens_s),
         cells=cells,
         phones=phones,
@@ -132,6 +135,13 @@ def write_report(report: Struct, path: Path) -> None:
 
 def _measured_s(scenario: Scenario) -> float:
     return scenario.duration_s - scenario.warmup_s
+
+
+def _lateness(loads: list[Load]) -> Times | None:
+    """The worst of each figure over the processes."""
+    rows = [(load.late_mean_ms, load.late_p50_ms, load.late_p99_ms, load.late_max_ms) for load in loads]
+    worst_s = [round(max(column) / 1000, 5) for column in zip(*rows, strict=True)]
+    return Times(sum(load.probes for load in loads), *worst_s) if loads else None
 
 
 def _slowest(phones: list[PhoneReport]) -> float:

@@ -7,7 +7,6 @@ from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-import msgspec
 from msgspec import Struct
 
 from draftcell.errors import UserError
@@ -19,7 +18,6 @@ from draftcell.lab.progress import Display
 from draftcell.lab.readback import Readback
 from draftcell.lab.report import Report, assess, write_report
 from draftcell.lab.scenario import Scenario
-from draftcell.lab.times import Times
 from draftcell.lab.usage import Usage
 from draftcell.net.clock import RealClock
 from draftcell.settings import ControlSettings
@@ -28,8 +26,7 @@ from draftcell.tomlfile import write_toml
 LOGS = "process-logs"
 HEAD_START_S = 2.0  # for the phones' processes to load
 TICK_S = 1.0
-PHONES_END_WITHIN_S = 15.0
-SETTLE_S = 1.2  # for each process to write out the end of its history
+ENDS_WITHIN_S = 15.0
 
 
 class Setup(Struct, frozen=True):
@@ -64,15 +61,18 @@ class _Run:
             await self._watch()
             for part in phones:
                 crashed = not part.wanted
-                await part.ended(PHONES_END_WITHIN_S)
+                await part.ended(ENDS_WITHIN_S)
                 if part.process.returncode and not crashed:
                     self.problems.append(f"{part.name} failed: {part.last_words()}")
             reading.cancel()
             faults.end()
         self._display.stage("Reading every session back")
         self.problems += await readback.finish()
-        await asyncio.sleep(SETTLE_S)
         self._note_crashes()
+        for shaper in cluster.shapers.values():
+            shaper.terminate()  # which makes it write down how late it ran
+        for shaper in cluster.shapers.values():
+            await shaper.ended(ENDS_WITHIN_S)
 
     async def _watch(self) -> None:
         await asyncio.sleep(-self._elapsed_s())
@@ -115,7 +115,6 @@ def run_bench(scenario: Scenario, setup: Setup, out: Path) -> Report:
         display.stage("Checking the promises")
         torn = merge_histories(sorted(folder.glob("*.jsonl")), out / "history.jsonl", run.start, from_s=0)
         report = assess(read_history(out / "history.jsonl"), scenario, setup.control.policy)
-        report.load_lateness_s = _lateness(folder)
         shutil.copyfile(folder / "scenario.toml", out / LOGS / "scenario.toml")
     if run.problems:
         verdict = report.promises["bench"]
@@ -135,15 +134,3 @@ async def _play(scenario: Scenario, setup: Setup, folder: Path, logs: Path, disp
             run = _Run(scenario, cluster, history, display)
             await run.play(setup.load_processes)
             return run
-
-
-def _lateness(folder: Path) -> Times | None:
-    """The worst of each figure over the phones' processes."""
-    loads = []
-    for path in folder.glob("phones*.jsonl"):
-        with path.open("rb") as lines:
-            loads += [msgspec.json.decode(line) for line in lines if b'"event":"load"' in line]
-    figures = {
-        key: max((load[f"late_{key}_ms"] for load in loads), default=0) / 1000 for key in ("mean", "p50", "p99", "max")
-    }
-    return Times(count=sum(load["probes"] for load in loads), **figures) if loads else None

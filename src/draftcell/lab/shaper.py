@@ -11,6 +11,7 @@ import msgspec
 
 from draftcell.errors import UserError
 from draftcell.history import History
+from draftcell.lab.load import Lateness
 from draftcell.lab.preamble import Address, parse_address, preamble_decoder
 from draftcell.lab.shaper_proxy import PhoneEnd
 from draftcell.lab.shaper_shares import ShareTable
@@ -66,10 +67,13 @@ class Shaper:
         except OSError as error:
             raise UserError(f"cannot listen: {error.strerror}") from None
         log.info("cell %d takes phones on %s:%d and shares on %s:%d", self._cell, *listen, host, port)
+        lateness = Lateness(self._clock, 0)
         with closing(control), closing(phones):
             yield
+        figures = lateness.stop()
         self.go_dark()
         if self._history:
+            self._history.add(self._clock.time(), "load", of="shaper", **figures)
             self._history.close()
 
     def reload(self, fleet: Fleet) -> None:

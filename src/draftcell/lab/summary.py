@@ -1,5 +1,7 @@
 """A report, as the few lines that a person wants after a run."""
 
+from statistics import fmean
+
 from rich.console import Console
 from rich.table import Table
 from rich.text import Text
@@ -31,8 +33,8 @@ def print_summary(report: Report, console: Console | None = None) -> None:
             console.print(Text(f"    {example}"), soft_wrap=True)
     if report.baseline_waits_over_2_s:
         console.print(f"{report.policy} is a baseline, and missed the 2 s {report.baseline_waits_over_2_s:,} times.")
-    if report.load_lateness_s and report.load_lateness_s.p99 > LATE_LOAD_S:
-        console.print("\nThe simulated phones were short of CPU, so the times above are partly this machine's.")
+    if any(late.p99 > LATE_LOAD_S for late in _lateness(report).values()):
+        console.print("\nThe phones or the shaper were short of CPU, so these figures are partly this machine's.")
 
 
 def _figures(report: Report) -> Table:
@@ -50,20 +52,23 @@ def _figures(report: Report) -> Table:
     table.add_row(
         "Phones", f"{len(report.phones):,}; {seats:,.0f} seated on average, {report.refused_phones:,} refused"
     )
-    if report.verifiers:
-        busiest = max(report.verifiers, key=lambda verifier: verifier.busy)
-        table.add_row(
-            "Busiest verifier",
-            f"{busiest.busy:.1%} busy, batches {busiest.batch_fill:.1%} full, "
-            f"{busiest.drafted_per_sequence:.1f} drafted tokens a sequence",
-        )
+    if used := [verifier for verifier in report.verifiers if verifier.batches]:
+        busy = sum(verifier.busy for verifier in used) / len(report.cells)  # a cell moves from verifier to verifier
+        fill = fmean([each.batch_fill for each in used], [each.batches for each in used])
+        drafted = fmean([each.drafted_per_sequence for each in used], [each.batches * each.batch_fill for each in used])
+        table.add_row("Verifier", f"{busy:.1%} busy, batches {fill:.1%} full, {drafted:.1f} drafted tokens a sequence")
     if report.processes:
         hottest = max(report.processes, key=lambda process: process.cpu_percent)
         usage = f"{hottest.name}: {hottest.cpu_percent:.0f}% of a core, {hottest.peak_memory_mb:.0f} MB"
         table.add_row("Busiest process", Text(usage))
-    if late := report.load_lateness_s:
-        table.add_row("Load ran late", f"p99 {late.p99 * 1000:.0f} ms, at most {late.max * 1000:.0f} ms")
+    for who, late in _lateness(report).items():
+        table.add_row(f"{who} ran late", f"median {late.p50 * 1000:.1f} ms, p99 {late.p99 * 1000:.0f} ms")
     return table
+
+
+def _lateness(report: Report) -> dict[str, Times]:
+    both = {"Phones": report.load_lateness_s, "Shaper": report.shaper_lateness_s}
+    return {who: late for who, late in both.items() if late}
 
 
 def _cells(report: Report) -> Table:
