@@ -216,5 +216,6 @@ def test_a_restarted_shaper_takes_back_the_old_shares_in_its_history(tmp_path):
 
     uvloop.run(life({"1": 900_000}))
     uvloop.run(life({"2": 900_000}))
-    events = [json.loads(line)["set"] for line in (tmp_path / "shaper.jsonl").read_text().splitlines()]
+    lines = map(json.loads, (tmp_path / "shaper.jsonl").read_text().splitlines())
+    events = [line["set"] for line in lines if line["event"] == "shares"]
     assert events == [{"1": 0.9}, {"1": 0, "2": 0.9}]
