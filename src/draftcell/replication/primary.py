@@ -55,6 +55,7 @@ class Primary:
         self._held: deque[Held] = deque()
         self._listed = record.standbys
         self._trusted = not record.quorum  # this copy holds all that any phone was shown
+        self._merged_write = 0  # once this is synced, so does the disk
         self._merged = {context.me.name: copy.whole}
         copy.record = record
         copy.whole = copy.whole or self._trusted
@@ -206,6 +207,7 @@ class Primary:
                 return False
         self._context.log(f"merged the disks of {', '.join(merged)}")
         self._trusted = self._copy.whole = True
+        self._merged_write = self._copy.written
         return True
 
     def _confirmed(self, follower: Follower, confirm: peer.Confirm) -> None:
@@ -229,7 +231,7 @@ class Primary:
         blocked = (self._held[0].seq, self._held[0].sent_at) if self._held else None
         standbys = self.crew.choose(now, self.listing.bound, self._released, blocked)
         self._release()
-        self.listing.steer(now, standbys)
+        self.listing.steer(now, standbys if self._copy.synced >= self._merged_write else None)
 
     def _relisted(self) -> None:
         if self._over:

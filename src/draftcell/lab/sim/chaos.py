@@ -25,16 +25,8 @@ AILMENTS = ("full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phone
 OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records")
 KINDS = (*FORGETFUL, *CRASHES, *SILENCES, *AILMENTS, *OF_RECORDS, "move")
 ONE_AT_A_TIME = (
-    "kill",
-    "pause",
-    "partition",
-    "wipe",
-    "rollback",
-    "power_cut",
-    "drop_phones",
-    "mute",
-    "deafen",
-    "drain",
+    *("wipe", "rollback", "kill", "power_loss", "power_cut", "blackout", "drain", "pause", "partition", "mute"),
+    *("deafen", "full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "etcd_down"),
 )
 POLICIES: tuple[PolicyName, ...] = get_args(PolicyName) + ("flow",) * 5
 

@@ -11,6 +11,7 @@ from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
 from draftcell.server.node import Node
+from draftcell.server.process import DRAIN_WITHIN_S
 
 Repair = Callable[[], object]
 
@@ -18,7 +19,6 @@ ROLLBACK_S = 5
 SLOW_SYNC_S = 0.5
 JUMP_S = 3600.0
 ELECTION_S = 1.5  # how long etcd goes without a leader
-DRAIN_WITHIN_S = 20.0
 LOOK_EVERY_S = 0.1
 OF_A_CELL = ("drop_phones", "restart_shaper", "lose_record", "rollback_record")
 OF_THE_FLEET = ("power_cut", "blackout", "etcd_down", "vague_records")

@@ -5,7 +5,6 @@ from functools import partial
 
 from draftcell.lab.sim.world import Callback, Process, World
 from draftcell.ports import Acceptor, Receiver
-from draftcell.protocol.limits import HELLO_WITHIN_S
 
 HANDSHAKE_BYTES = 156  # the request that opens a WebSocket
 RETRANSMIT_S = 0.2  # TCP's first retry; each later one waits twice as long
@@ -92,11 +91,11 @@ class End:
             self._shut()
             self._run(partial(self._tell_closed, reason))
 
-    def connect(self, receiver: Receiver, find: Callable[[], Port | None], far: "End") -> None:
+    def connect(self, receiver: Receiver, find: Callable[[], Port | None], far: "End", within_s: float) -> None:
         self._receiver, self._early, self.far, far.far = receiver, [], far, self
         self._open()
         self._carry(HANDSHAKE_BYTES, partial(far._knock, find, KNOCK_AGAIN_S))
-        self.host.world.after(HELLO_WITHIN_S, self._give_up)
+        self.host.world.after(within_s, self._give_up)
 
     def _knock(self, find: Callable[[], Port | None], again_s: float) -> None:
         if not self.far.open:

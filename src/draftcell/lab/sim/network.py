@@ -6,6 +6,7 @@ from functools import partial
 from draftcell.lab.sim.links import RETRANSMIT_S, End, Host, Port
 from draftcell.lab.sim.world import Callback, World
 from draftcell.ports import Receiver
+from draftcell.server.process import DIAL_WITHIN_S
 
 BYTES_PER_S = 125e6
 
@@ -30,7 +31,7 @@ class Backhaul:
         far_host = port.host if port else Host(self.world, url)
         end = End(host, Wire(self, host.name, far_host.name).carry)
         far = End(far_host, Wire(self, far_host.name, host.name).carry)
-        end.connect(receiver, partial(self.ports.get, url), far)
+        end.connect(receiver, partial(self.ports.get, url), far, DIAL_WITHIN_S)
         return end
 
     def cut(self, paths: list[tuple[str, str]]) -> None:

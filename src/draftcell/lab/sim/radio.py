@@ -10,6 +10,7 @@ from draftcell.lab.sim.network import Backhaul
 from draftcell.lab.sim.world import Callback, Process
 from draftcell.lab.uplink import Pipe, Uplink
 from draftcell.ports import Receiver
+from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.settings import CellSettings
 
 REFUSED_IN_S = 0.001
@@ -55,7 +56,7 @@ class Station:
             pipe.close()  # the shaper finds that nobody listens before it charges for anything
             world.after(REFUSED_IN_S, end.broken)
         far = End(port.host if port else Host(world, url), lambda _, arrive: pipe.down(arrive))
-        end.connect(receiver, partial(self._backhaul.ports.get, url), far)
+        end.connect(receiver, partial(self._backhaul.ports.get, url), far, HELLO_WITHIN_S)
         return end
 
     def _start(self) -> None:
