@@ -21,6 +21,10 @@ class Crew:
         follower = self.followers.get(member.name)
         return follower if follower is not None and follower.member == member else None
 
+    def follows_since(self, name: str, since: float) -> bool:
+        """The server has confirmed a write of this epoch that was sent after that time."""
+        return name in self.followers and self.followers[name].fresh_at > since
+
     def muster(self, now: float, bound: list[Member]) -> None:
         """Follow the first candidates that answer, keep calling those before them, and keep all who are listed."""
         context = self._context
@@ -47,6 +51,7 @@ class Crew:
         """
         confirming = [f for f in self.followers.values() if f.confirming and now - f.fresh_at < RECENT_S]
         freshest = max((follower.fresh_at for follower in confirming), default=-float("inf"))
+        first_in_step_at = min((follower.in_step_at for follower in confirming), default=now)
 
         def failing(member: Member) -> bool:
             follower = self.of(member)
@@ -57,8 +62,11 @@ class Crew:
                 follower = other
             if follower is not None and follower.lost_at is not None and freshest > follower.lost_at:
                 return True
-            confirmed = follower.confirmed if follower else 0
-            return blocked is not None and confirmed < blocked[0] and freshest - blocked[1] > LATE_S
+            if blocked is None or (follower is not None and follower.confirmed >= blocked[0]):
+                return False
+            # At the start of an epoch all catch up together, and one is late only by as much as it trails the first.
+            catching_up = follower is not None and follower.stage != Stage.CALLING and not follower.confirming
+            return freshest - (max(blocked[1], first_in_step_at) if catching_up else blocked[1]) > LATE_S
 
         self.joining = [
             follower.member

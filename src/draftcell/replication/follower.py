@@ -33,11 +33,13 @@ class Follower:
         self.heard_at = now
         self.lost_at: float | None = None  # when its link closed
         self.holdings: Holdings | None = None
+        self.asked_seq = 0  # the last write before the Compare or Fill that it has yet to answer
         self.in_step_seq = 0  # the first write that left it with everything
         self.in_step_at = now
         self.confirmed = 0  # it has everything up to this write
         self.fresh_at = -float("inf")  # when that write was sent
         self._compared_clock = 0
+        self._adopted: list[bytes] = []  # from other standbys, since Compare
         self._to_fill: list[bytes] = []
 
     @property
@@ -45,9 +47,14 @@ class Follower:
         return self.stage == Stage.IN_STEP and self.confirmed >= self.in_step_seq
 
     def compare(self, cell: int, epoch: int, seq: int, table: Table) -> Compare:
-        self.stage = Stage.COMPARING
-        self._compared_clock = table.clock
+        self.stage, self.asked_seq = Stage.COMPARING, seq
+        self._compared_clock, self._adopted = table.clock, []
         return Compare(cell, epoch, self.sync, seq, table.sums())
+
+    def adopted(self, pieces: list[Piece]) -> None:
+        """Another standby's pieces can move a session to any past second, even to one on which both sums agreed."""
+        if self.stage == Stage.COMPARING:
+            self._adopted += [piece.session for piece in pieces]
 
     def compared(self, holdings: Holdings, table: Table) -> None:
         """List the sessions that may differ. Any that was touched since Compare may have left a second that did."""
@@ -56,12 +63,13 @@ class Follower:
         seconds = set(holdings.seconds)
         since = min(self._compared_clock, table.clock)
         ours = [s.id for s in table.sessions.values() if s.touched in seconds or s.touched >= since]
-        self._to_fill = list(dict.fromkeys([*ours, *holdings.sessions]))
+        self._to_fill = list(dict.fromkeys([*ours, *self._adopted, *holdings.sessions]))
 
     def next_fill(self, seq: int, table: Table) -> Fill | None:
         holdings = self.holdings
         if holdings is None or not self._to_fill:
             return None
+        self.asked_seq = seq
         chunk, self._to_fill[-CHUNK_SESSIONS:] = self._to_fill[-CHUNK_SESSIONS:], []
         pieces: list[Piece] = []
         wanted: list[tuple[bytes, int]] = []

@@ -23,6 +23,7 @@ class Listing:
     ) -> None:
         self.record = record
         self.trouble = ""  # why the record store cannot be used
+        self.damaged_at: float | None = None  # when the stored record was found to be missing or old
         self.bound = list(record.standbys)  # listed, or named in a swap that may yet land
         self._context = context
         self._changed = changed
@@ -53,6 +54,7 @@ class Listing:
             self._busy, self._stale, self.trouble = False, not landed, ""
             if landed:
                 self.record, self._stored, self.bound = record, stored_value(record), list(record.standbys)
+                self.damaged_at = None
                 self._changed()
 
         self._busy = True
@@ -67,8 +69,11 @@ class Listing:
                 return
             if record.newer_than(self.record):
                 self.record = record
-        if value != self._stored and record != self.record:
-            self._context.log("the cell record is missing or old, and will be written again once a standby confirms")
+        if record == self.record:
+            self.damaged_at = None
+        elif self.damaged_at is None:
+            self.damaged_at = self._context.clock.time()
+            self._context.log("the cell record is missing or old, and will be written once every standby confirms")
         self._stored = value
 
     def _failed(self, reason: str) -> None:

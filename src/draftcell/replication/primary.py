@@ -49,7 +49,8 @@ class Primary:
         self._owner = owner
         self._copy = copy = context.copy
         self._over = False
-        self._began_at = self._heard_at = self._next_second_at = now
+        self._began_at = self._heard_at = now
+        self._next_second_at = now + 1
         self._wrote_at = -float("inf")
         self._seq = self._released = self._syncs = self._second_seq = 0
         self._held: deque[Held] = deque()
@@ -59,7 +60,6 @@ class Primary:
         self._merged = {context.me.name: copy.whole}
         copy.record = record
         copy.whole = copy.whole or self._trusted
-        copy.table.clock = copy.table.clock or int(now)
         copy.on_synced = self._release
         copy.save([])
 
@@ -130,7 +130,7 @@ class Primary:
         elif sender == follower.member:
             self._heard_at = follower.heard_at = now
             if isinstance(message, peer.Confirm):
-                self._confirmed(follower, message)
+                self._confirmed(follower, message, now)
             elif isinstance(message, peer.Holdings):
                 self._compared(follower, message, now)
             else:
@@ -175,6 +175,8 @@ class Primary:
         live = [piece for piece in pieces if piece.touched >= table.mark]
         adopted = [piece for piece in live if table.merge(piece)]
         if adopted:
+            for other in self.crew.followers.values():
+                other.adopted(adopted)
             self.write(adopted)
             self._owner.adopted(adopted)
         if len(adopted) < len(live):
@@ -210,9 +212,11 @@ class Primary:
         self._merged_write = self._copy.written
         return True
 
-    def _confirmed(self, follower: Follower, confirm: peer.Confirm) -> None:
+    def _confirmed(self, follower: Follower, confirm: peer.Confirm, now: float) -> None:
         follower.condition = confirm.condition
-        if follower.stage == Stage.IN_STEP and confirm.seq >= max(follower.in_step_seq, follower.confirmed):
+        if follower.stage in (Stage.COMPARING, Stage.FILLING) and confirm.seq > follower.asked_seq:
+            self._restart(follower, now)  # replies come in order, so a step of the catch-up or its answer was lost
+        elif follower.stage == Stage.IN_STEP and confirm.seq >= max(follower.in_step_seq, follower.confirmed):
             follower.confirmed, follower.fresh_at = confirm.seq, confirm.sent_at
             self._release()
 
@@ -231,7 +235,13 @@ class Primary:
         blocked = (self._held[0].seq, self._held[0].sent_at) if self._held else None
         standbys = self.crew.choose(now, self.listing.bound, self._released, blocked)
         self._release()
-        self.listing.steer(now, standbys if self._copy.synced >= self._merged_write else None)
+        may_swap = self._copy.synced >= self._merged_write and not self._unaccounted()
+        self.listing.steer(now, standbys if may_swap else None)
+
+    def _unaccounted(self) -> bool:
+        """A lost or rolled-back record may have named a successor, which only the listed servers can rule out."""
+        since = self.listing.damaged_at
+        return since is not None and not all(self.crew.follows_since(m.name, since) for m in self.listing.bound)
 
     def _relisted(self) -> None:
         if self._over:

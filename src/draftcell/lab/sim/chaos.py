@@ -191,5 +191,5 @@ def _draw_hardware(rng: random.Random, orderly: bool) -> Hardware:
         record_s=rng.choice((0.003, 0.02, 0.1)),
         launch_s=rng.choice((0.02, 0.6)),
         clock_error=rng.choice((0, 0.01, 0.05)),
-        clock_offset_s=rng.choice((0, 0.1, 100)),
+        clock_offset_s=rng.choice((0, 0.1, 100_000)),
     )

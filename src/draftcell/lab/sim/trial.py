@@ -7,7 +7,7 @@ from draftcell.lab.scenario import Scenario, fleet_for
 from draftcell.lab.sim.cluster import Cluster, as_events
 from draftcell.lab.sim.faults import Faults
 from draftcell.lab.sim.machine import Hardware
-from draftcell.lab.sim.watch import Watch
+from draftcell.lab.sim.watch import EXPIRY_MARGIN_S, Watch
 from draftcell.lab.sim.world import ViolationError
 from draftcell.settings import ControlSettings, Fleet
 
@@ -25,7 +25,7 @@ class Trial(Cluster):
         self.faults.keep_backups()
 
     def conclude(self, waits_from_s: float = -inf) -> Checker:
-        """Run on for a while, and raise unless the history keeps every promise and no phone met an error.
+        """Run on for a while, and raise unless the history keeps every promise and no phone met an undue error.
 
         Waits and share floors count from `waits_from_s`, for faults so many that no promise of time covers them.
         """
@@ -34,9 +34,15 @@ class Trial(Cluster):
         # A script may drive phones of its own, which leave no trace in the history but what was stored for them.
         asked = {row["session"] for row in self.rows if row["event"] == "ask"}
         rows = [row for row in self.history() if row["event"] != "stored" or row["session"] in asked]
+        served_s: dict[str, float] = {}
         for row in rows:
-            if row["event"] == "error":
-                raise ViolationError(f"at {row['t']:.3f} s, phone {row['phone']} was told: {row['message']}")
+            if row["event"] in ("admit", "ack"):
+                served_s[row["session"]] = row["t"]
+            elif row["event"] == "error":
+                away_s = row["t"] - served_s.get(row["session"], inf)
+                if "expired" not in row["message"] or away_s < self.fleet.retention_s - EXPIRY_MARGIN_S:
+                    raise ViolationError(f"at {row['t']:.3f} s, phone {row['phone']} was told: {row['message']}")
+                row["event"] = "leave"  # it was away for the whole retention time, and its wait is still judged
         checker = Checker(scenario, self.fleet.control.policy, waits_from_s=waits_from_s)
         for promise, verdict in checker.judge(as_events(rows)).items():
             if not verdict.held:

@@ -2,6 +2,7 @@
 
 - When a phone is sent an admission or a token, two disks have synced it.
 - Every running process that the cell record lists has on its disk all that any phone was sent.
+- A cell's clock, by which sessions expire, never gets ahead of the fastest server's.
 - One process at most serves phones in each epoch, and the record's epoch never falls.
 """
 
@@ -13,7 +14,7 @@ import msgspec
 
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.machine import Machine
-from draftcell.lab.sim.world import Process, ViolationError
+from draftcell.lab.sim.world import BIRTH_S, Process, ViolationError
 from draftcell.protocol.peer import Member, Record
 from draftcell.protocol.phone import Ack, Admit, Hello, Status, ToPhone, from_phone, to_phone
 from draftcell.replication.copy import Entry
@@ -48,7 +49,12 @@ class Watch:
         on_disk = self._disk(machine, cell)
         _extend(on_disk, [body])
         ever = self._ever_synced[cell, machine.name]
-        for piece in _entries.decode(body).pieces:
+        entry, age_s, rows = _entries.decode(body), self._cluster.world.now - BIRTH_S, self._cluster.rows
+        ahead_s = entry.clock - age_s * (1 + self._cluster.hardware.clock_error)
+        # A jump of the primary's clock ends the current second early.
+        if ahead_s > 0 and ahead_s > sum(row.get("kind") == "clock_jump" and row["event"] == "fault" for row in rows):
+            self._fail(f"the clock of cell {cell} on {machine} read {entry.clock} s in a fleet {age_s:.0f} s old")
+        for piece in entry.pieces:
             ever[piece.session] = max(ever.get(piece.session, -1), on_disk.get(piece.session, -1))
 
     def _disk(self, machine: Machine, cell: int) -> Lengths:
