@@ -156,6 +156,15 @@ def test_with_tls_a_crowd_dials_a_newly_listed_standby_over_seconds():
     assert max(sum(start <= delay < start + 0.5 for delay in delays) for start in delays) < 33
 
 
+def test_a_denied_spare_does_not_end_the_reply_or_waste_the_uplink():
+    world = admitted([A, B])
+    ack(world, [5])
+    world.check_dials(B, 2000)
+    world.close(B, "denied: the token has expired")
+    world.check_no_dial(6000)
+    world.check_outcome("running")
+
+
 def test_garbage_from_a_server_costs_only_that_link():
     world = admitted()
     world.links[A].receiver.received(b"\xc1")

@@ -6,7 +6,7 @@ class ClientError(Exception):
 
 
 class DeniedError(ClientError):
-    """The cell does not take this phone: its token, tokenizer, protocol version or cell number is wrong."""
+    """The cell does not take this phone: its token, tokenizer or protocol version is wrong."""
 
 
 class RequestError(ClientError):

@@ -22,6 +22,7 @@ OPEN_WITHIN_S = 12.0
 TAKEOVER_S = 1.5  # how long an open link is given to name the primary, before others are tried at a guess
 REDIAL_LIKELIEST_S = 0.4
 REDIAL_S = 1.2
+REDIAL_DENIED_S = 10.0  # as when a token expires during a reply
 SPARE_GAP_S = 1.0
 TLS_SPREAD_S = 3.0  # a cell's TLS handshakes take a server a second, and it must go on confirming writes meanwhile
 UNLISTED_KEPT_S = 30.0  # a standby that was only slow is soon listed again
@@ -128,8 +129,12 @@ class Links:
         likeliest = line.url == self._members[0]
         if likeliest:
             self._likeliest_failed_at = self._clock.time()
-        self._forget(line, reason, REDIAL_LIKELIEST_S if likeliest else REDIAL_S)
-        if reason.startswith(DENIED) and self.primary is None:
+        denied = reason.startswith(DENIED)
+        spare = self.primary not in (None, line)
+        self._forget(
+            line, reason, REDIAL_DENIED_S if denied and spare else REDIAL_LIKELIEST_S if likeliest else REDIAL_S
+        )
+        if denied and self.primary is None:
             self._owner.denied(reason.removeprefix(DENIED))
         self._dial_next()
 

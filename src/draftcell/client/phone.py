@@ -95,7 +95,7 @@ class Phone:
         session = self._latest
         if session is not None and message.ticket == session.ticket and not session.over:
             session.answered(message, by_primary)
-            if session.finish:
+            if session.over and isinstance(message, Ack):
                 self._clock.call_at(self._clock.time() + LEAVE_AFTER_S, partial(self._leave_after, session))
 
     def denied(self, reason: str) -> None:

@@ -1,0 +1,49 @@
+"""Real servers for the tests of the library, `chat` and `gateway`, and the replies that they must give."""
+
+from msgspec.structs import replace
+
+from draftcell.client import Client, load_text, phone_tls
+from draftcell.lab.cluster import cluster_for
+from draftcell.lab.drafter import HashDrafter
+from draftcell.lab.rider import cell_urls
+from draftcell.lab.scenario import load_scenario
+from draftcell.models.hashed import advance, first_state, next_token
+from draftcell.net.clock import RealClock
+from draftcell.net.credentials import Credentials
+from draftcell.settings import ControlSettings
+
+SCENARIO = load_scenario("quiet")
+
+
+def target(request):
+    state, tokens = first_state(SCENARIO.seed, request), []
+    while len(tokens) < request.max_tokens and tokens[-1:] != [0]:
+        tokens.append(next_token(state))
+        state = advance(state, tokens[-1:])
+    return tokens
+
+
+def target_text(request):
+    return b"".join(map(load_text("hash").piece, target(request))).decode(errors="replace")
+
+
+def cell_in(folder, secure=False, cells=(0,), servers=3):
+    groups = tuple(replace(SCENARIO.phones[0], cell=cell) for cell in cells)
+    scenario = replace(SCENARIO, servers=servers, phones=groups)
+    return cluster_for(scenario, ControlSettings(), folder, folder / "logs", etcd=False, secure=secure)
+
+
+def phone(cluster, name, **options):
+    fleet = cluster.fleet
+    return Client(
+        cell_urls(fleet, options.get("cell", 0)),
+        Credentials(fleet.secret_file).issue("phone", name),
+        text=load_text("hash"),
+        drafter=HashDrafter(RealClock(), SCENARIO.seed, 1, 60, 0.8),
+        tls=fleet.tls and phone_tls(fleet.tls.ca),
+        **options,
+    )
+
+
+async def primary(cluster, cell=0):
+    return cluster.servers[(await cluster.look())[cell].server]
