@@ -9,7 +9,7 @@ from draftcell.cli.check import check
 from draftcell.errors import UserError
 from draftcell.lab import events
 from draftcell.lab.checks.replies import Reply
-from draftcell.lab.events import Ack, Admit, Ask, Batch, Fault, Leave, Move, Refuse, Repair, Shares, Stored
+from draftcell.lab.events import Ack, Admit, Ask, Batch, Fault, Leave, Move, Read, Refuse, Repair, Shares, Stored
 from draftcell.lab.report import assess
 from draftcell.lab.scenario import Scenario
 from draftcell.models import hashed
@@ -210,6 +210,19 @@ def test_only_an_expired_session_may_be_missing():
     history = [event for event in honest(max_tokens=4) if event != Stored(21, "s0", RIGHT[:4])]
     assert broken(history, retention_s=15) == set()
     assert broken(history, retention_s=30) == {"saved"}
+
+
+def test_a_read_during_the_run_must_find_what_cannot_have_expired():
+    history = [event for event in honest(max_tokens=4) if event != Stored(21, "s0", RIGHT[:4])]
+    assert broken([*history, Read(5, 0)], retention_s=15) == {"saved"}
+    assert broken([*history, Read(5, 0), Stored(10, "s0", RIGHT[:4], gone=True)], retention_s=15) == {"saved"}
+    assert broken([*history, Read(5, 0), Stored(18, "s0", RIGHT[:3], gone=True)], retention_s=15) == {"saved"}
+    assert broken([*history, Read(5, 0), Stored(18, "s0", RIGHT[:4], gone=True)], retention_s=15) == set()
+
+
+def test_a_rider_who_moves_before_being_admitted_belongs_to_the_new_cell():
+    history = [*changed(Shares, 0, set={"1": 0.5}), Move(0.1, 0, 1), Shares(0.1, 1, 1, {"0": 0.1})]
+    assert broken(history) == set()
 
 
 def test_clock_slack_covers_a_server_whose_clock_is_ahead():

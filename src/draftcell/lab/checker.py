@@ -1,6 +1,6 @@
 """Judges a history against the five promises, in one pass, so that memory follows sessions and not events."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from math import inf
 
@@ -35,6 +35,8 @@ class Checker:
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
         self._batches = Batches(self.verdicts, scenario.verifier, clock_slack_s)
         self._waiting: dict[int, Reply] = {}  # by phone, the admitted reply that has not ended
+        self._latest: dict[int, Reply] = {}  # by phone
+        self._reads_s: defaultdict[int, list[float]] = defaultdict(list)  # by cell
         self._seeds: set[int] = set()
         self._now_s = -inf
 
@@ -77,9 +79,13 @@ class Checker:
                     self._shares.restart(event.cell, event.t)
             case events.Load():
                 self.loads.append(event)
+            case events.Read():
+                self._reads_s[event.cell].append(event.t)
             case events.Stored():
-                if event.session in self.replies:
-                    check_stored(self.replies[event.session], event, self.verdicts)
+                if reply := self.replies.get(event.session):
+                    check_stored(reply, event, self.verdicts)
+                    if event.gone and event.t < self._kept_until_s(reply):
+                        self.verdicts.broken("saved", event.t, f"{reply} was gone before it could have expired")
                 else:
                     self.verdicts.broken("bench", event.t, f"session {event.session} is stored but was never asked")
 
@@ -88,15 +94,19 @@ class Checker:
         for phone in list(self._waiting):
             self._stop_waiting(phone, end_s)
         self._batches.settle(inf)
-        # Retention runs from the last save, and its ack may have taken a whole failover to arrive.
-        expired_before_s = self._now_s - self.scenario.retention_s + RESUME_WITHIN_S
         for reply in self.replies.values():
-            check_saved(reply, self._now_s, reply.progress_s < expired_before_s, self.verdicts)
+            reads_s = (*self._reads_s[reply.cell], self._now_s)
+            if any(reply.progress_s <= t <= self._kept_until_s(reply) for t in reads_s):
+                check_saved(reply, self._now_s, self.verdicts)
         if sum(reply.stored or 0 for reply in self.replies.values()) > self._batches.most_tokens:
             self.verdicts.broken("bench", end_s, "more tokens are stored than the batches could yield")
         for gap in self._gaps():
             self.verdicts.broken("bench", end_s, gap)
         return self.verdicts
+
+    def _kept_until_s(self, reply: Reply) -> float:
+        """Retention runs from the last save, and its ack may have taken a whole failover to arrive."""
+        return reply.progress_s + self.scenario.retention_s - RESUME_WITHIN_S
 
     def _gaps(self) -> Iterable[str]:
         """What the scenario calls for and the history lacks. An empty history would keep every promise."""
@@ -128,7 +138,7 @@ class Checker:
         if ask.session in self.replies or ask.seed in self._seeds:
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} used a session or a seed a second time")
         self._seeds.add(ask.seed)
-        self.replies.setdefault(ask.session, Reply(ask, self.scenario.seed))
+        self._latest[ask.phone] = self.replies.setdefault(ask.session, Reply(ask, self.scenario.seed))
 
     def _admit(self, reply: Reply, t: float) -> None:
         if reply.admitted_s is not None:
@@ -169,6 +179,8 @@ class Checker:
             self.tally.seat(reply.cell, move.t, -1)
             self.tally.seat(move.cell, move.t, 1)
             reply.cell, reply.moved_s = move.cell, move.t
+        elif (reply := self._latest.get(move.phone)) and reply.admitted_s is None:
+            reply.cell = move.cell
 
     def _stop_waiting(self, phone: int, t: float) -> None:
         if reply := self._waiting.pop(phone, None):

@@ -88,9 +88,16 @@ class Repair(Base):
     server: int | None = None
 
 
+class Read(Base):
+    """A read of all that a cell has saved began."""
+
+    cell: int
+
+
 class Stored(Base):
     session: str
     tokens: list[int]
+    gone: bool = False  # the tokens are from an earlier read, and the session is no longer there
 
 
 class Load(Base):
@@ -104,7 +111,7 @@ class Load(Base):
     of: str = "phones"  # or "shaper"
 
 
-Event = Ask | Admit | Refuse | Ack | Leave | Move | Shares | Batch | Fault | Repair | Stored | Load
+Event = Ask | Admit | Refuse | Ack | Leave | Move | Shares | Batch | Fault | Repair | Read | Stored | Load
 KNOWN = {kind.__name__.lower() for kind in get_args(Event)}
 
 

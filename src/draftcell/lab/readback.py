@@ -54,13 +54,15 @@ class Readback:
         while True:
             for cell, lead in (await self._look()).items():
                 if cell in problems and (server := self._fleet.server(lead.server)):
+                    began = self._clock.time()
                     try:
                         now = {each.session: each.tokens for each in await self._admin.sessions(server, cell)}
                     except AdminError as error:
                         problems[cell] = str(error)
                     else:
+                        self._history.add(began, "read", cell=cell)
                         self._record(
-                            {session: kept for session, kept in self._seen[cell].items() if session not in now}
+                            {name: old for name, old in self._seen[cell].items() if name not in now}, gone=True
                         )
                         self._seen[cell] = now
                         del problems[cell]
@@ -68,6 +70,6 @@ class Readback:
                 return problems
             await asyncio.sleep(RETRY_S)
 
-    def _record(self, sessions: dict[str, list[int]]) -> None:
+    def _record(self, sessions: dict[str, list[int]], **keys: bool) -> None:
         for session, tokens in sessions.items():
-            self._history.add(self._clock.time(), "stored", session=session, tokens=tokens)
+            self._history.add(self._clock.time(), "stored", session=session, tokens=tokens, **keys)

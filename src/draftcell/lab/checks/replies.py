@@ -90,9 +90,9 @@ def check_stored(reply: Reply, stored: Stored, verdicts: Verdicts) -> None:
     verdicts.broken("exact", stored.t, f"{reply} has a token stored at position {position} that is not the target's")
 
 
-def check_saved(reply: Reply, t: float, may_have_expired: bool, verdicts: Verdicts) -> None:
+def check_saved(reply: Reply, t: float, verdicts: Verdicts) -> None:
     if reply.stored is None:
-        if reply.admitted_s is not None and not may_have_expired:
+        if reply.admitted_s is not None:
             verdicts.broken("saved", t, f"{reply} was admitted and shown {reply.shown} tokens, but is not stored")
-    elif reply.stored < reply.shown and not may_have_expired:
+    elif reply.stored < reply.shown:
         verdicts.broken("saved", t, f"{reply} was shown {reply.shown} tokens, but only {reply.stored} are stored")
