@@ -5,6 +5,7 @@ Credentials and TLS are on, unless `plain` is given.
 """
 
 import sys
+from itertools import pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -35,7 +36,7 @@ with TemporaryDirectory() as name:
 channels = np.array([phone.channel for phone in report.phones])
 times = np.array([resumed_s.get(phone.phone, np.inf) for phone in report.phones])
 print("channel       phones  median  slowest")
-for low, high in zip(BANDS, BANDS[1:], strict=False):
+for low, high in pairwise(BANDS):
     band = times[(low <= channels) & (channels < high)]
     print(f"{low:.2f} to {high:.2f}  {len(band):6}  {np.median(band):4.1f} s   {band.max():4.1f} s")
 print(f"The best channel that missed 5 s: {channels[times > 5].max(initial=0):.3f}")
