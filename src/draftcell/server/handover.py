@@ -12,6 +12,7 @@ LINKED = 0.995  # of the phones, with a spare link to the successor
 STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
 LONGEST_REBUILD_S = 1.0  # of the verifier's caches, so that a planned move keeps every wait under 2 s
 DRAIN_PATIENCE_S = 15.0
+UNREACHED = "it hears neither the shaper nor any phone"
 
 
 class Handover:
@@ -34,7 +35,7 @@ class Handover:
             # Phones that have a spare link to the successor resume in a round trip; the others must dial.
             linked = condition.phones >= LINKED * own.phones or now - self._linked[follower.name][1] > STRAGGLERS_S
             smooth = not condition.draining and ((linked and rebuild_s <= LONGEST_REBUILD_S) or out_of_patience)
-            reason = trouble
+            reason = "" if trouble == UNREACHED and not condition.phones else trouble
             if not reason and smooth and own.draining:
                 reason = "it is draining"
             elif not reason and smooth and follower.name == home and now - follower.in_step_at >= SETTLED_S:

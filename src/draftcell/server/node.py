@@ -154,7 +154,7 @@ class Node:
         now = self._clock.time()
         elapsed_s, self._ticked_at = min(now - self._ticked_at, LONGEST_TICK_S), now
         self._clock.call_at(now + TICK_S, self._tick)
-        self._peers.tick(elapsed_s)
+        self._peers.tick(now, elapsed_s)
         self._door.tick(now)
         for cell in self.cells.values():
             cell.tick(now, elapsed_s)

@@ -1,6 +1,7 @@
 """Links to the other servers. Each server sends on links of its own, which open on demand and close when idle."""
 
 from collections.abc import Callable
+from math import inf
 
 import msgspec
 
@@ -13,6 +14,7 @@ from draftcell.settings import Fleet
 REDIAL_S = 0.09
 ECHO_EVERY_S = 0.3
 ECHO_WITHIN_S = 2.0  # after that, a new connection gets through sooner than TCP's backed-off retries
+POKE_AFTER_S = 0.2  # a machine that lost power and is back closes a link only when it is sent something
 IDLE_S = 30.0
 ECHO = b"\xc0"
 OTHER_MODEL = "servers of one fleet must run the same model and protocol"
@@ -48,7 +50,11 @@ class Peers:
     def accept(self, link: Link) -> Receiver:
         return Inbound(self, link)
 
-    def tick(self, elapsed_s: float) -> None:
+    def tick(self, now: float, elapsed_s: float) -> None:
+        for inbound in self.inbound.values():
+            if now >= inbound.poke_at:
+                inbound.poke_at = inf
+                inbound.link.send(ECHO)
         for name, outbound in list(self.outbound.items()):
             outbound.quiet_s += elapsed_s
             if outbound.quiet_s > (ECHO_WITHIN_S if outbound.expecting else IDLE_S):
@@ -90,20 +96,22 @@ class Outbound:
 class Inbound:
     def __init__(self, peers: Peers, link: Link) -> None:
         self._peers = peers
-        self._link = link
+        self.link = link
+        self.poke_at = inf
         self._sender: Member | None = None
         self._echo_at = 0.0
 
     def received(self, data: bytes) -> None:
         peers = self._peers
         now = peers.clock.time()
+        self.poke_at = now + POKE_AFTER_S
         if now >= self._echo_at:
             self._echo_at = now + ECHO_EVERY_S
-            self._link.send(ECHO)
+            self.link.send(ECHO)
         try:
             message = (peer.messages if self._sender else peer.greetings).decode(data)
         except (msgspec.DecodeError, UnicodeError) as error:
-            self._link.close(f"not a message between servers: {error}")
+            self.link.close(f"not a message between servers: {error}")
             return
         if isinstance(message, peer.Greeting):
             self._greeted(message)
@@ -120,7 +128,7 @@ class Inbound:
         peers, sender = self._peers, greeting.sender
         ours = peers.greeting
         if (greeting.version, greeting.model) != (ours.version, ours.model):
-            self._link.close(OTHER_MODEL)
+            self.link.close(OTHER_MODEL)
             if sender not in peers.refused:
                 peers.refused.add(sender)
                 runs = f"it runs {greeting.model} (protocol {greeting.version}), and this one {ours.model}"
@@ -129,7 +137,7 @@ class Inbound:
         self._sender = sender
         older, peers.inbound[sender.name] = peers.inbound.get(sender.name), self
         if older is not None:
-            older._link.close()
+            older.link.close()
             if older._sender != sender:
                 # It has restarted without its links closing, as after a power cut.
                 if (outbound := peers.outbound.pop(sender.name, None)) is not None:

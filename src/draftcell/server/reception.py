@@ -1,6 +1,7 @@
 """A primary's answers to asks and resumes, and the life of the seats that they take."""
 
 from collections.abc import Callable
+from math import inf
 
 from draftcell.models.base import Verifier
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
@@ -200,8 +201,9 @@ class Reception:
         busy = seat.running or seat in self._unshared
         if busy and seat.caller is not None and seat.caller is not caller and seat.session is not session:
             seat.caller.send(encode(Error(seat.ticket, "replaced", "another session has taken this phone's seat")))
-        # A phone's word for its wait counts only when it has really been away.
-        waited_s = min(resume.waited_ms / 1000, LONGEST_CLAIMED_WAIT_S) if seat.caller is not caller else 0.0
+        # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
+        waited_s = inf if seat.running and seat.session is session else resume.waited_ms / 1000
+        waited_s = min(waited_s, LONGEST_CLAIMED_WAIT_S)
         self._vacate(seat, now)
         if seat.session is not session:
             self._forget(seat)

@@ -12,7 +12,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.server.borrower import Borrower
 from draftcell.server.desk import Desk
-from draftcell.server.handover import Handover
+from draftcell.server.handover import UNREACHED, Handover
 from draftcell.server.metrics.meter import CellMeter
 from draftcell.server.outbox import Outbox
 from draftcell.server.reception import Reception
@@ -99,7 +99,7 @@ class Service:
             return "it cannot reach the record store to replace a standby"
         unheard_s = now - max(self.heard_at, self.shares.heard_at)
         if self.shares.url and self.reception.open and len(self.desk.seats) and unheard_s > ALIVE_EVERY_S / 2:
-            return "it hears neither the shaper nor any phone"
+            return UNREACHED
         return ""
 
     def _most_seats(self) -> int:
