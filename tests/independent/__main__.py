@@ -1,0 +1,92 @@
+"""Run the independent check: python -m tests.independent --help."""
+
+import asyncio
+import dataclasses
+import json
+import secrets
+import subprocess
+import sys
+import tomllib
+from collections import Counter
+from pathlib import Path
+
+import cyclopts
+
+from .check_bench import BenchCheck
+from .check_record import RecordCheck
+from .fleet import DRAFTCELL
+from .record import read
+from .run import Layout, run
+
+SCENARIOS = Path(__file__).parents[2] / "scenarios"
+LAYOUTS = {
+    "sqlite": Layout(servers=3, phones=(300,), etcd=False),
+    "etcd": Layout(servers=3, phones=(300,), etcd=True),
+    "network": Layout(servers=4, phones=(220, 40, 25, 15), etcd=True),
+}
+app = cyclopts.App(name="python -m tests.independent")
+
+
+def verdict(title, check):
+    """Print what a check found, and return whether everything held."""
+    print(f"{title}: {'BROKEN' if check.violations else 'held'}")
+    print("  " + ", ".join(f"{name} {count:,}" for name, count in sorted(check.counts.items())))
+    for name, count in Counter(violation.check for violation in check.violations).items():
+        print(f"  {name}: {count}")
+        # Violations come in bursts, so show the first of each.
+        last_t, shown = float("-inf"), 0
+        for violation in (each for each in check.violations if each.check == name):
+            if violation.t - last_t > 3 and (shown := shown + 1) <= 8:
+                print(f"    at {violation.t:.3f} s: {violation.detail}")
+            last_t = violation.t
+    sys.stdout.flush()
+    return not check.violations
+
+
+@app.command
+def faults(
+    layout: str,
+    *,
+    seed: int | None = None,
+    seconds: float = 150,
+    only: tuple[str, ...] = (),
+    policy: str = "flow",
+    out: Path = Path("out/independent"),
+):
+    """Play random faults on one layout: sqlite, etcd or network."""
+    seed = secrets.randbelow(10**6) if seed is None else seed
+    folder = out.resolve() / f"{layout}-{seed}"
+    folder.mkdir(parents=True)
+    events = asyncio.run(run(dataclasses.replace(LAYOUTS[layout], policy=policy), seed, seconds, folder, only))
+    return verdict(f"{layout}, seed {seed}, {folder}", RecordCheck(events))
+
+
+@app.command
+def record(path: Path):
+    """Check a record.jsonl again."""
+    return verdict(path, RecordCheck(read(path)))
+
+
+@app.command
+def bench(scenario: str, *, seed: int | None = None, out: Path = Path("out/independent")):
+    """Run `draftcell bench` on a packaged scenario, unless this seed's results are already there, and check them."""
+    seed = secrets.randbelow(10**6) if seed is None else seed
+    path, folder = SCENARIOS / f"{scenario}.toml", out / f"{scenario}-{seed}"
+    if not folder.exists():
+        command = [DRAFTCELL, "bench", path, "--seed", str(seed), "--out", folder]
+        if code := subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode:
+            print(f"draftcell bench exited with {code}")
+    report = json.loads((folder / "report.json").read_text())
+    check = BenchCheck(tomllib.loads(path.read_text()) | {"seed": seed}, read(folder / "history.jsonl"), report)
+    return verdict(f"bench {scenario}, seed {seed}, {folder}", check) and report["held"]
+
+
+@app.default
+def everything(*, seed: int | None = None, out: Path = Path("out/independent")):
+    """Play faults on SQLite and on a lending network with etcd, then check two bench runs. Takes about 6 minutes."""
+    held = [faults(layout, seed=seed, seconds=75, out=out) for layout in ("sqlite", "network")]
+    return all(held + [bench(scenario, seed=seed, out=out) for scenario in ("overload", "match-day")])
+
+
+if __name__ == "__main__":
+    app()

@@ -1,0 +1,239 @@
+"""Check everything that the phones sent and received against the promises and the protocol page."""
+
+from collections import Counter, defaultdict, deque
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from .record import ACK, ADMIT, ASK, DRAFT, ERROR, REFUSE, RESUME, STATUS, Violation
+from .shares import Shares
+from .target import END, reply
+from .waits import PROGRESS_S, RESUME_S, Wait, judge_waits, outage, primary_fault
+
+# New sessions may be refused, but no cell in these runs is full, so one that is kept out this long is stuck.
+ADMISSION_S = 15
+
+
+@dataclass
+class Session:
+    phone: int
+    answer: list
+    id: str | None = None
+    held: int = 0
+
+
+class Request(NamedTuple):
+    """An Ask or Resume, with what was already known when it was sent."""
+
+    position: int
+    held: int
+    newest_epoch: int
+
+
+@dataclass
+class Link:
+    server: int
+    cell: int
+    epoch: int = 0
+    serving: bool = False
+    unanswered: dict = field(default_factory=lambda: defaultdict(deque))
+    answering: dict = field(default_factory=dict)
+    acked_to: dict = field(default_factory=dict)
+
+
+@dataclass
+class Want:
+    ticket: int
+    why: str
+    since: float
+    limit_s: float
+    cell: int
+    cells: tuple
+    expect: str | None
+    admitted: bool = False
+
+
+class RecordCheck:
+    def __init__(self, events):
+        self.violations, self.counts = [], Counter()
+        self.shares = Shares()
+        self._sessions, self._tickets, self._owners = {}, {}, {}
+        self._links, self._wants = {}, {}
+        self._newest_epoch, self._leaders, self._primaries = defaultdict(int), {}, {}
+        self._waits, self._allowances, self._stopped_at = [], [], {}
+        for event in events:
+            self._t = event["t"]
+            if handler := getattr(self, f"_on_{event['event']}", None):
+                handler(event)
+        for phone in list(self._wants):
+            self._stop_wanting(phone)
+        self.shares.finish(self._t)
+        self.violations += [*judge_waits(self._waits, self._allowances), *self.shares.violations]
+        self.violations.sort(key=lambda violation: violation.t)
+        self.counts.update(sessions=len(self._owners), epochs=len(self._leaders))
+
+    def _broken(self, check, detail):
+        self.violations.append(Violation(check, self._t, detail))
+
+    def _on_start(self, event):
+        self._model_seed = event["model_seed"]
+
+    def _on_trouble(self, event):
+        self._broken("recovery", event["what"])
+
+    def _on_play(self, event):
+        self.counts["faults"] += 1
+
+    def _on_lag(self, event):
+        self.counts["phones_late_ms"] = max(self.counts["phones_late_ms"], round(event["late_s"] * 1000))
+
+    def _on_shares(self, event):
+        self.shares.apply(event)
+
+    def _on_fault(self, event):
+        if event["stops"]:
+            self._stopped_at[event["kind"]] = self._t
+        if event["kind"] == "restart_shaper":
+            self.shares.shaper_down(float("inf"))
+        # The phones' own view says who led. A cell between two primaries may be losing its next one.
+        for cell, primary in self._primaries.items():
+            if primary in event["servers"] or (primary is None and event["servers"]):
+                self._allowances.append(primary_fault(cell, self._t))
+
+    def _on_repair(self, event):
+        if event["stops"]:
+            self._allowances += [outage(cell, self._stopped_at[event["kind"]], self._t) for cell in self._primaries]
+        if event["kind"] == "restart_shaper":
+            self.shares.shaper_down(self._t + RESUME_S)
+
+    def _on_open(self, event):
+        self._links[event["link"]] = Link(event["server"], event["cell"])
+
+    def _on_close(self, event):
+        if event["reason"].startswith("by server: denied"):
+            self._broken("denied", f"phone {event['phone']}: {event['reason']}")
+
+    def _on_want(self, event):
+        phone, why = event["phone"], event["why"]
+        self._stop_wanting(phone)
+        self.counts[why] += 1
+        key = (phone, *event["request"])
+        if not event["expect"]:
+            if key not in self._sessions:
+                self._sessions[key] = Session(phone, reply(self._model_seed, *event["request"]))
+            self._tickets[phone, event["ticket"]] = self._sessions[key]
+        limit_s = ADMISSION_S if why in ("ask", "probe") else RESUME_S
+        self._wants[phone] = Want(
+            event["ticket"], why, self._t, limit_s, event["cell"], tuple(event["cells"]), event["expect"]
+        )
+
+    def _on_away(self, event):
+        self._stop_wanting(event["phone"])
+
+    def _on_relink(self, event):
+        """The phone dropped its own link, so what follows is a resume."""
+        if (want := self._wants.get(event["phone"])) and self._t <= want.since + want.limit_s:
+            want.limit_s = max(want.limit_s, self._t - want.since + RESUME_S)
+
+    def _on_gave_up(self, event):
+        phone, code = event["phone"], event["code"]
+        want = self._wants.get(phone)
+        if want and code != want.expect:
+            check = "lost" if code in ("position_not_saved", "unknown_session") and not want.expect else "error"
+            self._broken(check, f"phone {phone} ticket {want.ticket} ({want.why}) got {code}, not {want.expect}")
+        self._stop_wanting(phone)
+
+    def _on_send(self, event):
+        link, (tag, *fields) = self._links[event["link"]], event["message"]
+        self.counts["drafts"] += tag == DRAFT
+        if tag in (ASK, RESUME) and (session := self._tickets.get((event["phone"], fields[0]))):
+            self.counts["resumes"] += tag == RESUME
+            position = fields[2] if tag == RESUME else 0
+            link.unanswered[fields[0]].append(Request(position, session.held, self._newest_epoch[link.cell]))
+
+    def _on_recv(self, event):
+        phone, link, (tag, *fields) = event["phone"], self._links[event["link"]], event["message"]
+        if tag == STATUS:
+            self._status(link, *fields[:2])
+            return
+        ticket = fields[0]
+        who = f"phone {phone} ticket {ticket} on link {event['link']} to s{link.server}"
+        session = self._tickets.get((phone, ticket))
+        if tag in (REFUSE, ERROR):
+            self.counts["refusals"] += tag == REFUSE
+            self._take_request(link, ticket)
+        elif session is None:
+            self._broken("owner", f"{who} was served a session or position that is not its to have")
+        elif tag == ADMIT:
+            self._admit(who, link, ticket, session, fields[1])
+        elif tag == ACK:
+            self._ack(who, link, ticket, session, *fields[1:4])
+
+    def _status(self, link, epoch, serving):
+        if (epoch, serving) != (link.epoch, link.serving) and not link.serving:
+            # A server that is not serving ignores requests, so these will get no answer.
+            link.unanswered.clear()
+        link.epoch, link.serving = epoch, serving
+        if serving and self._leaders.setdefault((link.cell, epoch), link.server) != link.server:
+            self._broken("two_primaries", f"a second server, s{link.server}, serves epoch {epoch} of cell {link.cell}")
+        if epoch >= self._newest_epoch[link.cell]:
+            if serving:
+                self._newest_epoch[link.cell], self._primaries[link.cell] = epoch, link.server
+            elif self._primaries.get(link.cell) == link.server:
+                self._primaries[link.cell] = None
+
+    @staticmethod
+    def _take_request(link, ticket):
+        return link.unanswered[ticket].popleft() if link.unanswered[ticket] else None
+
+    def _admit(self, who, link, ticket, session, session_id):
+        if session.id not in (None, session_id) or self._owners.setdefault(session_id, session) is not session:
+            self._broken("session_id", f"{who} was given the id {session_id}")
+        session.id = session.id or session_id
+        request = link.answering[ticket] = self._take_request(link, ticket)
+        if request and link.epoch < request.newest_epoch:
+            self._broken("deposed", f"{who} was admitted in epoch {link.epoch}, after {request.newest_epoch} served")
+        want = self._wants.get(session.phone)
+        if want and want.ticket == ticket and want.cell == link.cell:
+            self.shares.admit(session.phone, link.cell, self._t)
+            if want.why == "ask" and not want.admitted:
+                self._progress(session.phone, want)
+            want.admitted = True
+
+    def _ack(self, who, link, ticket, session, position, tokens, finish):
+        self.counts["acks"] += 1
+        end, answer = position + len(tokens), session.answer
+        if tokens != answer[position:end] or end > len(answer):
+            self._broken("exact", f"{who} got {tokens[:8]} at {position}, not {answer[position : position + 8]}")
+        if finish != (0 if end < len(answer) else 1 if answer[-1] == END else 2):
+            self._broken("finish", f"{who} got finish {finish} at {end} of {len(answer)}")
+        if position > session.held:
+            self._broken("gap", f"{who} held {session.held} tokens and got position {position}")
+        is_answer = ticket in link.answering
+        if (request := link.answering.pop(ticket, None)) and end < request.held:
+            self._broken("lost", f"{who} had {request.held} tokens acknowledged, and then only {end} were saved")
+        if not is_answer and tokens and position < link.acked_to.get(ticket, 0):
+            self._broken("once", f"{who} had position {position} committed again, after {link.acked_to[ticket]}")
+        link.acked_to[ticket] = end
+        fresh = max(0, end - session.held) if position <= session.held else 0
+        session.held += fresh
+        self.counts["tokens"] += fresh
+        self.counts["end_tokens"] += bool(fresh and finish == 1)
+        want = self._wants.get(session.phone)
+        if want and want.ticket == ticket:
+            if finish or want.why == "read_back":
+                self._stop_wanting(session.phone)
+            elif fresh:
+                self._progress(session.phone, want)
+
+    def _progress(self, phone, want):
+        if self._t - want.since > PROGRESS_S:
+            who = f"phone {phone} ticket {want.ticket} ({want.why}, cells {list(want.cells)})"
+            self._waits.append(Wait(want.since, self._t, want.limit_s, want.cells, who))
+        want.since, want.limit_s = self._t, PROGRESS_S
+        if want.admitted:
+            want.cells = (want.cell,)
+
+    def _stop_wanting(self, phone):
+        if want := self._wants.pop(phone, None):
+            self._progress(phone, want)
+        self.shares.release(phone, self._t)

@@ -1,0 +1,67 @@
+"""The process that holds all the phones, so that their load does not delay the faults or the proxies."""
+
+import asyncio
+import gc
+import itertools
+import os
+import random
+import resource
+import time
+
+import aiohttp
+import uvloop
+
+from .phone import Phone
+from .record import Recorder
+from .rider import Rider
+from .target import END, reply
+
+TICK_S = 0.1
+
+
+def early_enders(model_seed):
+    """Requests whose replies hit the end token soon; chance alone gives one in 32,000 tokens."""
+    replies = ((seed, reply(model_seed, "last stop", seed, 40)) for seed in itertools.count())
+    found = (("last stop", seed, len(tokens)) for seed, tokens in replies if tokens[-1] == END and len(tokens) > 1)
+    return list(itertools.islice(found, 4))
+
+
+class Crowd:
+    def __init__(self, urls, cell_weights, seed, record):
+        self.urls, self.cell_weights, self.model_seed, self.record = urls, cell_weights, seed, record
+        self.early_enders = early_enders(seed)
+        self.radio_up, self.reading_back, self.recent_lag_s = True, False, 0.0
+        cells = [cell for cell, count in enumerate(cell_weights) for _ in range(count)]
+        self.riders = [Rider(Phone(n, cell, self, random.Random(f"{seed} {n}"))) for n, cell in enumerate(cells)]
+
+    async def run(self, radio_down, read_back):
+        parent = os.getppid()
+        connector = aiohttp.TCPConnector(limit=0)
+        async with aiohttp.ClientSession(connector=connector) as self.http, asyncio.TaskGroup() as self.tasks:
+            lives = [self.tasks.create_task(rider.live()) for rider in self.riders]
+            while not all(life.done() for life in lives):
+                if os.getppid() != parent:
+                    raise SystemExit("the driver has gone")
+                due = time.monotonic() + TICK_S
+                await asyncio.sleep(TICK_S)
+                self.recent_lag_s = time.monotonic() - due
+                if self.recent_lag_s > TICK_S:
+                    self.record("lag", late_s=round(self.recent_lag_s, 3))
+                self.radio_up, self.reading_back = not radio_down.is_set(), read_back.is_set()
+                for rider in self.riders:
+                    rider.phone.tick()
+            for rider in self.riders:
+                rider.phone.online = False
+                rider.phone.hang_up()
+
+
+def run_crowd(path, origin, urls, cell_weights, seed, radio_down, read_back):
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    # A full collection would show as a wait that the servers did not cause.
+    gc.set_threshold(50_000, 50, 1000)
+    record = Recorder(path, origin)
+    try:
+        uvloop.run(Crowd(urls, cell_weights, seed, record).run(radio_down, read_back))
+    finally:
+        record.close()

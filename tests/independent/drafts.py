@@ -1,0 +1,37 @@
+"""What a phone drafts: mostly an honest chain, and otherwise every awkward draft that the protocol allows."""
+
+from .target import END, VOCABULARY
+
+
+def drafts(rng, answer, held, length, agreement):
+    """Return the (position, tokens, follows) of the messages to send after an ack."""
+
+    def chain(start, count):
+        guesses = (answer[p] if p < len(answer) else 7 for p in range(start, start + count))
+        return [token if rng.random() < agreement else rng.randrange(VOCABULARY) for token in guesses]
+
+    length = max(1, min(length, 32))
+    honest = chain(held, length)
+    match rng.randrange(30):
+        case 0:
+            late = max(0, held - rng.randint(1, 8))
+            return [(late, chain(late, held - late + length), False)]
+        case 1:
+            # The right next tokens under the wrong position must not be committed twice or early.
+            return [(max(0, held + rng.choice([-2, -1, 1, 2])), honest, False)]
+        case 2:
+            return [(held + 3, chain(held + 3, length), rng.random() < 0.5)]
+        case 3:
+            honest[rng.randrange(length)] = rng.choice([END, VOCABULARY, 2**31 - 1])
+        case 4:
+            return [(held, chain(held, 64), False)]
+        case 5 | 6:
+            more = (held + length, chain(held + length, length), True)
+            return [(held, honest, False), more, more]
+        case 7 | 8:
+            return [(held, honest, False)] * 4
+        case 9:
+            return [(held, honest, False), (held, chain(held, length), False)]
+        case 10:
+            return []
+    return [(held, honest, False)]

@@ -1,0 +1,164 @@
+"""Real servers, shapers and etcd members, started from a fleet file and known only by their outside."""
+
+import asyncio
+import contextlib
+import itertools
+import secrets
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from .proxy import Wires
+
+DRAFTCELL = str(Path(sys.executable).with_name("draftcell"))
+START_S = 40
+
+
+class Process:
+    def __init__(self, name, command, folder):
+        self.name, self.command, self.folder = name, [str(word) for word in command], folder
+        self.data = folder / name
+        self._child = None
+
+    def start(self):
+        with (self.folder / f"{self.name}.log").open("ab") as log:
+            self._child = subprocess.Popen(self.command, cwd=self.folder, stdout=log, stderr=log)
+
+    def signal(self, number):
+        self._child.send_signal(number)
+
+    def kill(self):
+        if self._child:
+            self._child.kill()
+            self._child.wait()
+            self._child = None
+
+    def exit_code(self):
+        return self._child.poll() if self._child else None
+
+    def copy_data(self, to):
+        shutil.rmtree(to, ignore_errors=True)
+        self.signal(signal.SIGSTOP)
+        shutil.copytree(self.data, to)
+        self.signal(signal.SIGCONT)
+
+
+class Fleet:
+    def __init__(self, layout, seed, folder):
+        self.layout, self.seed, self.folder = layout, seed, folder
+        # A loopback address of its own keeps a dead server's port from going to another program.
+        self.host = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}.1"
+        self.wires = Wires()
+        self.servers, self.shapers, self.etcd = [], [], []
+        self._free = (port for port in range(24000, 25000) if self._is_free(port))
+        self._ports = [list(itertools.islice(self._free, 3)) for _ in range(layout.servers)]
+        self._etcd_urls = []
+        self.urls = [f"ws://{self.host}:{ports[0]}" for ports in self._ports]
+
+    @property
+    def processes(self):
+        return self.etcd + self.shapers + self.servers
+
+    async def start(self):
+        self._http = aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=0.5))
+        settings = {
+            "lend": len(self.layout.phones) > 1,
+            "servers": [
+                {"name": f"s{n}", "host": self.host, "port": phone, "peer_port": peer, "admin_port": admin}
+                for n, (phone, peer, admin) in enumerate(self._ports)
+            ],
+            "cells": [self._add_cell(cell) for cell in range(len(self.layout.phones))],
+            "model": {"seed": self.seed, "fixed_ms": 30.0, "per_sequence_ms": 0.0, "per_token_ms": 0.0},
+            "control": {"policy": self.layout.policy},
+        }
+        if self.layout.etcd:
+            self._add_etcd()
+            settings["records"] = {"etcd": self._etcd_urls}
+        (self.folder / "fleet.toml").write_bytes(msgspec.toml.encode(settings))
+        for n in range(self.layout.servers):
+            command = [DRAFTCELL, "serve", "--fleet", "fleet.toml", "--name", f"s{n}", "--data", f"s{n}"]
+            for peer, ports in enumerate(self._ports):
+                if peer != n:
+                    command += ["--via", f"s{peer}={self.host}:{await self.wires.lay(n, peer, self.host, ports[1])}"]
+            self.servers.append(Process(f"s{n}", command, self.folder))
+        for process in self.processes:
+            process.start()
+        if not await self.settle(START_S):
+            raise RuntimeError(f"the fleet did not start; see the logs in {self.folder}")
+
+    async def stop(self):
+        for shaper in self.shapers:
+            shaper.signal(signal.SIGTERM)
+        await asyncio.sleep(0.5)
+        for process in self.processes:
+            process.kill()
+        self.wires.close()
+        await self._http.close()
+
+    async def members(self):
+        """Each served cell's servers, the primary first. Used to aim faults, never to judge them."""
+        statuses = await asyncio.gather(*(self._json(f"http://{self.host}:{p[2]}/status") for p in self._ports))
+        serving = [cell for status in statuses for cell in status.get("cells", []) if cell["serving"]]
+        return {
+            cell["cell"]: [int(name[1:]) for name in (cell["primary"], *cell["standbys"])]
+            for cell in sorted(serving, key=lambda cell: cell["epoch"])
+        }
+
+    async def settle(self, within_s):
+        """Wait until every cell has a primary and two standbys."""
+        deadline = time.monotonic() + within_s
+        while time.monotonic() < deadline:
+            members = await self.members()
+            if len(members) == len(self.layout.phones) and all(len(each) >= 3 for each in members.values()):
+                return members
+            await asyncio.sleep(0.1)
+        return None
+
+    async def etcd_leader(self):
+        for member, url in zip(self.etcd, self._etcd_urls, strict=True):
+            status = await self._json(f"{url}/v3/maintenance/status", method="POST", json={})
+            if status and status.get("leader") == status["header"]["member_id"]:
+                return member
+        return self.etcd[0]
+
+    async def _json(self, url, method="GET", **options):
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with self._http.request(method, url, **options) as response:
+                return await response.json()
+        return {}
+
+    def _is_free(self, port):
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind((self.host, port))
+            return True
+        return False
+
+    def _address(self):
+        return f"{self.host}:{next(self._free)}"
+
+    def _add_cell(self, cell):
+        command = [DRAFTCELL, "shaper", "--fleet", "fleet.toml", "--cell", cell, "--listen", self._address()]
+        self.shapers.append(Process(f"shaper{cell}", [*command, "--history", f"shares{cell}.jsonl"], self.folder))
+        return {"id": cell, "home": f"s{cell}", "shaper": self._address()}
+
+    def _add_etcd(self):
+        peers = {f"etcd{n}": f"http://{self._address()}" for n in range(3)}
+        for name, peer in peers.items():
+            self._etcd_urls.append(f"http://{self._address()}")
+            flags = {
+                "name": name,
+                "data-dir": name,
+                "listen-peer-urls": peer,
+                "initial-advertise-peer-urls": peer,
+                "listen-client-urls": self._etcd_urls[-1],
+                "advertise-client-urls": self._etcd_urls[-1],
+                "initial-cluster": ",".join(f"{each}={url}" for each, url in peers.items()),
+            }
+            self.etcd.append(Process(name, ["etcd", *(f"--{k}={v}" for k, v in flags.items())], self.folder))

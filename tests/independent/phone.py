@@ -1,0 +1,237 @@
+"""A phone client written from the protocol page. It judges nothing: it only records."""
+
+import asyncio
+import itertools
+import time
+from dataclasses import dataclass, field
+
+import aiohttp
+from msgspec import msgpack
+
+from .drafts import drafts
+from .record import ACK, ADMIT, ALIVE, ASK, DRAFT, ERROR, HELLO, LEAVE, REFUSE, RESUME, STATUS
+
+DEAD_S = 2.5
+_link_ids = itertools.count()
+
+
+@dataclass(eq=False)
+class Session:
+    request: list
+    answer: list
+    id: bytes | None = None
+    held: int = 0
+    home: int | None = None
+
+
+@dataclass(eq=False)
+class Link:
+    server: int
+    socket: aiohttp.ClientWebSocketResponse
+    id: int = field(default_factory=lambda: next(_link_ids))
+    heard_at: float = field(default_factory=time.monotonic)
+    outbox: asyncio.Queue = field(default_factory=asyncio.Queue)
+    closed: bool = False
+
+
+class Phone:
+    def __init__(self, number, cell, crowd, rng):
+        self.number, self.cell, self.crowd, self.rng = number, cell, crowd, rng
+        self.keeps_spares = rng.random() < 0.7
+        self.agreement = rng.choice([0, 0.4, 0.6, 0.75, 0.9, 1])
+        self.pace_s = 1 / rng.uniform(5, 60)
+        self.online = True
+        self.links, self.dialling, self.dial_at = [], set(), {}
+        self.primary, self.epoch = None, 0
+        self.session, self.ticket, self.claim = None, 0, None
+        self.retry_at = None
+        self.sent_at = self.token_at = 0.0
+        self.answered, self.over = asyncio.Event(), asyncio.Event()
+        self.draft_timer = None
+
+    def note(self, event, **keys):
+        self.crowd.record(event, phone=self.number, **keys)
+
+    def attend(self, session, why, *, claim=None, expect=None, same_ticket=False):
+        """Ask for a session or resume it, and go on doing so on each new primary."""
+        self.ticket += not same_ticket
+        self.session, self.claim, self.token_at = session, claim, time.monotonic()
+        self.answered.clear()
+        self.over.clear()
+        cells = sorted({self.cell, session.home} - {None})
+        self.note(
+            "want", why=why, ticket=self.ticket, request=session.request, cell=self.cell, cells=cells, expect=expect
+        )
+        self.request()
+
+    def look_away(self, leave):
+        self.note("away")
+        self.session = None
+        if leave and self.primary:
+            self.send(self.primary, [LEAVE])
+
+    def request(self):
+        if not (self.primary and self.session):
+            return
+        session, rng = self.session, self.rng
+        moving = session.home not in (None, self.cell)
+        if session.id is None or (self.claim is None and not moving and rng.random() < 0.1):
+            message = [ASK, self.ticket, session.request]
+        else:
+            position = self.claim
+            if position is None:
+                position = session.held if rng.random() < 0.5 else rng.randint(0, session.held)
+            waited_ms = int((time.monotonic() - self.token_at) * 1000)
+            message = [RESUME, self.ticket, session.id, position, waited_ms, session.home if moving else None]
+        self.retry_at = time.monotonic() + 3
+        self.send(self.primary, message)
+        if rng.random() < 0.1:
+            self.send(self.primary, message)
+        if rng.random() < 0.3:
+            # One of these may be a deposed primary, which must not answer.
+            for link in self.links:
+                if link.server != self.primary.server:
+                    self.send(link, message)
+
+    def send(self, link, message):
+        self.note("send", link=link.id, message=message)
+        link.outbox.put_nowait(msgpack.encode(message))
+        if link is self.primary:
+            self.sent_at = time.monotonic()
+
+    def tick(self):
+        now = time.monotonic()
+        for link in list(self.links):
+            if now - link.heard_at > DEAD_S + self.crowd.recent_lag_s or not self.crowd.radio_up:
+                self.close(link, "silent" if self.crowd.radio_up else "no radio")
+        if self.online and self.crowd.radio_up and (self.keeps_spares or not self.primary):
+            linked = self.dialling | {link.server for link in self.links}
+            for server in range(len(self.crowd.urls)):
+                if server not in linked and now >= self.dial_at.get(server, 0):
+                    self.dial(server)
+        if self.session and self.primary:
+            if self.retry_at and now >= self.retry_at:
+                self.request()
+            elif now - self.sent_at > 2:
+                self.send(self.primary, [ALIVE])
+
+    def dial(self, server):
+        self.dialling.add(server)
+        self.crowd.tasks.create_task(self._run_link(server, self.cell))
+
+    def hang_up(self):
+        for link in list(self.links):
+            self.close(link, "hung up")
+
+    def replace_primary_link(self):
+        """Move to a second link to the same server, while drafts are still repeated on the first."""
+        old = self.primary
+        if old and sum(link.server == old.server for link in self.links) == 1:
+            self.primary = None
+            self.dial(old.server)
+            asyncio.get_running_loop().call_later(1, self.close, old, "replaced")
+
+    def close(self, link, reason):
+        if link.closed:
+            return
+        link.closed = True
+        self.note("close", link=link.id, reason=reason)
+        self.links.remove(link)
+        link.outbox.put_nowait(None)
+        self.dial_at[link.server] = time.monotonic() + self.rng.uniform(0.3, 0.5)
+        if link is self.primary:
+            self.primary = None
+
+    async def _run_link(self, server, cell):
+        try:
+            async with asyncio.timeout(DEAD_S):
+                socket = await self.crowd.http.ws_connect(self.crowd.urls[server])
+        except (aiohttp.ClientError, OSError):
+            self.dial_at[server] = time.monotonic() + self.rng.uniform(0.3, 0.5 if not self.primary else 2)
+            return
+        finally:
+            self.dialling.discard(server)
+        link = Link(server, socket)
+        self.links.append(link)
+        self.note("open", link=link.id, server=server, cell=cell)
+        self.crowd.tasks.create_task(self._write(link))
+        if cell != self.cell or not self.online:
+            self.close(link, "hung up")
+            return
+        self.send(link, [HELLO, 1, cell, str(self.number), 1])
+        while (frame := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
+            if not link.closed:
+                self._receive(link, msgpack.decode(frame.data))
+        self.close(link, f"by server: {frame.extra or ''}")
+
+    async def _write(self, link):
+        try:
+            while (data := await link.outbox.get()) is not None:
+                await link.socket.send_bytes(data)
+        except (aiohttp.ClientError, OSError):
+            self.close(link, "write failed")
+        await link.socket.close()
+
+    def _receive(self, link, message):
+        link.heard_at = time.monotonic()
+        self.note("recv", link=link.id, message=message)
+        tag, *fields = message
+        if tag == STATUS:
+            self._status(link, *fields[:2])
+            return
+        if not self.session or fields[0] != self.ticket:
+            return
+        if tag == ADMIT:
+            self.session.id, self.session.home = fields[1], self.cell
+            if link is self.primary:
+                self.retry_at = None
+        elif tag == ACK:
+            self._ack(link, *fields[1:6])
+        elif tag == REFUSE and link is self.primary:
+            self.retry_at = time.monotonic() + fields[1] / 1000
+        elif tag == ERROR and link is self.primary:
+            self.note("gave_up", ticket=self.ticket, code=fields[1])
+            self.answered.set()
+            self._end()
+
+    def _status(self, link, epoch, serving):
+        if serving and (not self.primary or epoch > self.epoch):
+            self.primary, self.epoch = link, epoch
+            self.request()
+        elif not serving and link is self.primary:
+            self.primary = None
+        elif self.primary and not self.keeps_spares and link is not self.primary and not serving:
+            self.close(link, "no spares")
+
+    def _ack(self, link, position, tokens, finish, stamp, order):
+        session = self.session
+        if position > session.held:
+            self.request()
+            return
+        if position + len(tokens) > session.held:
+            session.held, self.token_at = position + len(tokens), time.monotonic()
+        self.answered.set()
+        if finish:
+            self._end()
+            return
+        if self.draft_timer:
+            self.draft_timer.cancel()
+        send_at, _, send_max, _ = order
+        if link is self.primary and (send_at or self.rng.random() < 0.1):
+            delay_s = min(send_at * self.pace_s, self.rng.uniform(0, 0.15))
+            length = self.rng.randint(min(send_at, send_max), send_max)
+            loop = asyncio.get_running_loop()
+            self.draft_timer = loop.call_later(delay_s, self._draft, session, length, stamp, int(delay_s * 1000))
+
+    def _draft(self, session, length, stamp, held_ms):
+        if session is not self.session or not self.primary:
+            return
+        twins = sum(link.server == self.primary.server for link in self.links) > 1
+        links = self.links if twins or self.rng.random() < 0.03 else [self.primary]
+        for position, tokens, follows in drafts(self.rng, session.answer, session.held, length, self.agreement):
+            for link in links:
+                self.send(link, [DRAFT, position, tokens, follows, stamp, held_ms, int(self.pace_s * 1e6)])
+
+    def _end(self):
+        self.session = None
+        self.over.set()

@@ -1,0 +1,77 @@
+"""One run: start a fleet and a crowd, play faults from a seed, cut the power, read every session back."""
+
+import asyncio
+import multiprocessing
+import random
+import time
+from dataclasses import dataclass
+
+from .crowd import run_crowd
+from .faults import Faults
+from .fleet import Fleet
+from .record import Recorder, read, write
+
+READ_BACK_S = 90
+
+
+@dataclass(frozen=True)
+class Layout:
+    servers: int
+    phones: tuple[int, ...]
+    etcd: bool
+    policy: str = "flow"
+
+
+async def run(layout, seed, for_s, folder, only=()):
+    """Return the merged record, which is also left in the folder."""
+    origin, rng = time.time(), random.Random(seed)
+    record = Recorder(folder / "driver.jsonl", origin)
+    record("start", model_seed=seed, origin=origin)
+    spawn = multiprocessing.get_context("spawn")
+    radio_down, read_back = spawn.Event(), spawn.Event()
+    fleet = Fleet(layout, seed, folder)
+    arguments = (folder / "phones.jsonl", origin, fleet.urls, layout.phones, seed, radio_down, read_back)
+    crowd = spawn.Process(target=run_crowd, args=arguments, daemon=True)
+    try:
+        await fleet.start()
+        crowd.start()
+        await asyncio.sleep(5)
+        await _play(Faults(fleet, rng, record, radio_down), for_s, only)
+        read_back.set()
+        await asyncio.to_thread(crowd.join, READ_BACK_S)
+        if crowd.exitcode != 0:
+            raise RuntimeError(f"the phones did not finish; see {folder}")
+    finally:
+        if crowd.is_alive():
+            crowd.kill()
+        await fleet.stop()
+        record.close()
+    return _merge(folder, origin)
+
+
+async def _play(faults, for_s, only):
+    end, hand = time.monotonic() + for_s, []
+    while time.monotonic() < end:
+        if not hand:
+            hand = list(only or faults.deck())
+            faults.rng.shuffle(hand)
+        if not await faults.play(hand.pop()):
+            return
+        # A restarted server takes a moment to be seen as gone and back.
+        await faults.wait(1, 3)
+    # What is read back has then come from the disks, and not from memory.
+    await faults.play("power_cut_bad_disk")
+    await faults.settle()
+    await asyncio.sleep(3)
+
+
+def _merge(folder, origin):
+    parts = [folder / "driver.jsonl", folder / "phones.jsonl"]
+    events = [event for part in parts for event in read(part)]
+    for part in folder.glob("shares*.jsonl"):
+        events += [event | {"t": round(event["t"] - origin, 6)} for event in read(part)]
+    events.sort(key=lambda event: event["t"])
+    write(folder / "record.jsonl", events)
+    for part in parts:
+        part.unlink()
+    return events

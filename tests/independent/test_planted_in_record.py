@@ -1,0 +1,124 @@
+"""Each check of a phone record finds a violation planted in a record that otherwise holds."""
+
+import pytest
+from independent.check_record import RecordCheck
+from independent.record import ACK, ADMIT, ASK, ERROR, RESUME, STATUS
+from independent.target import reply
+
+REQUEST = ["Next train to Harrow?", 2, 5]
+TOKENS = [1102, 31688, 21140, 31551, 12641]
+
+
+def event(t, name, **keys):
+    return {"t": t, "event": name, "phone": 0, **keys}
+
+
+def send(t, link, *message):
+    return event(t, "send", link=link, message=list(message))
+
+
+def recv(t, link, *message):
+    return event(t, "recv", link=link, message=list(message))
+
+
+def ack(t, link, start, end, finish=0, ticket=1):
+    return recv(t, link, ACK, ticket, start, TOKENS[start:end], finish, 0, [0, 0, 0, 0])
+
+
+def want(t, why, ticket, expect=None, request=REQUEST):
+    return event(t, "want", why=why, ticket=ticket, request=request, cell=0, cells=[0], expect=expect)
+
+
+def fault(t, servers, name="fault", stops=False):
+    return event(t, name, kind="kill", servers=servers, stops=stops)
+
+
+def shares(t, epoch, table):
+    return event(t, "shares", cell=0, epoch=epoch, set=table)
+
+
+def good():
+    """One reply through a failover, then read back, then a resume that must fail."""
+    return {
+        "start": event(0, "start", model_seed=1),
+        "open": event(0, "open", link=0, server=0, cell=0),
+        "spare": event(0, "open", link=1, server=1, cell=0),
+        "status": recv(0, 0, STATUS, 1, True, [], 0),
+        "want": want(0, "ask", 1),
+        "ask": send(0, 0, ASK, 1, REQUEST),
+        "shares": shares(0.1, 1, {"0": 0.001, "1": 0.999}),
+        "admit": recv(0.1, 0, ADMIT, 1, "id"),
+        "empty": ack(0.1, 0, 0, 0),
+        "first": ack(1, 0, 0, 2),
+        "second": ack(2.9, 0, 2, 3),
+        "fault": fault(3, [0]),
+        "takeover": recv(4, 1, STATUS, 2, True, [], 0),
+        "new shares": shares(4, 2, {}),
+        "resume": send(4.1, 1, RESUME, 1, "id", 1),
+        "readmit": recv(4.2, 1, ADMIT, 1, "id"),
+        "saved": ack(4.2, 1, 1, 3),
+        "last": ack(7.9, 1, 3, 5, finish=2),
+        "want back": want(20, "read_back", 2),
+        "read back": send(20, 1, RESUME, 2, "id", 0),
+        "admit back": recv(20, 1, ADMIT, 2, "id"),
+        "stored": ack(20, 1, 0, 5, finish=2, ticket=2),
+        "probe": want(21, "probe", 3, expect="unknown_session"),
+        "error": recv(21, 1, ERROR, 3, "unknown_session", ""),
+        "gave up": event(21, "gave_up", ticket=3, code="unknown_session"),
+    }
+
+
+def found(changes):
+    events = sorted(filter(None, (good() | changes).values()), key=lambda each: each["t"])
+    return {violation.check for violation in RecordCheck(events).violations}
+
+
+def test_the_target_gives_the_documented_reply():
+    assert reply(1, *REQUEST) == TOKENS
+
+
+def test_the_good_record_holds():
+    assert found({}) == set()
+
+
+PLANTED = {
+    "a wrong token": ("exact", {"first": recv(1, 0, ACK, 1, 0, [1102, 5], 0, 0, [])}),
+    "a token after the end": ("exact", {"stored": recv(20, 1, ACK, 2, 0, [*TOKENS, 9], 2, 0, [])}),
+    "the wrong finish": ("finish", {"last": ack(7.9, 1, 3, 5, finish=1)}),
+    "no finish": ("finish", {"stored": ack(20, 1, 0, 5, ticket=2)}),
+    "a gap": ("gap", {"early": ack(0.5, 1, 1, 2)}),
+    "a takeover that forgot a token": ("lost", {"saved": ack(4.2, 1, 1, 2)}),
+    "a short read-back": ("lost", {"stored": ack(20, 1, 0, 4, ticket=2)}),
+    "a forgotten session": ("lost", {"stored": event(20, "gave_up", ticket=2, code="unknown_session")}),
+    "a position committed twice": ("once", {"second": ack(2.9, 0, 1, 3)}),
+    "a changed id": ("session_id", {"readmit": recv(4.2, 1, ADMIT, 1, "other")}),
+    "one id for two requests": (
+        "session_id",
+        {"a": want(22, "ask", 4, request=["", 3, 5]), "b": recv(22, 1, ADMIT, 4, "id")},
+    ),
+    "two primaries in an epoch": ("two_primaries", {"takeover": recv(4, 1, STATUS, 1, True, [], 0)}),
+    "a deposed primary answers": ("deposed", {"a": send(5, 0, RESUME, 1, "id", 3), "b": recv(5, 0, ADMIT, 1, "id")}),
+    "another's session is served": ("owner", {"error": recv(21, 1, ADMIT, 3, "theirs")}),
+    "the wrong error": ("error", {"gave up": event(21, "gave_up", ticket=3, code="replaced")}),
+    "a denial": ("denied", {"a": event(9, "close", link=0, reason="by server: denied: no such cell")}),
+    "a slow token": ("progress", {"first": ack(2.2, 0, 0, 2)}),
+    "a standby's fault earns nothing": ("progress", {"fault": fault(3, [1])}),
+    "a wait that was too long before the fault": ("progress", {"second": ack(1, 0, 2, 3), "fault": fault(3.1, [0])}),
+    "a slow resume": ("resume", {"last": ack(8.1, 1, 3, 5, finish=2)}),
+    "a reply that never goes on": ("resume", {"last": None}),
+    "a slow resume after a power cut": (
+        "resume",
+        {"fault": fault(3, [0, 1], stops=True), "a": fault(5, [], "repair", True), "last": ack(10.1, 1, 3, 5, 2)},
+    ),
+    "a read-back with no answer": ("resume", {"stored": None, "probe": None, "gave up": event(26, "away")}),
+    "shares beyond capacity": ("capacity", {"new shares": shares(4, 2, {"2": 0.001})}),
+    "a share under the floor": ("floor", {"new shares": shares(4, 2, {"0": 0.0009})}),
+    "a whole table without the phone": ("floor", {"new shares": shares(4, 2, {}) | {"whole": True}}),
+    "shares from an old epoch": ("share_epoch", {"a": shares(5, 1, {})}),
+    "a server that exits": ("recovery", {"a": event(9, "trouble", what="s0 exited by itself")}),
+}
+
+
+@pytest.mark.parametrize(("check", "changes"), PLANTED.values(), ids=PLANTED)
+def test_a_planted_violation_is_found(check, changes):
+    assert found(changes) == {check}
