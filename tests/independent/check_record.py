@@ -80,6 +80,10 @@ class RecordCheck:
     def _on_trouble(self, event):
         self._broken("recovery", event["what"])
 
+    def _on_limit(self, event):
+        if not event["reason"] or not event["reason"].startswith(event["prefix"]):
+            self._broken("limit", f"a phone's {event['name']} was answered with the close reason {event['reason']!r}")
+
     def _on_play(self, event):
         self.counts["faults"] += 1
 

@@ -7,7 +7,11 @@ import signal
 import time
 from functools import partial
 
+from .limits import break_limits
+
 SETTLE_S = 20
+# A primary reads its record every 5 s.
+REWRITE_S = 6.5
 
 
 class Faults:
@@ -34,7 +38,8 @@ class Faults:
             deck[f"{name}_standby"] = lambda fault=fault: fault(self.standbys[0])
         others = [self.power_cut, self.power_cut_bad_disk, self.power_cut_one_stays_down, self.two_at_once]
         others += [self.during_catch_up, self.pause_in_turn, self.stale_standby, self.cut_one_wire]
-        others += [self.rolling_restart, self.drop_phones, self.restart_shaper]
+        others += [self.rolling_restart, self.drop_phones, self.restart_shaper, self.rude_phones]
+        others += [self.delete_record, self.roll_back_record]
         others += [self.etcd_down, self.etcd_down_and_crash, self.etcd_leader_and_primary] if self.fleet.etcd else []
         return deck | {fault.__name__: fault for fault in others}
 
@@ -231,3 +236,22 @@ class Faults:
             leader.kill()
             await self.crash(self.primary)
             leader.start()
+
+    async def rude_phones(self):
+        await break_limits(self.fleet.urls[self.primary], self.cell, self.record)
+
+    async def delete_record(self):
+        with self.fault("delete_record"):
+            await self.fleet.records.delete()
+            await asyncio.sleep(REWRITE_S)
+        await self.play("kill_primary")
+
+    async def roll_back_record(self):
+        copy = await self.fleet.records.copy()
+        await self.crash(self.primary, outage=partial(self.wait, 0.5, 1))
+        await self.wait(1, 2)
+        await self.settle()
+        with self.fault("roll_back_record"):
+            await self.fleet.records.restore(copy)
+            await asyncio.sleep(REWRITE_S)
+        await self.play("kill_primary")

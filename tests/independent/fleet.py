@@ -15,6 +15,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from .cell_records import EtcdRecords, SqliteRecords
 from .proxy import Wires
 
 DRAFTCELL = str(Path(sys.executable).with_name("draftcell"))
@@ -65,6 +66,12 @@ class Fleet:
     @property
     def processes(self):
         return self.etcd + self.shapers + self.servers
+
+    @property
+    def records(self):
+        if self.etcd:
+            return EtcdRecords(self._http, self._etcd_urls[0])
+        return SqliteRecords(self.folder / "records.sqlite")
 
     async def start(self):
         self._http = aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=0.5))

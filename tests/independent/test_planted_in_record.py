@@ -115,6 +115,7 @@ PLANTED = {
     "a share under the floor": ("floor", {"new shares": shares(4, 2, {"0": 0.0009})}),
     "a whole table without the phone": ("floor", {"new shares": shares(4, 2, {}) | {"whole": True}}),
     "shares from an old epoch": ("share_epoch", {"a": shares(5, 1, {})}),
+    "a limit that is not kept": ("limit", {"a": event(9, "limit", name="long draft", prefix="", reason=None)}),
     "a server that exits": ("recovery", {"a": event(9, "trouble", what="s0 exited by itself")}),
 }
 

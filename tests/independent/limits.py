@@ -1,0 +1,57 @@
+"""Phones that break the protocol page's limits. Each must lose its own link, and be told why."""
+
+import asyncio
+import contextlib
+
+import aiohttp
+from msgspec import msgpack
+
+from .record import ALIVE, ASK, DRAFT, HELLO
+
+CLOSE_WITHIN_S = 5
+
+
+def misdeeds(cell):
+    """What each sends, and how the close reason must start."""
+    hello = [HELLO, 1, cell, "rude", 1]
+    after_hello = {
+        "text frame": "hello",
+        "not MessagePack": b"\xc1",
+        "unknown tag": [9],
+        "float seed": [ASK, 1, ["Hi", 2.0, 5]],
+        "no tokens": [ASK, 1, ["Hi", 2, 0]],
+        "too many tokens": [ASK, 1, ["Hi", 2, 8193]],
+        "long draft": [DRAFT, 0, [1] * 65, False, 0, 0, 0],
+        "negative position": [DRAFT, -1, [1], False, 0, 0, 0],
+        "large message": [DRAFT, 0, [1], False, 0, 0, 0, bytes(20480)],
+    }
+    return {
+        "no Hello": ([[ALIVE]], ""),
+        "wrong version": ([[HELLO, 2, cell, "rude", 1]], "denied: "),
+        "wrong cell": ([[HELLO, 1, 999, "rude", 1]], "denied: "),
+        "wrong tokenizer": ([[HELLO, 1, cell, "rude", 2]], "denied: "),
+        "too fast": ([hello, *[[ALIVE]] * 800], ""),
+    } | {name: ([hello, message], "") for name, message in after_hello.items()}
+
+
+async def close_reason(http, url, messages):
+    """Return the reason for which the server closed the link, or None if it kept it open."""
+    async with http.ws_connect(url) as socket:
+        with contextlib.suppress(ConnectionError):
+            for message in messages:
+                if isinstance(message, str):
+                    await socket.send_str(message)
+                else:
+                    await socket.send_bytes(message if isinstance(message, bytes) else msgpack.encode(message))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CLOSE_WITHIN_S):
+                while (frame := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
+                    pass
+                return frame.extra or ""
+    return None
+
+
+async def break_limits(url, cell, record):
+    async with aiohttp.ClientSession() as http:
+        for name, (messages, prefix) in misdeeds(cell).items():
+            record("limit", name=name, prefix=prefix, reason=await close_reason(http, url, messages))
