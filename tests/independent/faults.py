@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 from functools import partial
+from pathlib import Path
 
 from .limits import break_limits
 
@@ -88,7 +89,7 @@ class Faults:
             shutil.rmtree(data)
         if how == "rollback":
             (self.fleet.folder / "old-copy").rename(data)
-        for path in sorted(data.iterdir()) if how == "corrupt" else ():
+        for path in sorted(filter(Path.is_file, data.iterdir())) if how == "corrupt" else ():
             content = bytearray(path.read_bytes())
             for _ in range(self.rng.choice([3, 30, 300]) if content else 0):
                 content[self.rng.randrange(len(content))] ^= 1 << self.rng.randrange(8)
