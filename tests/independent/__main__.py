@@ -57,6 +57,7 @@ def faults(
     seed = secrets.randbelow(10**6) if seed is None else seed
     folder = out.resolve() / f"{layout}-{seed}"
     folder.mkdir(parents=True)
+    print(f"Playing faults for {seconds} s in {folder}", flush=True)
     events = asyncio.run(run(dataclasses.replace(LAYOUTS[layout], policy=policy), seed, seconds, folder, only))
     return verdict(f"{layout}, seed {seed}, {folder}", RecordCheck(events))
 

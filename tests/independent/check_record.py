@@ -82,7 +82,7 @@ class RecordCheck:
 
     def _on_limit(self, event):
         if not event["reason"] or not event["reason"].startswith(event["prefix"]):
-            self._broken("limit", f"a phone's {event['name']} was answered with the close reason {event['reason']!r}")
+            self._broken("limit", f"a phone's {event['name']} was answered with {event['reason']!r}")
 
     def _on_play(self, event):
         self.counts["faults"] += 1

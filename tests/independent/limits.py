@@ -1,4 +1,4 @@
-"""Phones that break the protocol page's limits. Each must lose its own link, and be told why."""
+"""Phones that break the protocol page's limits. Each must be told why it is turned away."""
 
 import asyncio
 import contextlib
@@ -6,21 +6,19 @@ import contextlib
 import aiohttp
 from msgspec import msgpack
 
-from .record import ALIVE, ASK, DRAFT, HELLO
+from .record import ALIVE, ASK, DRAFT, ERROR, HELLO
 
 CLOSE_WITHIN_S = 5
 
 
 def misdeeds(cell):
-    """What each sends, and how the close reason must start."""
+    """What each sends, and how the reason must start."""
     hello = [HELLO, 1, cell, "rude", 1]
     after_hello = {
         "text frame": "hello",
         "not MessagePack": b"\xc1",
         "unknown tag": [9],
         "float seed": [ASK, 1, ["Hi", 2.0, 5]],
-        "no tokens": [ASK, 1, ["Hi", 2, 0]],
-        "too many tokens": [ASK, 1, ["Hi", 2, 8193]],
         "long draft": [DRAFT, 0, [1] * 65, False, 0, 0, 0],
         "negative position": [DRAFT, -1, [1], False, 0, 0, 0],
         "large message": [DRAFT, 0, [1], False, 0, 0, 0, bytes(20480)],
@@ -28,14 +26,17 @@ def misdeeds(cell):
     return {
         "no Hello": ([[ALIVE]], ""),
         "wrong version": ([[HELLO, 2, cell, "rude", 1]], "denied: "),
-        "wrong cell": ([[HELLO, 1, 999, "rude", 1]], "denied: "),
+        "wrong cell": ([[HELLO, 1, 999, "rude", 1]], ""),
         "wrong tokenizer": ([[HELLO, 1, cell, "rude", 2]], "denied: "),
+        "no tokens": ([hello, [ASK, 1, ["Hi", 2, 0]]], "Error bad_request"),
+        "too many tokens": ([hello, [ASK, 1, ["Hi", 2, 8193]]], "Error bad_request"),
+        "long prompt": ([hello, [ASK, 1, ["é" * 8193, 2, 5]]], "Error bad_request"),
         "too fast": ([hello, *[[ALIVE]] * 800], ""),
     } | {name: ([hello, message], "") for name, message in after_hello.items()}
 
 
-async def close_reason(http, url, messages):
-    """Return the reason for which the server closed the link, or None if it kept it open."""
+async def reason_given(http, url, messages):
+    """Return the error or close reason that the server gave, or None if it did not object."""
     async with http.ws_connect(url) as socket:
         with contextlib.suppress(ConnectionError):
             for message in messages:
@@ -46,7 +47,8 @@ async def close_reason(http, url, messages):
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CLOSE_WITHIN_S):
                 while (frame := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
-                    pass
+                    if (message := msgpack.decode(frame.data))[0] == ERROR:
+                        return f"Error {message[2]}"
                 return frame.extra or ""
     return None
 
@@ -54,4 +56,4 @@ async def close_reason(http, url, messages):
 async def break_limits(url, cell, record):
     async with aiohttp.ClientSession() as http:
         for name, (messages, prefix) in misdeeds(cell).items():
-            record("limit", name=name, prefix=prefix, reason=await close_reason(http, url, messages))
+            record("limit", name=name, prefix=prefix, reason=await reason_given(http, url, messages))

@@ -9,7 +9,7 @@ REQUEST = ["Next train to Harrow?", 2, 5]
 TOKENS = [1102, 31688, 21140, 31551, 12641]
 
 
-def event(t, name, **keys):
+def event(t, name, /, **keys):
     return {"t": t, "event": name, "phone": 0, **keys}
 
 
