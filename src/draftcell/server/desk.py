@@ -6,8 +6,9 @@ from draftcell.control.base import Controller, Outcome, Room
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job, Verdict, Verifier
 from draftcell.protocol.limits import SEAT_KEPT_S
-from draftcell.protocol.phone import Ack, Admit, Draft, Finish, Order, stamp
+from draftcell.protocol.phone import Admit, Draft, Order, stamp
 from draftcell.replication.primary import Primary
+from draftcell.server.acks import Acks
 from draftcell.server.metrics.meter import CellMeter
 from draftcell.server.outbox import Outbox
 from draftcell.server.seats import Seat, Seats
@@ -37,6 +38,7 @@ class Desk:
         self.running = 0  # sessions
         self.meter = meter
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
+        self._acks = Acks(outbox)
         self._table = table
         self._verifier = verifier
 
@@ -55,13 +57,12 @@ class Desk:
             self.meter.started(seat.number, now, len(session.tokens))
             remaining = session.head.request.max_tokens - len(session.tokens)
             order = self.controller.start(seat.number, now, remaining, waited_s)
-        tokens = session.tokens[seat.sent :].tolist()
         self.outbox.post(caller, Admit(seat.ticket, session.id))
-        self.outbox.post(caller, Ack(seat.ticket, seat.sent, tokens, session.finish, stamp(now), order))
-        seat.sent = len(session.tokens)
+        self._acks.write(seat, order, now, stamp(now))
 
     def stop(self, seat: Seat, now: float) -> None:
         seat.job = None
+        self._acks.forget(seat)
         if seat.running:
             seat.running = False
             self.running -= 1
@@ -98,7 +99,7 @@ class Desk:
 
     def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict]) -> None:
         """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""
-        outcomes, gains, empty = [], [], turns[len(verdicts) :]
+        outcomes, gained, finished, empty = [], [], [], turns[len(verdicts) :]
         clock, pieces = self._table.clock, self.outbox.pieces
         for (seat, job), verdict in zip(turns, verdicts, strict=False):
             session, tokens = seat.session, verdict.tokens
@@ -114,13 +115,16 @@ class Desk:
             session.finish, session.touched = verdict.finish, clock
             pieces.append(session.piece(job.position))
             seat.chain.committed(tokens)
-            seat.sent += len(tokens)
-            remaining = 0 if verdict.finish else job.request.max_tokens - seat.sent
+            remaining = 0 if verdict.finish else job.request.max_tokens - len(session.tokens)
             outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), len(seat.chain.held), remaining))
-            gains.append((seat, job, verdict))
+            gained.append(seat)
+            if verdict.finish:
+                finished.append((seat, session))
         if outcomes:
             self.outbox.afterwards.append(partial(self.meter.acknowledged, now, outcomes))
-            self._acknowledge(now, gains, self.controller.verified(now, outcomes))
+            self._acks.gained(gained, self.controller.verified(now, outcomes), now)
+        for seat, session in finished:
+            self._finish(seat, session, now)
         if empty:
             self._give_back(now, empty)
 
@@ -128,25 +132,17 @@ class Desk:
         """Start the write that releases the acks, and any orders that do not wait for one."""
         for number, order in self.controller.orders(now):
             seat = self.seats.by_number[number]
-            if seat.running and seat.caller is not None:
-                self.outbox.messages.append(
-                    (seat.caller, Ack(seat.ticket, seat.sent, [], Finish.NOT_YET, stamp(now), order))
-                )
+            if seat.running:
+                self._acks.write(seat, order, now, stamp(now))
+        self._acks.write_due(now)
         self.outbox.flush()
 
-    def _acknowledge(self, now: float, gains: list[tuple[Seat, Job, Verdict]], orders: list[Order]) -> None:
-        messages, at = self.outbox.messages, stamp(now)
-        for (seat, job, verdict), order in zip(gains, orders, strict=True):
-            if seat.caller is not None:
-                messages.append(
-                    (seat.caller, Ack(seat.ticket, job.position, verdict.tokens, verdict.finish, at, order))
-                )
-            if verdict.finish:
-                self.meter.finished(seat.number, now, verdict.finish, seat.sent)
-                self.stop(seat, now)
-                # The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long.
-                seat.until = self.seats.served_s + SEAT_KEPT_S
-                self._verifier.forget(job.session)
+    def _finish(self, seat: Seat, session: Session, now: float) -> None:
+        self.meter.finished(seat.number, now, session.finish, len(session.tokens))
+        self.stop(seat, now)
+        # The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long.
+        seat.until = self.seats.served_s + SEAT_KEPT_S
+        self._verifier.forget(session.id)
 
     def _give_back(self, now: float, turns: list[Turn]) -> None:
         seats = [seat for seat, job in turns if seat.job is job]

@@ -17,6 +17,7 @@ class Seat:
     __slots__ = (
         "caller",
         "chain",
+        "gather_until",
         "job",
         "lost_at",
         "number",
@@ -39,6 +40,7 @@ class Seat:
         self.lost_at: float | None = None  # since when its phone is expected back
         self.ticket = 0
         self.sent = 0  # the position up to which acks have been written for this ticket
+        self.gather_until = 0.0  # before this, an ack with no order waits for more tokens
         self.running = False  # the controller is giving it turns
         self.chain = Chain()
         self.job: Job | None = None  # its sequence in a batch
