@@ -19,6 +19,8 @@ from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Clock, Network
 from draftcell.protocol.phone import Finish, Request
 
+SHOWN_DRAFT_TOKENS = 8  # a quiet cell orders no drafts, and a reader who wants them would see none
+
 _system_tls = cache(phone_tls)  # reading the system's authorities takes tens of milliseconds
 
 
@@ -65,6 +67,7 @@ class Reply(Listener):
     async def updates(self, *, drafts: bool = True) -> AsyncIterator[Update]:
         """Every change to the final text or the draft. Changes that the reader was too slow for come as one."""
         session, self._drafts_wanted = self._session, drafts
+        session.chain.least_ahead = SHOWN_DRAFT_TOKENS if drafts else 0
         draft: list[int] = []
         while True:
             if self._read < len(session.tokens) or (drafts and draft != session.chain.tokens):

@@ -36,6 +36,7 @@ class Chain:
     ) -> None:
         self.tokens: list[int] = []
         self.links = links
+        self.least_ahead = 0  # drafted whatever the order, for an app that shows drafts
         self._clock = clock
         self._drafter = drafter
         self._pace = pace
@@ -68,7 +69,7 @@ class Chain:
         self._stamp, self._acked_at, self._step = ack.stamp, self._clock.time(), order.step
         self._send_max = min(origin + min(order.send_max, MAX_DRAFT_TOKENS), self._request.max_tokens)
         self._send_at = min(origin + order.send_at, self._send_max) if order.send_at > 0 else NEVER
-        self._run_to(origin + order.draft_max)
+        self._run_to(origin + max(order.draft_max, self.least_ahead))
         if self._start + len(self.tokens) >= self._send_at:
             self._send(self._acked_at)
 
