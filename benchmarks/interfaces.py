@@ -1,4 +1,4 @@
-"""Times the library, `chat` and the gateway on one local cell, and checks every answer: `python benchmarks/interfaces.py`
+"""Times the library, `chat` and the gateway, and checks every answer: `python benchmarks/interfaces.py`
 
 The verifier takes 5 ms a batch and there is no shaper in the way, so what differs between rows is the interface.
 """

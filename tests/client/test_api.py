@@ -3,7 +3,17 @@ import asyncio
 import pytest
 from client.stub_cell import StubCell, in_loop
 
-from draftcell.client import Client, ClientError, DeniedError, Finish, RefusedError, Request, UnavailableError
+from draftcell.client import (
+    Client,
+    ClientError,
+    DeniedError,
+    Finish,
+    RefusedError,
+    Request,
+    UnavailableError,
+    load_text,
+)
+from draftcell.client.phone import NoDrafter
 from draftcell.lab.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.protocol import phone as wire
@@ -69,12 +79,42 @@ async def test_a_refusal_is_waited_out_or_raised():
     async with StubCell(REPLY) as cell, Client(cell.urls, "ada") as client:
         cell.answer = lambda ticket: wire.Refuse(ticket, 100, "the cell is full")
         with pytest.raises(RefusedError, match="the cell is full") as caught:
-            await client.ask(REQUEST, wait_for_seat=False).admission()
+            await client.ask(REQUEST, seat_within_s=0).admission()
         assert caught.value.retry_s == 0.1
         reply = client.ask(REQUEST)
         await cell.hears(wire.Ask, times=3)
         cell.answer = None
         assert [token async for token in reply] == REPLY
+
+
+@in_loop
+async def test_the_models_tokenizer_is_announced_without_a_drafter_and_checked_with_one():
+    async with StubCell(REPLY) as cell, Client(cell.urls, "ada", text=load_text("hash")) as client:
+        await client.ask(REQUEST).admission()
+        assert cell.heard[0].tokenizer == 1
+        with pytest.raises(ValueError, match="tokenizer"):
+            Client(cell.urls, "ada", text=load_text("hash"), drafter=NoDrafter(2))
+
+
+@in_loop
+async def test_drafts_are_shown_although_the_cell_orders_fewer():
+    async with StubCell(REPLY) as cell, asyncio.timeout(5):
+        cell.stall_at = 2
+        async with Client(cell.urls, "ada", drafter=HashDrafter(RealClock(), 1, 0, 200, 1.0)) as client:
+            reply = client.ask(REQUEST)
+            async for update in reply.updates():
+                if len(reply.tokens) == 2 and len(update.draft) == 8:
+                    break
+
+
+@pytest.mark.parametrize(
+    ("servers", "credential", "cell"),
+    [("ws://a", "ada", 0), ([], "ada", 0), (["a:7400"], "ada", 0), (["ws://a"], "", 0), (["ws://a"], "ada", -1)],
+)
+@in_loop
+async def test_arguments_that_no_server_would_take_fail_at_once(servers, credential, cell):
+    with pytest.raises(ValueError, match="must"):
+        Client(servers, credential, cell=cell)
 
 
 @in_loop

@@ -23,10 +23,11 @@ def text_of(tokens):
 @asynccontextmanager
 async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None):
     async with StubCell(reply) as cell:
-        clients = [
-            Client(cell.urls, f"phone {number}", text=Words(), patience_s=patience_s) for number in range(phones)
-        ]
-        gateway = Gateway(Pool(clients, queue, patience_s), Words(), "hash", 256, api_key)
+
+        def client(number):
+            return Client(cell.urls, f"phone {number}", text=Words(), patience_s=patience_s)
+
+        gateway = Gateway(Pool(client, phones, queue, patience_s), Words(), "hash", 256, api_key)
         async with (
             gateway.listening("127.0.0.1", 0) as port,
             openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key="right", max_retries=0) as sdk,
@@ -138,6 +139,16 @@ async def test_a_full_cell_is_429_and_a_dead_one_503(stream):
             await sdk.chat.completions.create(**CHAT, stream=stream)
         assert full.value.response.headers["Retry-After"] == "3"
         assert (dead.value.status_code, dead.value.response.headers["Retry-After"]) == (503, "2")
+
+
+@in_loop
+async def test_a_short_refusal_is_waited_out():
+    async with serving() as (cell, sdk):
+        cell.answer = lambda ticket: wire.Refuse(ticket, 100, "this phone is asking too often")
+        call = asyncio.create_task(sdk.chat.completions.create(**CHAT))
+        await cell.hears(wire.Ask, times=2)
+        cell.answer = None
+        assert (await call).choices[0].message.content == text_of(REPLY)
 
 
 @in_loop

@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 from contextlib import asynccontextmanager
+from functools import partial
 
 import openai
 import pytest
@@ -30,11 +31,14 @@ async def running(cluster, *command):
         await process.communicate()
 
 
+async def url_of(gateway):
+    return next(word for word in (await gateway.stdout.readline()).decode().split() if "://" in word).rstrip(",")
+
+
 @in_loop
 async def test_the_sdk_streams_exact_replies_through_a_failover_with_credentials_and_tls(tmp_path):
     async with cell_in(tmp_path, secure=True) as cluster, running(cluster, "gateway", "--port", "0") as gateway:
-        url = next(word for word in (await gateway.stdout.readline()).decode().split() if "://" in word).rstrip(",")
-        begun = asyncio.Barrier(9)
+        url, begun = await url_of(gateway), asyncio.Barrier(9)
 
         async def stream(seed):
             messages, pieces = [{"role": "user", "content": "Next train?"}], []
@@ -55,6 +59,37 @@ async def test_the_sdk_streams_exact_replies_through_a_failover_with_credentials
         async with Client(urls, "not a token", tls=tls) as stranger:
             with pytest.raises(DeniedError):
                 await stranger.ask(Request(PROMPT, 1, 5)).admission()
+
+
+@in_loop
+async def test_a_stop_string_spans_a_failover_and_a_cell_that_is_gone_is_an_error(tmp_path):
+    options = "--port", "0", "--drafter", "none", "--patience-s", "4"
+    before = target_text(Request(PROMPT, 1, 20))
+    stop = target_text(Request(PROMPT, 1, 40)).removeprefix(before)[:64]
+    async with (
+        cell_in(tmp_path) as cluster,
+        running(cluster, "gateway", *options) as gateway,
+        openai.AsyncOpenAI(base_url=await url_of(gateway), api_key="unused", max_retries=0) as sdk,
+    ):
+        ask = partial(sdk.completions.create, model="hash", prompt=PROMPT, max_tokens=500, stream=True)
+        doomed, text = await primary(cluster), ""
+        async for chunk in await ask(seed=1, stop=stop):
+            text += chunk.choices[0].text
+            if text == before and doomed.wanted:
+                await asyncio.sleep(0.1)  # about three of the stop string's eleven tokens
+                doomed.kill()
+        assert (text, chunk.choices[0].finish_reason, doomed.wanted) == (before, "stop", False)
+
+        text = ""
+        with pytest.raises(openai.APIError, match="no token for 4 s"):
+            async for chunk in await ask(seed=2):
+                text += chunk.choices[0].text
+                for server in cluster.servers.values():
+                    server.kill()
+        assert text and target_text(Request(PROMPT, 2, 500)).startswith(text)
+        with pytest.raises(openai.InternalServerError) as gone:
+            await ask(seed=3)
+        assert (gone.value.status_code, gone.value.response.headers["Retry-After"]) == (503, "2")
 
 
 @in_loop

@@ -57,7 +57,8 @@ class Phones:
         self._servers = options.server or (cell_urls(fleet, options.cell) if fleet else LOCAL_SERVERS)
         if not self._servers:
             raise UserError(f"{path}: cells: there is no cell {options.cell}")
-        self._tls = phone_tls(options.ca or (fleet.tls.ca if fleet and fleet.tls else None))
+        ca = options.ca or (fleet.tls.ca if fleet and fleet.tls else None)
+        self._tls = phone_tls(ca) if ca else None
         self.tokens = None if options.token_file is None else _read_tokens(options.token_file)
         self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
         self.text = load_text(self.model)

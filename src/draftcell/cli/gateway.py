@@ -14,7 +14,7 @@ from draftcell.net.credentials import Credentials
 from draftcell.net.process import prepare, stop_signal
 from draftcell.protocol.limits import MAX_REPLY_TOKENS, MAX_SEATS
 
-PHONES = 64
+PHONES = 256
 PHONES_WITH_REAL_DRAFTER = 2
 
 
@@ -41,7 +41,7 @@ def gateway(
     api_key
         The key that callers must present.
     phones
-        How many requests run at once. Default: one for each token, else 64, or 2 with a real drafter.
+        How many requests run at once. Default: one for each token, else 256, or 2 with a real drafter.
     queue
         How many more may wait for a phone.
     max_tokens
@@ -62,7 +62,7 @@ def gateway(
     prepare()
 
     async def run() -> None:
-        pool = Pool([source.client(number) for number in range(count)], queue, options.patience_s)
+        pool = Pool(source.client, count, queue, options.patience_s)
         stop = stop_signal()
         async with Gateway(pool, source.text, source.model, max_tokens, api_key or None).listening(host, port) as bound:
             print(f"Serving {source.model} at http://{host}:{bound}/v1, {count} at a time", flush=True)

@@ -1,6 +1,7 @@
 """The asyncio face of a phone."""
 
 import asyncio
+import math
 import ssl
 from collections.abc import AsyncIterator, Sequence
 from functools import cache
@@ -33,13 +34,13 @@ class Reply(Listener):
     """A reply under way. It advances whether or not anyone is reading, and has one reader."""
 
     def __init__(
-        self, clock: Clock, phone: Phone, text: Text | None, request: Request, patience_s: float, wait_for_seat: bool
+        self, clock: Clock, phone: Phone, text: Text | None, request: Request, patience_s: float, seat_within_s: float
     ) -> None:
         self._clock = clock
         self._phone = phone
         self._text = text
         self._patience_s = patience_s
-        self._wait_for_seat = wait_for_seat
+        self._seat_by = clock.time() + seat_within_s
         self._news = asyncio.Event()
         self._error: ClientError | None = None
         self._refusal: RefusedError | None = None  # the latest since the last token
@@ -121,7 +122,7 @@ class Reply(Listener):
 
     def refused(self, reason: str, retry_s: float) -> None:
         self._refusal = RefusedError(reason, retry_s)
-        if self._session.id is None and not self._wait_for_seat:
+        if self._session.id is None and self._clock.time() + retry_s > self._seat_by:
             self.cancel(self._refusal)
 
     def advanced(self) -> None:
@@ -181,7 +182,9 @@ class Client:
         self._patience_s = patience_s
         self._reply: Reply | None = None
         self._closed = False
-        network = network or WebSocketNetwork(tls or _system_tls())
+        if tls is None and any(url.startswith("wss:") for url in servers):
+            tls = _system_tls()
+        network = network or WebSocketNetwork(tls)
         drafter = drafter or NoDrafter(0 if text is None else text.tokenizer)
         self._phone = Phone(self._clock, network, drafter, servers, cell, credential)
 
@@ -191,10 +194,10 @@ class Client:
         line = self._phone.links.primary
         return None if line is None else line.url
 
-    def ask(self, request: Request, *, wait_for_seat: bool = True) -> Reply:
-        """Start a reply. In a full cell it asks again when told to, or without `wait_for_seat` fails at once."""
+    def ask(self, request: Request, *, seat_within_s: float = math.inf) -> Reply:
+        """Start a reply. If refused it asks again when told to, unless that is beyond `seat_within_s` from now."""
         self._check_open()
-        self._reply = Reply(self._clock, self._phone, self._text, request, self._patience_s, wait_for_seat)
+        self._reply = Reply(self._clock, self._phone, self._text, request, self._patience_s, seat_within_s)
         return self._reply
 
     def move(self, servers: Sequence[str], cell: int) -> None:

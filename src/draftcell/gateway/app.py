@@ -24,6 +24,7 @@ from draftcell.models.text import Text
 
 MAX_BODY_BYTES = 256 << 10
 READER_PATIENCE_S = 30.0
+SEAT_WITHIN_S = 1.0  # a short refusal, as for a phone that has just sent long prompts, is not worth a 429
 SHUTDOWN_S = 1.0
 STREAM_HEADERS = {"Content-Type": "text/event-stream", "Cache-Control": "no-cache"}
 
@@ -102,7 +103,7 @@ class Gateway:
         check_request(request)
         answer = Answer(self._name, chat=kind is ChatBody)
         async with self._pool.lease() as client:
-            with client.ask(request, wait_for_seat=False) as reply:
+            with client.ask(request, seat_within_s=SEAT_WITHIN_S) as reply:
                 # The status is held back until here, so that a refusal is one that the caller's library retries.
                 await reply.admission()
                 if body.stream:

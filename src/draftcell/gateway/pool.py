@@ -1,22 +1,26 @@
 """The gateway's phones. A credential holds one seat, so each request under way has a phone to itself."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from http import HTTPStatus
 
-from draftcell.client import Client
+from draftcell.client import Client, UnavailableError
 from draftcell.gateway.errors import ApiError
 
 RETRY_BUSY_S = 1.0
 
 
 class Pool:
-    def __init__(self, clients: Sequence[Client], most_waiting: int, wait_s: float) -> None:
-        self._clients = clients
+    """Makes phones as they are needed, up to `size`. The first is made at once, so that bad options show early."""
+
+    def __init__(self, make: Callable[[int], Client], size: int, most_waiting: int, wait_s: float) -> None:
+        self._make = make
+        self._clients = [make(0)]
+        self._closed = False
         # The phone used last goes first: its links are open and it may still have its seat.
-        self._idle = list(reversed(clients))
-        self._free = asyncio.Semaphore(len(clients))
+        self._idle = list(self._clients)
+        self._free = asyncio.Semaphore(size)
         self._most_waiting = most_waiting
         self._wait_s = wait_s
         self._waiting = 0
@@ -33,17 +37,26 @@ class Pool:
             raise self._busy(f"none came free in {self._wait_s:g} s") from None
         finally:
             self._waiting -= 1
-        client = self._idle.pop()
         try:
-            yield client
+            client = self._idle.pop() if self._idle else self._add()
+            try:
+                yield client
+            finally:
+                self._idle.append(client)
         finally:
-            self._idle.append(client)
             self._free.release()
 
     def close(self) -> None:
         """Replies under way end with an error, and so do the requests that were waiting."""
+        self._closed = True
         for client in self._clients:
             client.close()
+
+    def _add(self) -> Client:
+        if self._closed:
+            raise UnavailableError("the gateway is stopping")
+        self._clients.append(self._make(len(self._clients)))
+        return self._clients[-1]
 
     def _busy(self, why: str) -> ApiError:
         message = f"the gateway's phones ({len(self._clients)}) are all in use, and {why}"
