@@ -1,18 +1,23 @@
 """Real servers on loopback, driven as an operator drives them."""
 
+import asyncio
 import json
 import secrets
 import subprocess
+import threading
 import time
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 from msgspec.structs import replace
 
-from draftcell.client import Client
+from draftcell.client import Client, Request
 from draftcell.lab.certificates import local_tls
+from draftcell.lab.drafter import HashDrafter
 from draftcell.lab.processes import DRAFTCELL, Children, Ports
+from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
 from draftcell.net.tls import client_context
 from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
@@ -101,3 +106,29 @@ def real_fleet(folder, names="abc", secure=False, **changes):
             fleet.start(name)
         fleet.settled(names[0])
         yield fleet
+
+
+@contextmanager
+def riders(fleet, names):
+    """Phones that keep asking, on a thread of their own. Yields the times of their tokens, and raises their errors."""
+    stop, times = threading.Event(), []
+
+    async def ride(number, name):
+        async with fleet.client(name, drafter=HashDrafter(RealClock(), 1, number, 60.0, 0.8)) as client:
+            while True:
+                async for _ in client.ask(Request("Next train?", secrets.randbits(32), 2000)):
+                    times.append(time.monotonic())
+                    if stop.is_set():
+                        return
+
+    async def all_ride():
+        await asyncio.gather(*(ride(*rider) for rider in enumerate(names)))
+
+    with ThreadPoolExecutor() as pool:
+        riding = pool.submit(asyncio.run, all_ride())
+        try:
+            until(lambda: times or riding.done())
+            yield times
+        finally:
+            stop.set()
+        riding.result()

@@ -119,7 +119,7 @@ def _allowed(kind: kinds.Type) -> str:
         case kinds.IntType() | kinds.FloatType():
             noun = "a whole number" if isinstance(kind, kinds.IntType) else "a number"
             limits = [(words, getattr(kind, bound)) for bound, words in BOUNDS.items()]
-            bounds = " and ".join(words.format(f"{limit:.15g}") for words, limit in limits if limit is not None)
+            bounds = " and ".join(words.format(_number(limit)) for words, limit in limits if limit is not None)
             return f"{noun}, {bounds}" if bounds else noun
         case kinds.BoolType():
             return "true or false"
@@ -136,6 +136,10 @@ def _allowed(kind: kinds.Type) -> str:
         most = f" of at most {kind.max_length}" if kind.max_length else ""
         return f"a list{least}{most}, each {_allowed(kind.item_type)}"
     return "a value of another kind"
+
+
+def _number(value: float) -> str:
+    return str(value).removesuffix(".0")
 
 
 def _name(key: Key) -> str:

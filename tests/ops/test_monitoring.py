@@ -4,13 +4,11 @@ import asyncio
 import json
 import signal
 import subprocess
-import threading
-from contextlib import contextmanager
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
-from real_fleet import real_fleet, until
+from real_fleet import real_fleet, riders, until
 from tools import need
 
 from draftcell.client import Request
@@ -32,30 +30,6 @@ def readings(fleet, name):
         for family in families
         for sample in family.samples
     }
-
-
-@contextmanager
-def riders(fleet, names):
-    """Phones that keep asking, on a thread of their own."""
-    stop = threading.Event()
-
-    async def ride(number, name):
-        async with fleet.client(name, drafter=HashDrafter(RealClock(), 1, number, 60.0, 0.8)) as client:
-            for seed in range(10**6):
-                async for _ in client.ask(Request("Next train?", seed, 2000)):
-                    if stop.is_set():
-                        return
-
-    async def all_ride():
-        await asyncio.gather(*(ride(*rider) for rider in enumerate(names)))
-
-    thread = threading.Thread(target=asyncio.run, args=[all_ride()])
-    thread.start()
-    try:
-        yield
-    finally:
-        stop.set()
-        thread.join()
 
 
 def test_metrics_count_what_the_phones_saw_and_health_follows_progress(tmp_path):

@@ -1,23 +1,33 @@
 """The admin port: what an operator may read, and the few things that an operator may ask for."""
 
 import asyncio
+import logging
+import ssl
 from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing
 from importlib.resources import files
+from typing import cast
 
+import aiofastnet
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 
 from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
+from draftcell.net.gate import Gate
 from draftcell.protocol.admin import StoredSession
+from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.server.admin_access import READERS, Access
 from draftcell.server.metrics.export import Exporter
 from draftcell.server.metrics.live import Live
 from draftcell.server.node import Node
 
 CELL = r"/cells/{cell:[0-9]{1,10}}"
+IDLE_S = 11.0  # a scraper that calls every ten seconds keeps its connection
+CALLERS_FAULTS = (HttpProcessingError, ConnectionError)
 SESSIONS_A_STEP = 200  # between these, the batch loop runs
 PAGE = {
     "/": ("index.html", "text/html"),
@@ -83,6 +93,29 @@ class Admin:
             await response.write(_encoder.encode_lines(step))
             await asyncio.sleep(0)
         return response
+
+
+@asynccontextmanager
+async def admin_port(app: web.Application, host: str, port: int, tls: ssl.SSLContext | None) -> AsyncIterator[None]:
+    """Listen behind the same gate as the other ports, so that strangers here are as few and as short-lived."""
+    log = logging.getLogger("aiohttp.server")
+    # The report of a malformed request quotes it, token and all.
+    log.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], CALLERS_FAULTS)))
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5, keepalive_timeout=IDLE_S)
+    await runner.setup()
+    try:
+        server = await aiofastnet.create_server(
+            asyncio.get_running_loop(),
+            cast("web.Server", runner.server),
+            sock=Gate(host, port),
+            ssl=tls,
+            ssl_handshake_timeout=HELLO_WITHIN_S if tls else None,
+            backlog=4096,
+        )
+        with closing(server):
+            yield
+    finally:
+        await runner.cleanup()
 
 
 def admin_app(node: Node, credentials: Credentials, reload: Callable[[], object]) -> web.Application:

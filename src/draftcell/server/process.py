@@ -12,8 +12,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from aiohttp import web
-
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.models.load import load_verifier
@@ -24,7 +22,7 @@ from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.ports import Link, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
-from draftcell.server.admin import admin_app
+from draftcell.server.admin import admin_app, admin_port
 from draftcell.server.node import Node
 from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.folder import DataFolder
@@ -67,16 +65,13 @@ async def run_server(launch: Launch) -> None:
     async with contextlib.AsyncExitStack() as stack:
         node = _build_node(launch, fleet, credentials, stack)
         app = admin_app(node, credentials, lambda: node.reload(load_fleet(launch.fleet_file)))
-        admin = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
-        await admin.setup()
-        stack.push_async_callback(admin.cleanup)
         padding = max((cell.bytes_per_draft_token for cell in fleet.cells), default=0)
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * padding
         is_peer = partial(credentials.allows, "peer")
         try:
             stack.callback((await listen(host, server.peer_port, node.accept_peer, tls=tls, authorized=is_peer)).close)
             stack.callback((await listen(host, server.port, node.accept_phone, tls=tls, most_bytes=most_bytes)).close)
-            await web.TCPSite(admin, host, server.admin_port, ssl_context=tls).start()
+            await stack.enter_async_context(admin_port(app, host, server.admin_port, tls))
         except OSError as error:
             raise UserError(f"cannot listen on {host}: {error}") from error
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))

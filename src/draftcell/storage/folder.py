@@ -29,7 +29,6 @@ WRITE_OVERHEAD_BYTES = 256
 class Write(NamedTuple):
     values: str
     size_bytes: int
-    queued_at: float
     done: Callable[[], object]
 
 
@@ -37,7 +36,6 @@ class DataFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.problem = ""  # why writes fail, while they do
-        self.on_synced: Callable[[float], object] = lambda seconds: None
         self._loop = asyncio.get_running_loop()
         self._lock = _lock(path)
         try:
@@ -100,7 +98,7 @@ class DataFolder:
         self._queued_bytes += size_bytes
         if self._queued_bytes > MOST_QUEUED_BYTES:
             raise BrokenPromiseError(f"{self.path}: over {MOST_QUEUED_BYTES >> 20} MiB are waiting for the disk")
-        self._queue.put(Write(",".join(entry.sql() for entry in entries), size_bytes, time.monotonic(), done))
+        self._queue.put(Write(",".join(entry.sql() for entry in entries), size_bytes, done))
 
     def _run(self) -> None:
         last = False
@@ -133,7 +131,6 @@ class DataFolder:
                 return True
 
     def _finish(self, group: list[Write]) -> None:
-        self.on_synced(time.monotonic() - group[0].queued_at)
         for write in group:
             self._queued_bytes -= write.size_bytes
             if not self._closing.is_set():
