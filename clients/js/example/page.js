@@ -27,7 +27,9 @@ form.onsubmit = async (event) => {
   status.textContent = final.textContent = "";
   let phone;
   const watch = setInterval(() => {
-    status.textContent = phone.primary ? `The primary is ${phone.primary}` : "Looking for the primary…";
+    status.textContent = phone.primary
+      ? `The primary is ${phone.primary}`
+      : `Looking for the primary… ${phone.trouble ?? ""}`;
   }, 100);
   try {
     const drafter = new HashDrafter({ agreement: Number(agreement) });

@@ -15,6 +15,8 @@ export class Links {
   primary = null;
   /** Bytes to add to a draft for each of its tokens. */
   padding = 0;
+  /** The last reason that a server gave for closing a link, since the last switch. */
+  trouble = null;
 
   #options;
   #links = new Map();
@@ -98,6 +100,7 @@ export class Links {
     };
     socket.onclose = ({ reason }) => {
       this.#drop(link, url === this.#known()[0] ? REDIAL_MS.first : REDIAL_MS.other);
+      if (reason) this.trouble = reason;
       if (reason.startsWith("denied: ")) this.#deny(url, reason);
       afterEvent();
     };
@@ -150,6 +153,7 @@ export class Links {
     if (link === this.primary) this.padding = status.padding;
 
     if (!switched) return;
+    this.trouble = null;
     if (old && old !== link && this.padding > 0) this.#drop(old, REDIAL_MS.other);
     this.#options.onSwitch();
   }

@@ -39,6 +39,11 @@ export class Phone {
     return this.#links.primary?.url ?? null;
   }
 
+  /** While there is no primary, the last reason that a server gave for closing a link, if any did. */
+  get trouble() {
+    return this.primary ? null : this.#links.trouble;
+  }
+
   ask(request) {
     if (this.#running) throw new PhoneError("busy", "a phone has one reply at a time, so cancel the last one first");
     this.#session = new Session(checkRequest(request), ++this.#tickets, this.#drafting);

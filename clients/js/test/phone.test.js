@@ -104,6 +104,14 @@ test("leaving the loop frees the seat, and an idle phone does not dial", async (
   );
 });
 
+test("a close's reason is shown until there is a primary", async (t) => {
+  const script = new Script(t);
+  await script.run(ASK, dials(A), { do: "close", url: A, reason: "not this cell" }, dials(B));
+  assert.equal(script.phone.trouble, "not this cell");
+  await script.run(status(B), { do: "close", url: B, reason: "" });
+  assert.equal(script.phone.trouble, null);
+});
+
 test("a whole reply frees the seat", (t) => {
   const last = ack(A, 0, [10, 0]);
   last.message.finish = 1;
