@@ -45,27 +45,25 @@ export class Chain {
     this.#order = {
       sendAt: order.send_at > 0 ? at(order.send_at) : Infinity,
       step: order.step,
-      sendTo: at(order.send_max),
+      sendTo: at(Math.min(order.send_max, MOST_IN_A_DRAFT)),
       stamp,
       arrivedAt: performance.now(),
     };
   }
 
-  /** The drafts that the order wants now, which then count as sent. */
+  /** The draft that the order wants now, or null. It then counts as sent. */
   takeDue() {
     const order = this.#order;
-    if (!order || this.#end < order.sendAt) return [];
+    if (!order || this.#end < order.sendAt) return null;
     order.sendAt = order.step > 0 ? Math.min(this.#end + order.step, order.sendTo) : Infinity;
 
     const start = this.final.length;
     const end = Math.min(this.#end, order.sendTo);
+    const position = Math.max(start, this.#sentTo);
+    if (position >= end) return null;
+    this.#sentTo = end;
+    const tokens = this.draft.slice(position - start, end - start);
     const held_ms = Math.round(performance.now() - order.arrivedAt);
-    const drafts = [];
-    for (let position = Math.max(start, this.#sentTo); position < end; position = this.#sentTo) {
-      this.#sentTo = Math.min(end, position + MOST_IN_A_DRAFT);
-      const tokens = this.draft.slice(position - start, this.#sentTo - start);
-      drafts.push({ position, tokens, follows: position > start, stamp: order.stamp, held_ms });
-    }
-    return drafts;
+    return { position, tokens, follows: position > start, stamp: order.stamp, held_ms };
   }
 }

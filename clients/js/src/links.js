@@ -2,13 +2,17 @@
 import { decode, encode } from "./wire.js";
 
 const SILENT_MS = 2500;
-const HUNG_DIAL_MS = 2500;
 const ABANDONED_DIAL_MS = 10_000;
 const TAKEOVER_MS = 1500;
 const SPARE_GAP_MS = 1000;
+const TLS_SPARE_SPREAD_MS = 3000;
+const STRAIGHT_AFTER_MS = 200;
 const REDIAL_MS = { first: 400, other: 1200, silent: 2500, denied: 10_000 };
 // A longer gap between two ticks means that the page was suspended. Hidden tabs still tick once a second.
 const LONGEST_TICK_MS = 1000;
+
+const isTls = (url) => url.startsWith("wss:");
+const isHung = (link, now) => !link.status && now - link.heardAt >= (isTls(link.url) ? 4000 : 2500);
 
 export class Links {
   /** The link to the serving primary, or null. */
@@ -25,8 +29,11 @@ export class Links {
   #awakeMs = 0;
   #tickedAt = performance.now();
   #redialAt = new Map();
+  /** When each server last failed, since any was heard from. */
+  #failedAt = new Map();
   #takeoverUntil = 0;
-  #spareAt = 0;
+  #spareAt = null;
+  #epoch = 0;
 
   /** `options` has `servers`, `hello`, `WebSocket`, and `onSwitch`, `onMessage`, `onDenied` and `afterEvent`. */
   constructor(options) {
@@ -51,17 +58,14 @@ export class Links {
   dial({ spares }) {
     const now = this.#now();
     const due = (url) => !this.#links.has(url) && now >= (this.#redialAt.get(url) ?? 0);
-    const links = [...this.#links.values()];
-    const dialling = links.some((link) => !link.status && now - link.heardAt < HUNG_DIAL_MS);
-    let choices = [];
-    if (this.primary) {
-      if (spares && !dialling && now >= this.#spareAt) choices = this.#members;
-    } else {
-      if (links.some((link) => link.status)) choices = this.#members.slice(0, 1);
-      if (!dialling && now >= this.#takeoverUntil) choices = this.#known();
+    const opening = [...this.#links.values()].some((link) => !link.status && !isHung(link, now));
+    if (!this.primary) {
+      const url = this.#candidates(now, opening).find(due);
+      if (url) this.#open(url);
+    } else if (spares && !opening) {
+      const url = this.#members.find(due);
+      if (url) this.#openSpare(url, now);
     }
-    const url = choices.find(due);
-    if (url) this.#open(url);
   }
 
   close() {
@@ -77,6 +81,26 @@ export class Links {
 
   #known() {
     return [...this.#members, ...this.#options.servers];
+  }
+
+  /** The servers worth dialling now that there is no primary, the likeliest first. */
+  #candidates(now, opening) {
+    const known = this.#known();
+    const [first] = known;
+    const advised = [...this.#links.values()].some((link) => link.status);
+    if (advised) return opening || now < this.#takeoverUntil ? [first] : known;
+    if (opening) return [];
+    // While every dial fails, the uplink is kept clear for the first server's next turn.
+    const mayGuess = this.#links.has(first) || now - this.#failedAt.get(first) < STRAIGHT_AFTER_MS;
+    return known.filter((url) => url === first || mayGuess || !this.#failedAt.has(url));
+  }
+
+  #openSpare(url, now) {
+    // A whole cell's TLS handshakes at once would make that standby late.
+    this.#spareAt ??= now + SPARE_GAP_MS + (isTls(url) ? Math.random() * TLS_SPARE_SPREAD_MS : 0);
+    if (now < this.#spareAt) return;
+    this.#spareAt = null;
+    this.#open(url);
   }
 
   #open(url) {
@@ -118,7 +142,13 @@ export class Links {
     link.socket.close();
     this.#links.delete(link.url);
     this.#redialAt.set(link.url, this.#now() + redialMs * (0.75 + Math.random() / 2));
-    if (link === this.primary) this.primary = null;
+    this.#failedAt.set(link.url, this.#now());
+    if (link === this.primary) this.#losePrimary();
+  }
+
+  #losePrimary() {
+    this.primary = null;
+    this.#takeoverUntil = this.#now() + TAKEOVER_MS;
   }
 
   #receive(link, data) {
@@ -134,22 +164,33 @@ export class Links {
     else this.#options.onMessage(message, link === this.primary);
   }
 
+  #learn({ servers, epoch }) {
+    this.#members = servers;
+    if (epoch !== this.#epoch && this.#epoch > 0) {
+      // The winner of a new epoch is alive, whatever became of earlier dials to it.
+      const link = this.#links.get(servers[0]);
+      if (link && isHung(link, this.#now())) this.#drop(link, 0);
+      this.#redialAt.delete(servers[0]);
+    }
+    this.#epoch = epoch;
+  }
+
   #follow(link, status) {
     const old = this.primary;
     const newer = !old || status.epoch > old.status.epoch;
     const switched = status.serving && newer;
     // Heartbeats do not count, or a standby that is cut off would keep the phone from the others for ever.
-    if (!link.status || link === old) this.#takeoverUntil = status.serving ? 0 : link.heardAt + TAKEOVER_MS;
-    if (!link.status) this.#spareAt = link.heardAt + SPARE_GAP_MS;
+    if (!link.status) this.#takeoverUntil = link.heardAt + TAKEOVER_MS;
+    this.#failedAt.clear();
     link.status = status;
 
     if (switched) this.primary = link;
-    else if (link === old && !status.serving) this.primary = null;
+    else if (link === old && !status.serving) this.#losePrimary();
 
     const trusted = this.primary
       ? link === this.primary || newer
       : [...this.#links.values()].every((other) => status.epoch >= (other.status?.epoch ?? 0));
-    if (trusted && status.servers.length > 0) this.#members = status.servers;
+    if (trusted && status.servers.length > 0) this.#learn(status);
     if (link === this.primary) this.padding = status.padding;
 
     if (!switched) return;

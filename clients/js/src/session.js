@@ -57,15 +57,15 @@ export class Session extends EventTarget {
   receive(message, fromPrimary) {
     if (message.ticket !== this.#ticket) return;
     if (message.type === "Ack") this.#takeAck(message, fromPrimary);
+    else if (message.type === "Admit") this.#admit(message.session, fromPrimary);
     else if (!fromPrimary) return;
-    else if (message.type === "Admit") this.#admit(message.session);
     else if (message.type === "Refuse") this.#askAt = performance.now() + message.retry_ms;
     else if (message.type === "Error") this.#end({ error: new PhoneError(message.code, message.message) });
   }
 
   extend(token) {
     this.chain.draft.push(token);
-    this.#sendDrafts();
+    this.#sendDraft();
     this.#changed();
   }
 
@@ -95,8 +95,9 @@ export class Session extends EventTarget {
     };
   }
 
-  #admit(session) {
+  #admit(session, fromPrimary) {
     this.#admitted = { session, cell: this.#cell };
+    if (!fromPrimary) return;
     this.#askAt = null;
     this.chain.unsend();
   }
@@ -123,14 +124,15 @@ export class Session extends EventTarget {
     }
     if (fromPrimary && answered) {
       this.chain.follow(ack);
-      this.#sendDrafts();
+      this.#sendDraft();
     }
     this.#drafting.wake();
     this.#changed();
   }
 
-  #sendDrafts() {
-    for (const draft of this.chain.takeDue()) {
+  #sendDraft() {
+    const draft = this.chain.takeDue();
+    if (draft) {
       const padding = new Uint8Array(this.#links.padding * draft.tokens.length);
       this.#send({ type: "Draft", ...draft, pace_us: this.#drafting.paceUs, padding });
     }

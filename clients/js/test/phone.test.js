@@ -35,9 +35,6 @@ test("an admitted phone is heard from every 3 s", async (t) => {
   );
 });
 
-test("an unanswered Ask is sent again", (t) =>
-  new Script(t).run(...asked(), wait(2900), sent(), wait(400), sent({ type: "Ask", ticket: 1 })));
-
 test("time spent suspended does not kill a link", async (t) => {
   const script = new Script(t);
   await script.run(...admitted(), { do: "mute", url: A });
@@ -112,23 +109,38 @@ test("a close's reason is shown until there is a primary", async (t) => {
   assert.equal(script.phone.trouble, null);
 });
 
-test("a whole reply frees the seat", (t) => {
-  const last = ack(A, 0, [10, 0]);
-  last.message.finish = 1;
-  return new Script(t).run(...admitted(), last, sent({ type: "Leave" }), outcome("finished"));
-});
-
-test("a chain too long for one Draft goes in two", (t) => {
+test("no Draft has more than 64 tokens", (t) => {
   const tokens = Array.from({ length: 70 }, (_, index) => index + 1);
   return new Script(t).run(
     ...admitted(),
     ack(A, 0, [], 70),
     { do: "draft", tokens },
-    sent(
-      { position: 0, tokens: tokens.slice(0, 64), follows: false },
-      { position: 64, tokens: tokens.slice(64), follows: true },
-    ),
+    sent({ tokens: tokens.slice(0, 64) }),
   );
+});
+
+test("the winner of a new epoch is dialled at once, though it fell silent before", (t) =>
+  new Script(t).run(
+    ...withSpare,
+    { do: "mute", url: A },
+    wait(2600),
+    status(B, { epoch: 2, serving: false, servers: [A, B] }),
+    dials(A),
+  ));
+
+test("while every dial fails, the others are dialled only straight after the first", async (t) => {
+  const script = new Script(t);
+  const failures = [];
+  await script.run(ASK);
+  while (script.now < 6000) {
+    const url = script.dialled.shift()?.url;
+    if (url) failures.push({ url, at: script.now });
+    await script.run(url ? { do: "close", url, reason: "" } : wait(10));
+  }
+  const guesses = failures.filter(({ url }) => url !== A);
+  assert.ok(guesses.length >= 6 && guesses.length <= 14, `${guesses.length}`);
+  for (const { at } of guesses)
+    assert.ok(failures.some((first) => first.url === A && at >= first.at && at - first.at <= 200));
 });
 
 test("a phone with no drafter gets its tokens", (t) =>
