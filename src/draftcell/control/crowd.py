@@ -1,6 +1,7 @@
 """The arithmetic of drafting that all planners share. Arrays have a column for each phone."""
 
 from dataclasses import dataclass
+from math import ceil
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,12 +11,14 @@ from draftcell.settings import CellSettings
 
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]
+Flags = NDArray[np.bool_]
 
 FLOOR = FLOOR_SHARE / WHOLE_UPLINK
 PACKET_BYTES = 1400
 FRAME_BYTES = 6  # a masked WebSocket frame's header
 DRAFT_BYTES = 17  # a draft message without its tokens
 TOKEN_BYTES = 3
+PIECE_OVERHEADS = 3
 
 
 @dataclass(frozen=True)
@@ -29,6 +32,11 @@ class Uplink:
     def of(cls, cell: CellSettings) -> "Uplink":
         token_bytes = TOKEN_BYTES + cell.bytes_per_draft_token
         return cls(cell.capacity_mbit_s * 1e6 / 8, token_bytes, FRAME_BYTES + DRAFT_BYTES, cell.packet_overhead_bytes)
+
+    @property
+    def piece_tokens(self) -> int:
+        """How many tokens make a message worth its overhead. A longer draft is best sent as it grows."""
+        return ceil(PIECE_OVERHEADS * (self.message_bytes + self.packet_overhead_bytes) / self.token_bytes)
 
     def airtime_s(self, size: Floats) -> Floats:
         """How long messages of these sizes take on the whole uplink, over a perfect channel."""
@@ -50,7 +58,7 @@ class Crowd:
     def __len__(self) -> int:
         return len(self.agreement)
 
-    def __getitem__(self, which: Ints | NDArray[np.bool_]) -> "Crowd":
+    def __getitem__(self, which: Ints | Flags) -> "Crowd":
         return Crowd(self.agreement[which], self.pace_s[which], self.round_trip_s[which], self.channel[which])
 
     def tokens(self, length: Ints) -> Floats:

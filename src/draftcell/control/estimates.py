@@ -32,7 +32,7 @@ class Estimates:
         self._matches = np.zeros(MAX_SEATS)
         self._trials = np.zeros(MAX_SEATS)
         self._link = np.zeros((5, MAX_SEATS))  # the normal equations of transit = round trip + upload * slowness
-        self._heard_at = [0.0] * MAX_SEATS
+        self.heard_at = np.zeros(MAX_SEATS)
         self._messages: list[float] = []
         self._refreshed_at = 0.0
 
@@ -47,8 +47,8 @@ class Estimates:
     def heard(self, seat: int, now: float, draft: Draft, size: int) -> None:
         if len(self._messages) < 5 * MOST_MESSAGES:
             transit_ms = (now * 1000 - draft.stamp - draft.held_ms) % STAMP_MS
-            self._messages += seat, transit_ms, now - self._heard_at[seat], size, draft.pace_us
-        self._heard_at[seat] = now
+            self._messages += seat, transit_ms, now - self.heard_at[seat], size, draft.pace_us
+        self.heard_at[seat] = now
 
     def checked(self, seats: Ints, checked: Ints, gained: Ints, remaining: Ints) -> None:
         """Only matches and the first mismatch are trials. A reply's last turn may be cut short, so it is left out."""
