@@ -173,7 +173,9 @@ class ToyCell:
             return
         model = self.scenario.verifier
         picked = self.control.pick(self.now, Room(model.max_batch))
-        assert 0 < len(picked) == len(dict(picked)) <= model.max_batch
+        if not picked:
+            return
+        assert len(picked) == len(dict(picked)) <= model.max_batch
         assert all(0 <= length <= len(self.phones[seat].held) for seat, length in picked)
         drafted = sum(length for _, length in picked)
         ms = model.fixed_ms + model.per_sequence_ms * len(picked) + model.per_token_ms * (drafted + len(picked))

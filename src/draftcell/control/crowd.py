@@ -38,6 +38,10 @@ class Uplink:
         """How many tokens make a message worth its overhead. A longer draft is best sent as it grows."""
         return ceil(PIECE_OVERHEADS * (self.message_bytes + self.packet_overhead_bytes) / self.token_bytes)
 
+    @property
+    def padded(self) -> bool:
+        return self.token_bytes > TOKEN_BYTES
+
     def airtime_s(self, size: Floats) -> Floats:
         """How long messages of these sizes take on the whole uplink, over a perfect channel."""
         return (size + np.ceil(size / PACKET_BYTES) * self.packet_overhead_bytes) / self.bytes_s

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from draftcell.control.base import Outcome
 from draftcell.control.crowd import FRAME_BYTES, Crowd, Floats, Ints, Uplink
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import STAMP_MS, Draft
@@ -14,6 +15,7 @@ MEMORY_MESSAGES = 40.0
 
 PRIOR_PACE_S = 0.05
 PACE_LIMITS_S = 0.002, 2.0
+STALL_MS = 20
 PRIOR_ROUND_TRIP_S, ROUND_TRIP_SPREAD_S = 0.04, 0.05
 PRIOR_SLOWNESS, SLOWNESS_SPREAD = 1.4, 1.5  # slowness is one over the channel
 JITTER_S, UPLOAD_JITTER = 0.005, 0.1
@@ -32,8 +34,9 @@ class Estimates:
         self._matches = np.zeros(MAX_SEATS)
         self._trials = np.zeros(MAX_SEATS)
         self._link = np.zeros((5, MAX_SEATS))  # the normal equations of transit = round trip + upload * slowness
-        self.heard_at = np.zeros(MAX_SEATS)
+        self._heard_at = [0.0] * MAX_SEATS
         self._messages: list[float] = []
+        self._turns: list[int] = []
         self._refreshed_at = 0.0
 
     def reset(self, seat: int) -> None:
@@ -47,22 +50,26 @@ class Estimates:
     def heard(self, seat: int, now: float, draft: Draft, size: int) -> None:
         if len(self._messages) < 5 * MOST_MESSAGES:
             transit_ms = (now * 1000 - draft.stamp - draft.held_ms) % STAMP_MS
-            self._messages += seat, transit_ms, now - self.heard_at[seat], size, draft.pace_us
-        self.heard_at[seat] = now
+            # A phone cannot claim to draft faster than it has just sent, less a stall.
+            least_us = 0 if draft.follows else (draft.held_ms - STALL_MS) * 1000 / (len(draft.tokens) or 1)
+            self._messages += seat, transit_ms, now - self._heard_at[seat], size, max(draft.pace_us, least_us)
+        self._heard_at[seat] = now
 
-    def checked(self, seats: Ints, checked: Ints, gained: Ints, remaining: Ints) -> None:
+    def checked(self, outcomes: list[Outcome]) -> None:
         """Only matches and the first mismatch are trials. A reply's last turn may be cut short, so it is left out."""
-        trials = np.minimum(gained, checked) * (remaining > 0)
-        keep = 1 - trials / MEMORY_TRIALS
-        self._matches[seats] = self._matches[seats] * keep + np.minimum(gained - 1, trials)
-        self._trials[seats] = self._trials[seats] * keep + trials
+        for outcome in outcomes:
+            if outcome.checked and outcome.remaining:
+                self._turns += outcome.seat, outcome.checked, outcome.gained
 
     def refresh(self, now: float, seated: Ints, shares: Floats) -> None:
         """`shares` are those in force since the last refresh."""
-        keep = np.exp(-max(now - self._refreshed_at, 0.0) / MEMORY_S)
+        seats, checked, gained = np.array(self._turns, np.int64).reshape(-1, 3).T
+        self._turns.clear()
+        tried = np.bincount(seats, np.minimum(gained, checked), MAX_SEATS)
+        keep = np.exp(-max(now - self._refreshed_at, 0.0) / MEMORY_S - tried / MEMORY_TRIALS)
         self._refreshed_at = now
-        self._matches *= keep
-        self._trials *= keep
+        self._matches = self._matches * keep + np.bincount(seats, gained - 1, MAX_SEATS)
+        self._trials = self._trials * keep + tried
         matches, trials = self._matches[seated], self._trials[seated]
         weight = 1 / (trials + PRIOR_TRIALS)
         self._prior = float((matches @ weight + PRIOR_AGREEMENT) / (trials @ weight + 1))

@@ -4,7 +4,7 @@ from itertools import islice
 
 import numpy as np
 
-from draftcell.control.base import Room
+from draftcell.control.base import Outcome, Room
 from draftcell.control.cost import VerifierCost
 from draftcell.control.crowd import Ints
 from draftcell.control.policy import Policy
@@ -42,10 +42,9 @@ class Fifo(Policy):
         seats = np.array(first, dtype=np.int64)
         return seats, np.minimum(self.held[seats], self._length)
 
-    def _orders(self, now: float, seats: Ints, gained: Ints) -> list[Order]:
-        for seat in seats.tolist():
-            self._offer(seat)
-        return [self._order] * len(seats)
+    def _next_order(self, now: float, outcome: Outcome) -> Order:
+        self._offer(outcome.seat)
+        return self._order
 
     def _first_order(self, seat: int, now: float) -> Order:
         self._queue.pop(seat, None)

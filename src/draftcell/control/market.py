@@ -3,50 +3,60 @@
 import numpy as np
 
 from draftcell.control.cost import VerifierCost
-from draftcell.control.crowd import FLOOR, Floats
+from draftcell.control.crowd import FLOOR, Flags, Floats
+from draftcell.control.options import Choice, Terms
+from draftcell.control.policy import LONGEST_WAIT_S
 
 PRICE_MEMORY_S = 1.0
 LARGEST_RISE = 1.5
 DEAREST_SLOT = 20.0
 SMOOTHING = 0.3
+QUEUE_BEATS = 0.3  # a draft's mean wait for a batch
+SLACK_S = 0.03  # between a draft's planned arrival and the last moment for its turn
+FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
 
 
 class Market:
     """Supply is measured, since the verifier may be shared with other cells, or helped by lenders."""
 
-    def __init__(self, cost: VerifierCost) -> None:
-        self.slot_price = 1.0  # tokens for a turn: the worth of the last phone that gets into a batch
-        self.second_price = 0.0  # tokens for a second of the verifier
+    def __init__(self, cost: VerifierCost, floor_tokens_s: float) -> None:
+        self.slot_price = 1.0  # in tokens: the lowest bid that gets into a batch
+        self.least_price = 0.0  # for a slot in a batch that has room, which it still makes longer
+        self.token_price = 0.0  # for checking a drafted token
         self.uplink_price = 100.0  # tokens a second for the whole uplink
-        self.turn_s = self.beat_s = cost.predict(cost.max_batch, 0)  # the beat is the time between home batches
+        self.turn_s = cost.predict(cost.max_batch, 0)  # from being picked to the verdict
+        self.beat_s = self.turn_s  # between this cell's batches at home
+        self.picked_at = 0.0
         self.slots_s = self.home_slots_s = cost.max_batch / self.turn_s
-        self.lent_at = -np.inf
+        self.lending = False
+        self.floor_tokens_s = self._wanted_floor = floor_tokens_s
         self._cost = cost
+        self._size = float(cost.max_batch)
+        self._hurry = 0.0  # the tokens a second that phones lose by sitting in batches
         self._cutoffs = 0.0
         self._batches = self._home_batches = self._slots = self._home_slots = 0
-        self._size = float(cost.max_batch)
+        self._derive()
 
-    @property
-    def token_price(self) -> float:
-        return self.second_price * self._cost.per_token_s
-
-    @property
-    def least_price(self) -> float:
-        """What a sequence costs in a batch that has room for it."""
-        return min(self.second_price * self._cost.per_sequence_s, self.slot_price)
+    def terms(self) -> Terms:
+        longest_s = max(self.patience_s - SLACK_S, self.beat_s) + self.turn_s
+        return Terms(
+            self.slot_price, self.token_price, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor_tokens_s
+        )
 
     def picked(self, now: float, slots: int, cutoff: float, home: bool) -> None:
         self._cutoffs += min(cutoff, self.slot_price + LARGEST_RISE)
         self._batches += 1
         self._slots += slots
         if home:
+            self.picked_at = now
             self._home_batches += 1
             self._home_slots += slots
-        else:
-            self.lent_at = now
 
-    def settle(self, elapsed_s: float, hurry: float) -> None:
-        """`hurry` is the tokens a second that the phones lose to the length of a batch, apart from its slots."""
+    def turned(self, seconds: float) -> None:
+        self.turn_s += 0.1 * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
+
+    def settle(self, elapsed_s: float) -> None:
+        """Learn from the batches since the last call."""
         if not self._batches:
             return
         cost = self._cost
@@ -55,12 +65,32 @@ class Market:
         self.slots_s += SMOOTHING * (self._slots / elapsed_s - self.slots_s)
         self.home_slots_s += SMOOTHING * (self._home_slots / elapsed_s - self.home_slots_s)
         self.beat_s += SMOOTHING * (min(elapsed_s / max(self._home_batches, 1), 4 * self.turn_s) - self.beat_s)
+        self.lending = self._batches > self._home_batches
         self._size += SMOOTHING * (self._slots / self._batches - self._size)
-        self.second_price = (self.slot_price * self._size + hurry * self.turn_s) / cost.predict(round(self._size), 0)
+        # A second of the verifier is worth the slots that it could have held, and the phones' time.
+        second_price = (self.slot_price * self._size + self._hurry * self.turn_s) / cost.predict(round(self._size), 0)
+        self.token_price = second_price * cost.per_token_s
+        self.least_price = min(second_price * cost.per_sequence_s, self.slot_price)
         self._cutoffs = 0.0
         self._batches = self._home_batches = self._slots = self._home_slots = 0
+        self._derive()
 
     def price_uplink(self, wanted: Floats) -> None:
         floors = FLOOR * len(wanted)
         excess = (float(wanted.sum()) - floors + 1e-4) / (1 - floors + 1e-4)
         self.uplink_price = min(max(self.uplink_price * min(max(excess**0.3, 0.7), 1.4), 1e-3), 1e6)
+
+    def planned(self, choice: Choice, active: Flags, filler: Flags) -> None:
+        """Take stock of a new plan. The floor is lowered evenly if the slots cannot pay for it."""
+        in_batches = choice.profit * self.turn_s / choice.cycle_s
+        self._hurry = float(np.where(filler, max(1 - self.slot_price, 0) / self.turn_s, in_batches) @ active)
+        cost = self._cost
+        # An idle verifier shows few slots, but has them.
+        slots_s = max(self.slots_s, 0.3 * cost.max_batch / cost.predict(cost.max_batch, 0))
+        affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / choice.tokens))
+        self.floor_tokens_s += SMOOTHING * (min(self._wanted_floor, affordable) - self.floor_tokens_s)
+        self._derive()
+
+    def _derive(self) -> None:
+        self.patience_s = LONGEST_WAIT_S - self.turn_s - 1.5 * self.beat_s  # from one turn's end to the next pick
+        self.floor_token_s = 1 / max(self.floor_tokens_s, 1e-3)

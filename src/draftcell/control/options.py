@@ -30,7 +30,6 @@ class Choice:
     cycle_s: Floats
     tokens: Floats  # from a turn
     profit: Floats  # tokens a second, after paying for the turns; 0 if the phone cannot pay
-    worth: Floats  # a table: the tokens from a turn, less their price and the profit of the time that they took
 
 
 class Options:
@@ -40,8 +39,7 @@ class Options:
         survives = np.exp((lengths + 1) * np.log(crowd.agreement))
         self._terms = terms
         self._tokens = (1 - survives) / (1 - crowd.agreement)
-        self._net = self._tokens - terms.token_price * lengths
-        self._profit = self._net - terms.slot_price
+        self._profit = self._tokens - terms.token_price * lengths - terms.slot_price
         self._away_s = crowd.round_trip_s + terms.turn_s + terms.queue_s
         # A chain that survives its turn has gone on growing meanwhile, and loses only the verifier's own token.
         self._lost_s = self._away_s - survives * np.maximum(self._away_s - crowd.pace_s, 0)
@@ -72,8 +70,7 @@ class Options:
         chosen = value.argmax(axis=0), self._phones
         drafts = value[chosen] > self._undrafted()
         profit = np.maximum(self._profit[chosen], 0) / cycle_s[chosen] * drafts
-        worth = self._net - profit * (cycle_s - self._terms.queue_s)
-        return Choice((chosen[0] + 1) * drafts, cycle_s[chosen], np.where(drafts, self._tokens[chosen], 1), profit, worth)
+        return Choice((chosen[0] + 1) * drafts, cycle_s[chosen], np.where(drafts, self._tokens[chosen], 1), profit)
 
     def _value(self, shares: Floats) -> tuple[Floats, Floats]:
         terms = self._terms

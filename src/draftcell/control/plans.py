@@ -1,72 +1,72 @@
-"""Each seat's standing plan under `flow`: the order that its acks carry, and what its drafts will be worth."""
+"""Each phone's standing plan under `flow`: the order that its acks carry, and what its time is worth."""
+
+from functools import lru_cache
 
 import numpy as np
+from msgspec import Struct
 
-from draftcell.control.crowd import Crowd, Floats, Ints, Uplink
+from draftcell.control.crowd import Crowd, Flags, Floats, Ints, Uplink
 from draftcell.control.market import Market
 from draftcell.control.options import Choice
-from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
+from draftcell.control.policy import NO_DRAFT
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS
+from draftcell.protocol.phone import Order
 
-EARLY, LATE = 0.3, 0.7  # top-ups start and end this many beats from the best length
+TOP_UP_BEATS = 1.0  # how long a phone goes on sending while it waits for a batch
 LEAST_GAP_S = 0.012  # between a phone's messages
-SPARE_ROWS = 6
-LEAST_ROWS = 12
-SEND_AT, STEP, SEND_MAX, DRAFT_MAX = range(4)
+LEAST_TOKEN_PRICE = 0.01
+
+_order = lru_cache(maxsize=8192)(Order)
 
 
-class Plans:
-    def __init__(self, uplink: Uplink) -> None:
-        self.rows = LEAST_ROWS  # the longest draft that is weighed
-        self.order = np.zeros((MAX_SEATS, 4), np.int64)
-        self.filler_order = np.zeros((MAX_SEATS, 4), np.int64)  # for a seat that has a turn in every batch it can
-        self.length = np.zeros(MAX_SEATS, np.int64)
-        self.useful = np.zeros(MAX_SEATS, np.int64)  # tokens beyond this are not worth checking
-        self.worth = np.ones((MAX_SEATS, MAX_DRAFT_TOKENS + 1))  # by tokens in hand
-        self.profit = np.zeros(MAX_SEATS)
-        self.gap_s = np.ones(MAX_SEATS)  # between top-ups
-        self.arrives_s = np.zeros(MAX_SEATS)  # from the ack until the planned length is in hand
-        self.slow = np.zeros(MAX_SEATS, bool)  # a stale upload would hold up the next
-        self._uplink = uplink
+class Plan(Struct, gc=False):
+    order: Order = NO_DRAFT
+    filler_order: Order = NO_DRAFT  # for a phone that is in every batch that it can be
+    length: int = 0
+    useful: int = 0  # tokens beyond this are not worth checking
+    profit: float = 0.0
+    agreement: float = 0.5
+    pace_s: float = 1.0
+    token_s: float = 1.0  # between the arrivals of tokens, which the upload may slow
+    arrives_s: float = 0.0  # from the ack until the planned length is in hand
+    slow: bool = False  # a stale upload would hold up the next
 
-    def reset(self, seat: int) -> None:
-        self.order[seat] = self.filler_order[seat] = self.length[seat] = self.useful[seat] = self.profit[seat] = 0
-        self.worth[seat] = 1
 
-    def make(self, seats: Ints, crowd: Crowd, timed: Floats, shares: Floats, choice: Choice, market: Market) -> None:
-        uplink, pace_s, beat_s = self._uplink, crowd.pace_s, market.beat_s
-        # A phone that has not been timed drafts one token, which is the surest to arrive.
-        length = np.where(timed, choice.lengths, np.minimum(choice.lengths, 1))
-        useful = np.minimum(np.log(max(market.token_price, 1e-3)) / np.log(crowd.agreement), self.rows).astype(np.int64)
-        useful = np.maximum(useful, length)
-        away_s = crowd.round_trip_s + market.turn_s
+def make_plans(
+    crowd: Crowd, timed: Flags, uplink: Uplink, shares: Floats, choice: Choice, market: Market
+) -> list[Plan]:
+    pace_s, beat_s, away_s = crowd.pace_s, market.beat_s, crowd.round_trip_s + market.turn_s
 
-        def upload_s(tokens: Ints) -> Floats:
-            return uplink.draft_airtime_s(tokens) / (shares * crowd.channel)
+    def upload_s(tokens: Ints) -> Floats:
+        return uplink.draft_airtime_s(tokens) / (shares * crowd.channel)
 
-        piece = np.minimum(np.maximum(length, 1), uplink.piece_tokens)
-        step = np.ceil(np.maximum(1.2 * upload_s(np.ones(1, np.int64)), LEAST_GAP_S) / pace_s).astype(np.int64)
-        step = np.where(piece < length, piece, np.minimum(step, uplink.piece_tokens))
-        step_s = upload_s(step)
-        gap_s = np.maximum(step * pace_s, step_s)
-        tops_up = timed & (step_s < away_s)
-        early = np.rint(EARLY * beat_s / gap_s).astype(np.int64) * tops_up * step
-        late = np.rint(LATE * beat_s / gap_s).astype(np.int64) * tops_up * step
-        send_at = np.where(piece < length, (length - 1) % piece + 1, np.maximum(length - early, 1))
-        send_max = np.minimum(length + late, useful)
-        ahead = 2 + np.ceil((away_s + 2 * beat_s) / pace_s).astype(np.int64)
-        order = np.stack([send_at, step, send_max, np.minimum(send_max + ahead, MAX_DRAFT_TOKENS)], axis=1)
-        order[length == 0] = 0
-        slow = ~tops_up | (upload_s(length) > length * pace_s + away_s)
-        slow &= timed | (uplink.piece_tokens < MAX_DRAFT_TOKENS)
+    # A phone that has not been timed drafts one token, which is the surest to arrive.
+    length = np.where(timed, choice.lengths, np.minimum(choice.lengths, 1))
+    useful = _whole(np.log(max(market.token_price, LEAST_TOKEN_PRICE)) / np.log(crowd.agreement)).clip(length)
+    piece = length.clip(1, uplink.piece_tokens)
+    step = _whole(np.ceil(np.maximum(1.2 * upload_s(np.ones(1, np.int64)), LEAST_GAP_S) / pace_s))
+    step = np.where(piece < length, piece, np.minimum(step, uplink.piece_tokens))
+    step_s, piece_s = upload_s(step), upload_s(piece)
+    token_s = np.maximum(pace_s, step_s / step)
+    tops_up = timed & (step_s < away_s)
+    top_ups = _whole(np.rint(TOP_UP_BEATS * beat_s / (step * token_s))) * tops_up
+    send_max = np.minimum(length + top_ups * step, useful)
+    ahead = 2 + _whole((away_s + 3 * beat_s) / pace_s)
+    send_at = (length - 1) % piece + 1
+    orders = np.stack([send_at, step, send_max, _whole(send_max + ahead)]) * (length > 0)
+    slow = np.where(timed, ~tops_up | (upload_s(length) > length * pace_s + away_s), uplink.padded)
 
-        # A filler's draft is of use only if it outruns the verifier, and then only from where it catches up.
-        racing = np.stack([np.minimum(1 + (crowd.round_trip_s // beat_s).astype(np.int64), useful), step, useful, np.minimum(useful + ahead, MAX_DRAFT_TOKENS)], axis=1)
-        outruns = tops_up & (gap_s < step * market.turn_s) & (useful > 1)
-        self.filler_order[seats] = np.where(outruns[:, None], racing, order * (~slow & (step_s < beat_s))[:, None])
-        self.order[seats], self.length[seats], self.useful[seats] = order, length, useful
-        self.profit[seats], self.gap_s[seats], self.slow[seats] = choice.profit, gap_s, slow
-        self.arrives_s[seats] = crowd.round_trip_s + np.maximum(
-            length * pace_s + upload_s(piece), piece * pace_s + upload_s(piece) * length / piece
-        )
-        self.worth[seats, 1 : self.rows + 1] = choice.worth.T
-        self.rows = min(max(int(length.max()) + SPARE_ROWS, LEAST_ROWS), MAX_DRAFT_TOKENS)
+    # A filler's draft is of use only if it outruns the verifier, and then only from where it catches up.
+    outruns = tops_up & (token_s < market.turn_s) & (useful > 1)
+    caught_up = np.minimum(1 + _whole(crowd.round_trip_s / beat_s), useful)
+    racing = np.stack([caught_up, step, useful, _whole(useful + ahead)])
+    filler_orders = np.where(outruns, racing, orders * (~slow & (step_s < beat_s)))
+
+    arrives_s = crowd.round_trip_s + np.maximum(length * pace_s + piece_s, piece * pace_s + piece_s * length / piece)
+    columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, arrives_s, slow
+    both = map(_order, *orders.tolist()), map(_order, *filler_orders.tolist())
+    return list(map(Plan, *both, *(column.tolist() for column in columns)))
+
+
+def _whole(tokens: Floats | Ints) -> Ints:
+    return np.minimum(tokens, MAX_DRAFT_TOKENS).astype(np.int64)

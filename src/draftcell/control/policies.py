@@ -1,6 +1,7 @@
 """The policies, by name."""
 
 from draftcell.control.base import Controller
+from draftcell.control.cohorts import Cohorts
 from draftcell.control.cost import VerifierCost
 from draftcell.control.fifo import Fifo
 from draftcell.control.flow import Flow
@@ -12,6 +13,7 @@ from draftcell.settings import CellSettings, ControlSettings
 
 POLICIES: dict[str, type[Policy]] = {
     "flow": Flow,
+    "cohorts": Cohorts,
     "fifo": Fifo,
     "lockstep": Lockstep,
     "loose": Loose,

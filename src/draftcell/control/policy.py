@@ -1,4 +1,4 @@
-"""The bookkeeping of seats that every policy shares. A policy adds `ready`, `_choose` and `_orders`."""
+"""The bookkeeping of seats that every policy shares. A policy adds `ready`, `_choose` and its orders."""
 
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
@@ -7,14 +7,17 @@ import numpy as np
 
 from draftcell.control.base import Outcome, Room
 from draftcell.control.cost import VerifierCost
-from draftcell.control.crowd import FLOOR, Floats, Ints, Uplink
+from draftcell.control.crowd import FLOOR, Floats, Ints, Uplink, fill_uplink
 from draftcell.control.estimates import Estimates
+from draftcell.control.uploads import Uploads
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
 
 NO_DRAFT = Order()
 EQUALISE_EVERY_S = 0.25
+LONGEST_WAIT_S = 1.3  # leaves room within the promised 2 s to replace a standby
+RESUMED_S = 0.3  # a session that starts after such a wait goes first
 
 
 class Policy(ABC):
@@ -23,6 +26,7 @@ class Policy(ABC):
         self.cost = cost
         self.uplink = Uplink.of(cell)
         self.estimates = Estimates(self.uplink)
+        self.uploads = Uploads(self.estimates)
         self.seated = np.zeros(MAX_SEATS, dtype=bool)
         self.active = np.zeros(MAX_SEATS, dtype=bool)  # has a session under way
         self.waiting = np.zeros(MAX_SEATS, dtype=bool)  # active, and in no batch
@@ -38,6 +42,7 @@ class Policy(ABC):
         self.served_at[seat] = -np.inf
         self.share[seat] = FLOOR
         self.estimates.reset(seat)
+        self.uploads.pending.pop(seat, None)
 
     def unseat(self, seat: int, now: float) -> None:
         self.stop(seat, now)
@@ -57,29 +62,28 @@ class Policy(ABC):
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         self.held[seat] = held
         self.estimates.heard(seat, now, draft, size)
+        if seat in self.uploads.pending:
+            self.uploads.settle(seat, len(draft.tokens))
 
     @abstractmethod
     def ready(self, now: float) -> int: ...
 
     def pick(self, now: float, room: Room) -> list[tuple[int, int]]:
         seats, lengths = self._choose(now, room)
-        if not len(seats):
-            return []
-        lengths = _trim(np.minimum(lengths, self.remaining[seats] - 1), room.drafted_tokens)
         self.waiting[seats] = False
+        while lengths.sum() > max(room.drafted_tokens, 0):
+            lengths = np.minimum(lengths, lengths.max() - 1)
         return list(zip(seats.tolist(), lengths.tolist(), strict=True))
 
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
-        if not outcomes:
-            return []
-        rows = [(each.seat, each.checked, each.gained, each.held, each.remaining) for each in outcomes]
-        seats, checked, gained, held, remaining = np.array(rows).T
-        self.estimates.checked(seats, checked, gained, remaining)
-        self.held[seats] = held
-        self.remaining[seats] = remaining
-        self.served_at[seats] = now
-        self.waiting[seats] = remaining > 0
-        return self._orders(now, seats, gained)
+        for outcome in outcomes:
+            seat = outcome.seat
+            self.held[seat] = outcome.held
+            self.remaining[seat] = outcome.remaining
+            self.served_at[seat] = now
+            self.waiting[seat] = outcome.remaining > 0
+        self.estimates.checked(outcomes)
+        return [self._next_order(now, outcome) if outcome.remaining else NO_DRAFT for outcome in outcomes]
 
     def returned(self, seats: list[int], now: float) -> None:
         self.waiting[seats] = self.active[seats]
@@ -100,8 +104,8 @@ class Policy(ABC):
         """Waiting seats for a batch, and how many of each one's held tokens to check."""
 
     @abstractmethod
-    def _orders(self, now: float, seats: Ints, gained: Ints) -> list[Order]:
-        """The orders for seats that have just had a turn."""
+    def _next_order(self, now: float, outcome: Outcome) -> Order:
+        """For a seat that has just had a turn, and whose reply goes on."""
 
     @abstractmethod
     def _first_order(self, seat: int, now: float) -> Order: ...
@@ -111,7 +115,7 @@ class Policy(ABC):
         if now >= self._equalised_at + EQUALISE_EVERY_S:
             self._equalised_at = now
             seats = self._refresh(now)
-            self._set_shares(seats, np.full(len(seats), 1 / max(len(seats), 1)))
+            self._set_shares(now, seats, np.full(len(seats), FLOOR))
 
     def _refresh(self, now: float) -> Ints:
         """Bring the estimates up to date, and return the seats that are taken."""
@@ -119,18 +123,12 @@ class Policy(ABC):
         self.estimates.refresh(now, seats, self.share)
         return seats
 
-    def _set_shares(self, seats: Ints, shares: Floats) -> None:
+    def _set_shares(self, now: float, seats: Ints, shares: Floats) -> None:
+        """Hand out the whole uplink in about these proportions."""
+        shares = fill_uplink(np.maximum(fill_uplink(shares), self.uploads.review(now)[seats]))
         if (self.share[seats] != shares).any():
             self.share[seats] = shares
             self._shares_changed = True
 
     def _longest_waiting(self, seats: Ints, count: int) -> Ints:
         return seats[np.argsort(self.served_at[seats], kind="stable")[:count]]
-
-
-def _trim(lengths: Ints, most: int) -> Ints:
-    """Cut the longest drafts until at most this many tokens are left."""
-    lengths = np.maximum(lengths, 0)
-    while lengths.sum() > max(most, 0):
-        lengths = np.minimum(lengths, lengths.max() - 1)
-    return lengths

@@ -5,9 +5,9 @@ from math import ceil
 
 import numpy as np
 
-from draftcell.control.base import Room
+from draftcell.control.base import Outcome, Room
 from draftcell.control.cost import VerifierCost
-from draftcell.control.crowd import FLOOR, Ints, fill_uplink
+from draftcell.control.crowd import FLOOR, Ints
 from draftcell.control.policy import NO_DRAFT, Policy
 from draftcell.control.windows import Plan, Round, one_length, own_lengths
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
@@ -58,7 +58,7 @@ class Rounds(Policy):
         if not self.active.any():
             return []
         seats = self._refresh(now)
-        plan = self._plan(seats, self._problem(now, seats))
+        plan = self._plan(now, seats, self._problem(now, seats))
         self._lengths[seats] = plan.lengths
         self._owed[:] = self.active
         self._deadline = now + plan.window_s + GRACE_S
@@ -70,7 +70,7 @@ class Rounds(Policy):
         return [(seat, order) for seat, order in orders if order.send_at]
 
     @abstractmethod
-    def _plan(self, seats: Ints, problem: Round) -> Plan: ...
+    def _plan(self, now: float, seats: Ints, problem: Round) -> Plan: ...
 
     def _drafting(self, now: float) -> bool:
         return bool(self._awaited) and now < self._deadline
@@ -83,9 +83,9 @@ class Rounds(Policy):
             self._awaited.clear()
         return seats, np.minimum(self.held[seats], self._lengths[seats])
 
-    def _orders(self, now: float, seats: Ints, gained: Ints) -> list[Order]:
-        self._owed[seats] = False
-        return [NO_DRAFT] * len(seats)
+    def _next_order(self, now: float, outcome: Outcome) -> Order:
+        self._owed[outcome.seat] = False
+        return NO_DRAFT
 
     def _first_order(self, seat: int, now: float) -> Order:
         """A session that starts while a round is drafting joins it, with what it can draft in the time left."""
@@ -102,7 +102,7 @@ class Rounds(Policy):
 
     def _order(self, seat: int) -> Order:
         length = min(int(self._lengths[seat]), int(self.remaining[seat]) - 1)
-        if length <= 0:
+        if length <= 0 or seat in self.uploads.pending:
             return NO_DRAFT
         self._awaited.add(seat)
         return Order(length, 0, length, length)
@@ -124,7 +124,7 @@ class Rounds(Policy):
 class Naive(Rounds):
     """One fixed length, equal shares, and no deadline short of the time for which a silent phone keeps its seat."""
 
-    def _plan(self, seats: Ints, problem: Round) -> Plan:
+    def _plan(self, now: float, seats: Ints, problem: Round) -> Plan:
         return Plan(SEAT_KEPT_S, np.full(len(seats), NAIVE_LENGTH), self.share[seats])
 
 
@@ -134,13 +134,19 @@ class Planned(Rounds):
     @abstractmethod
     def _solve(self, problem: Round) -> Plan: ...
 
-    def _plan(self, seats: Ints, problem: Round) -> Plan:
+    def _plan(self, now: float, seats: Ints, problem: Round) -> Plan:
         plan = self._solve(problem)
         equal = self.settings.equal_shares
-        self._set_shares(seats, fill_uplink(np.full(len(seats), FLOOR) if equal else plan.shares))
+        self._set_shares(now, seats, np.full(len(seats), FLOOR) if equal else plan.shares)
         # A phone that has not been timed drafts one token, which is the surest to arrive and tell its pace.
         lengths = np.where(self.estimates.timed[seats], plan.lengths, np.minimum(plan.lengths, 1))
         return Plan(plan.window_s, lengths, plan.shares)
+
+    def _order(self, seat: int) -> Order:
+        order = super()._order(seat)
+        if self.uplink.padded:
+            self.uploads.ordered(seat, order.send_at, self._deadline, float(self.share[seat]))
+        return order
 
     def _tick(self, now: float) -> None:
         """Shares change only between rounds."""

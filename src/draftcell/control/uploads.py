@@ -1,8 +1,10 @@
 """Slow uploads. All that a phone sends queues behind its draft, and a phone that is not heard loses its seat."""
 
+from dataclasses import dataclass
+
 import numpy as np
 
-from draftcell.control.crowd import FLOOR, Flags, Floats, Ints
+from draftcell.control.crowd import FLOOR, Floats
 from draftcell.control.estimates import Estimates
 from draftcell.protocol.limits import MAX_SEATS
 
@@ -12,38 +14,39 @@ GIVE_UP_S, GIVE_UP_PROBE_S = 1.0, 4.0
 PROBE_AGAIN_S = 20.0  # the phone may have no drafter
 
 
+@dataclass(slots=True)
+class Upload:
+    tokens: int  # ordered, and not yet heard
+    due_at: float
+    share: float
+
+
 class Uploads:
     """Keeps each seat to one slow draft at a time, and gives a late one the share to finish with."""
 
     def __init__(self, estimates: Estimates) -> None:
-        self._estimates = estimates
-        self._owed = np.zeros(MAX_SEATS, np.int64)  # tokens ordered and not yet heard
-        self._due_at = np.zeros(MAX_SEATS)
-        self._share = np.zeros(MAX_SEATS)
+        self.pending: dict[int, Upload] = {}
+        self._timed = estimates.timed
 
-    def reset(self, seat: int) -> None:
-        self._owed[seat] = 0
+    def ordered(self, seat: int, tokens: int, due_at: float, share: float) -> None:
+        if tokens > 0:
+            self.pending[seat] = Upload(tokens, due_at, share if self._timed[seat] else max(share, PROBE_SHARE))
 
-    def ordered(self, seats: Ints, lengths: Ints, due_at: Floats, shares: Floats) -> None:
-        self._owed[seats] = lengths
-        self._due_at[seats] = due_at
-        self._share[seats] = np.where(self._estimates.timed[seats], shares, np.maximum(shares, PROBE_SHARE))
+    def settle(self, seat: int, tokens: int) -> None:
+        """This many of the seat's tokens have been heard, or will never be sent."""
+        upload = self.pending[seat]
+        upload.tokens -= tokens
+        if upload.tokens <= 0:
+            del self.pending[seat]
 
-    def heard(self, seat: int, tokens: int) -> None:
-        self._owed[seat] -= tokens
-
-    def cut(self, seats: Ints, unsent: Ints) -> None:
-        """An ack has reached these phones before they could draft their last `unsent` tokens."""
-        self._owed[seats] -= unsent
-
-    def busy(self, seats: Ints) -> Flags:
-        return self._owed[seats] > 0
-
-    def review(self, now: float, seats: Ints) -> Floats:
+    def review(self, now: float) -> Floats:
         """The least share that each seat needs. A timed phone whose draft never came must be timed afresh."""
-        timed = self._estimates.timed[seats]
-        late_s = np.where(self.busy(seats), now - self._due_at[seats], 0)
-        lost = seats[late_s > np.where(timed, GIVE_UP_S, PROBE_AGAIN_S)]
-        self._owed[lost] = 0
-        self._estimates.timed[lost] = False
-        return np.where((late_s > LATE_S * ~timed) & (late_s < GIVE_UP_PROBE_S), self._share[seats], FLOOR)
+        least = np.full(MAX_SEATS, FLOOR)
+        for seat, upload in [item for item in self.pending.items() if item[1].due_at < now]:
+            timed, late_s = self._timed[seat], now - upload.due_at
+            if late_s > (GIVE_UP_S if timed else PROBE_AGAIN_S):
+                del self.pending[seat]
+                self._timed[seat] = False
+            elif timed or LATE_S < late_s < GIVE_UP_PROBE_S:
+                least[seat] = upload.share
+        return least

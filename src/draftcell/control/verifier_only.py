@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from draftcell.control.base import Room
+from draftcell.control.base import Outcome, Room
 from draftcell.control.crowd import Ints
 from draftcell.control.policy import NO_DRAFT, Policy
 from draftcell.protocol.phone import Order
@@ -16,8 +16,8 @@ class VerifierOnly(Policy):
         seats = self._longest_waiting(np.flatnonzero(self.waiting), room.slots)
         return seats, np.zeros_like(seats)
 
-    def _orders(self, now: float, seats: Ints, gained: Ints) -> list[Order]:
-        return [NO_DRAFT] * len(seats)
+    def _next_order(self, now: float, outcome: Outcome) -> Order:
+        return NO_DRAFT
 
     def _first_order(self, seat: int, now: float) -> Order:
         return NO_DRAFT

@@ -101,7 +101,7 @@ def within(problem: Round, window_s: float, tokens_s: float) -> Plan:
     def fits(log_price: float) -> bool:
         return bool(needed[choice(log_price), phones].sum() <= 1 + 1e-9)
 
-    low, high = (-4.0, -4.0) if fits(-4.0) else _bisect(fits, -4.0, 14.0, 10)
+    low, high = (-4.0, -4.0) if fits(-4.0) else bisect(fits, -4.0, 14.0, 10)
     chosen, wanted = choice(high), choice(low)
     extra = needed[wanted, phones] - needed[chosen, phones]
     cheapest = np.argsort(extra, kind="stable")
@@ -125,11 +125,11 @@ def _shortest_window(problem: Round, lengths: Ints) -> Plan:
     def fits(window_s: float) -> bool:
         return bool(problem.needed(lengths, window_s).sum() <= 1 + 1e-9)
 
-    _, window_s = _bisect(fits, 0.0, 2 * problem.longest_s, 16)
+    _, window_s = bisect(fits, 0.0, 2 * problem.longest_s, 16)
     return Plan(window_s, lengths, problem.needed(lengths, window_s))
 
 
-def _bisect(holds: Callable[[float], bool], low: float, high: float, steps: int) -> tuple[float, float]:
+def bisect(holds: Callable[[float], bool], low: float, high: float, steps: int) -> tuple[float, float]:
     """Close in on the least value for which something holds."""
     for _ in range(steps):
         middle = (low + high) / 2
