@@ -5,29 +5,35 @@ import random
 import traceback
 from collections import Counter
 from collections.abc import Callable
+from contextlib import ExitStack
+from itertools import pairwise
 from typing import get_args
+from unittest.mock import patch
 
 from msgspec import Struct
 
 from draftcell.lab.checks.waits import RESUME_WITHIN_S
-from draftcell.lab.scenario import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec
+from draftcell.lab.scenario import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec, draw_phones
 from draftcell.lab.sim.faults import Repair
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.world import ViolationError
+from draftcell.replication import copy, follower
 from draftcell.settings import ControlSettings, PolicyName
 
 # Each of these loses state. The design rides out one at a time, so the next waits until every cell is whole again.
-FORGETFUL = ("wipe", "rollback", "lose_record", "rollback_record")
+FORGETFUL = ("wipe", "corrupt", "rollback", "lose_record", "rollback_record")
 CRASHES = ("kill", "power_loss", "power_cut", "blackout", "etcd_leader", "drain")
 SILENCES = ("pause", "partition", "mute", "deafen", "cut_one_way", "break_links")
 AILMENTS = ("full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper")
 OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records")
-KINDS = (*FORGETFUL, *CRASHES, *SILENCES, *AILMENTS, *OF_RECORDS, "move")
+KINDS = (*FORGETFUL, *CRASHES, *SILENCES, *AILMENTS, *OF_RECORDS, "move", "edit_fleet")
 ONE_AT_A_TIME = (
     *("wipe", "rollback", "kill", "power_loss", "power_cut", "blackout", "drain", "pause", "partition", "mute"),
     *("deafen", "full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "etcd_down"),
 )
+# So that a cell of a dozen phones folds its log and catches up in chunks, as a full one does.
+SMALL_LIMITS = ((follower, "CHUNK_SESSIONS", 6), (copy, "FOLD_EVERY_ENTRIES", 12), (copy, "FOLD_AT_SESSIONS", 10))
 POLICIES: tuple[PolicyName, ...] = get_args(PolicyName) + ("flow",) * 5
 
 
@@ -79,12 +85,16 @@ class Storm:
         lending = "lending" if scenario.lend else "no lending"
         self.say(f"{scenario.servers} servers, {scenario.standbys} standbys, cells {scenario.cells}, {lending}")
         self.say(f"{control.policy}, retention {scenario.retention_s} s, {scenario.verifier}, {hardware}")
-        trial = self.trial = Trial(scenario, control, hardware, seed)
-        trial.run_for(rng.uniform(1, 3))
-        waits_from_s = self._one_at_a_time(trial) if orderly else self._all_at_once(trial)
-        trial.settle()
-        trial.run_to(waits_from_s)
-        trial.conclude(waits_from_s)
+        with ExitStack() as stack:
+            if not orderly and rng.random() < 0.5:
+                for module, name, value in SMALL_LIMITS:
+                    stack.enter_context(patch.object(module, name, value))
+            trial = self.trial = Trial(scenario, control, hardware, seed)
+            trial.run_for(rng.uniform(1, 3))
+            waits_from_s = self._one_at_a_time(trial) if orderly else self._all_at_once(trial)
+            trial.settle()
+            trial.run_to(waits_from_s)
+            trial.conclude(waits_from_s)
         self.outcome.epochs = sum(record.epoch for cell in scenario.cells if (record := trial.record(cell)))
         self.outcome.checks, self.outcome.simulated_s = trial.watch.checks, trial.now_s
 
@@ -128,13 +138,18 @@ class Storm:
             self._may_forget_at = trial.now_s + for_s
         self.outcome.faults[kind] += 1
         if kind == "move":
-            trial.move(phone := rng.choice(list(trial.riders)), cell)
+            # Each cell's first rider stays, since the checker wants to see every cell serve somebody.
+            specs = draw_phones(trial.scenario)
+            movers = [spec.phone for before, spec in pairwise(specs) if before.cell == spec.cell]
+            trial.move(phone := rng.choice(movers), cell)
             self.say(f"* phone {phone} moves to cell {cell}")
             return
         what, number = f"{kind} of {machine} or cell {cell}", self.outcome.faults.total()
         self.say(f"* {what}")
         self._repairs[number] = what, trial.faults.inject(kind, machine, cell)
         trial.world.after(for_s, lambda: self._repair(number))
+        if kind in FORGETFUL and rng.random() < 0.3:  # a loss matters most when no running process can make up for it
+            self._strike(trial, "power_cut", for_s * rng.uniform(0.5, 1.5))
 
     def _repair(self, number: int) -> None:
         if number in self._repairs:

@@ -1,9 +1,12 @@
 """Every fault that a scenario can name, and some that only the simulator can inject. Each returns its repair."""
 
+import random
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+
+from msgspec.structs import replace
 
 from draftcell.errors import UserError
 from draftcell.lab.scenario import Fault
@@ -12,6 +15,7 @@ from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
 from draftcell.server.node import Node
 from draftcell.server.process import DRAIN_WITHIN_S
+from draftcell.settings import Fleet, ServerSettings
 
 Repair = Callable[[], object]
 
@@ -20,6 +24,8 @@ SLOW_SYNC_S = 0.5
 JUMP_S = 3600.0
 ELECTION_S = 1.5  # how long etcd goes without a leader
 LOOK_EVERY_S = 0.1
+MOST_SERVERS = 7
+ADDED_PORTS_FROM = 9200
 OF_A_CELL = ("drop_phones", "restart_shaper", "lose_record", "rollback_record")
 OF_THE_FLEET = ("power_cut", "blackout", "etcd_down", "vague_records")
 
@@ -106,13 +112,23 @@ class Faults:
             if process.alive and not idle and self._world.now < give_up_at:
                 self._world.after(LOOK_EVERY_S, look)
                 return
-            if process.alive:
+            if process.alive and not idle and sum(not each.node.premises.draining for each in self._servers()) < 2:
+                self._cluster.call(
+                    machine, node.undrain
+                )  # no two servers could take the work, so the operator gives up
+            elif process.alive:
                 machine.kill()
             passed()
 
         self._cluster.call(machine, node.drain)
         look()
         return passed
+
+    def edit_fleet(self, machine: Machine) -> Repair:
+        """A reload that reaches this server first, and the others only with the repair."""
+        cluster, seed = self._cluster, self._world.rng.random()
+        cluster.call(machine, partial(machine.node.reload, _edited(cluster.fleet, random.Random(seed))))
+        return lambda: cluster.reload(_edited(cluster.fleet, random.Random(seed)))
 
     def pause(self, machine: Machine) -> Repair:
         machine.process.pause()
@@ -215,6 +231,17 @@ class Faults:
                 machine.start(self._cluster.fleet)
 
         self._world.after(self._cluster.hardware.launch_s * self._world.rng.uniform(0.9, 1.1), start)
+
+
+def _edited(fleet: Fleet, rng: random.Random) -> Fleet:
+    """Perhaps a new server, and then another order, number of standbys and home for one cell."""
+    servers, cells = list(fleet.servers), list(fleet.cells)
+    if rng.random() < 0.3 and (number := len(servers)) < MOST_SERVERS:
+        port = ADDED_PORTS_FROM + 3 * number
+        servers.append(ServerSettings(name=f"s{number}", port=port, peer_port=port + 1, admin_port=port + 2))
+    rng.shuffle(servers)
+    cells[0] = replace(cells[0], home=rng.choice(servers).name)
+    return replace(fleet, servers=tuple(servers), cells=tuple(cells), standbys=min(rng.randint(1, 3), len(servers) - 1))
 
 
 def _try_to_recover(node: Node, cell: int) -> None:

@@ -22,6 +22,7 @@ from draftcell.sessions.table import TOKEN_BYTES
 
 LEAST_COPIES = 2
 EXPIRY_MARGIN_S = 3.0  # the cell's clock counts whole seconds, and a token is shown a little after it is touched
+JUMP_GAINS_S = 1.1  # a jump of the primary's clock ends one second early, and the next a little
 
 Lengths = dict[bytes, int]  # by session; a session that is absent counts as -1
 _entries = msgspec.msgpack.Decoder(Entry)
@@ -51,8 +52,8 @@ class Watch:
         ever = self._ever_synced[cell, machine.name]
         entry, age_s, rows = _entries.decode(body), self._cluster.world.now - BIRTH_S, self._cluster.rows
         ahead_s = entry.clock - age_s * (1 + self._cluster.hardware.clock_error)
-        # A jump of the primary's clock ends the current second early.
-        if ahead_s > 0 and ahead_s > sum(row.get("kind") == "clock_jump" and row["event"] == "fault" for row in rows):
+        jumps = (row.get("kind") == "clock_jump" and row["event"] == "fault" for row in rows)
+        if ahead_s > 0 and ahead_s > JUMP_GAINS_S * sum(jumps):
             self._fail(f"the clock of cell {cell} on {machine} read {entry.clock} s in a fleet {age_s:.0f} s old")
         for piece in entry.pieces:
             ever[piece.session] = max(ever.get(piece.session, -1), on_disk.get(piece.session, -1))
