@@ -64,8 +64,11 @@ class Primary:
         copy.save([])
 
     def close(self) -> None:
+        """The service may have changed sessions since its last write. A standby's disk must have all that it holds."""
         self._over = True
         self._held.clear()
+        table = self._copy.table
+        self._copy.save([session.piece(0) for session in table.sessions.values() if session.touched >= table.clock - 1])
 
     def serving(self, now: float) -> bool:
         return now - self.fresh_at < FRESH_S
@@ -248,13 +251,13 @@ class Primary:
             return
         now = self._context.clock.time()
         before, self._listed = self._listed, self.listing.record.standbys
+        self.write([])  # those who are dropped hear of it too, in case the store is later rolled back to list them
         for member in before:
             if member not in self._listed and (follower := self.crew.of(member)) is not None:
                 self._restart(follower, now + REST_S)
         gone = [m.name for m in before if m.name not in self.listing.record.names]
         dropped = f"; {', '.join(gone)} fell silent, left or gave way" if gone else ""
         self._context.log(f"the standbys in step are {', '.join(m.name for m in self._listed)}{dropped}")
-        self.write([])
         self._release()
 
     def _keep_time(self, now: float) -> None:
