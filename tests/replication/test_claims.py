@@ -1,0 +1,81 @@
+"""Who may take a cell, case by case. The record names a as the primary of epoch 5, with b and c."""
+
+import pytest
+from msgspec.structs import replace
+
+from draftcell.protocol.peer import Condition, Member, Record, Witness
+from draftcell.replication.claims import NO_PROCESS, Claim, Poll, decide
+
+A, B, C, D = (Member(name, 1) for name in "abcd")
+A2, B2, C2 = (Member(name, 2) for name in "abc")  # after a restart
+RECORD = Record(5, 9, A, (B, C))
+RECOVERING = Record(6, 10, A2, (Member("b", NO_PROCESS), Member("c", NO_PROCESS)), quorum=2)
+LATER = Record(5, 10, A, (C,))
+
+
+def says(*, lost=True, whole=True, known=None, seats=0, healthy=True):
+    return Witness(0, 0, known, lost, whole, Condition(healthy, False, seats, 0))
+
+
+LOST, HEARS, WIPED = says(), says(lost=False), says(whole=False)
+
+
+def verdict(me, answers, stored=RECORD, waited_s=0.0, **keys):
+    return decide(Poll(me, ["a", "b", "c", "d"], 2, stored, answers, waited_s, **keys))
+
+
+@pytest.mark.parametrize(
+    ("me", "answers", "keys", "names", "quorum"),
+    [
+        (B, {B: LOST, C: LOST}, {}, "bc", 0),
+        (C, {B: says(seats=9), C: LOST}, {}, "cb", 0),
+        (C, {B: says(healthy=False), C: says(seats=9)}, {}, "cb", 0),
+        (C, {B: LOST, C: LOST}, {"waited_s": 0.4}, "cb", 0),
+        (B, {B: LOST, A2: LOST}, {}, "bac", 0),
+        (B, {B: LOST, D: LOST}, {"waited_s": 0.4}, "bac", 0),
+        (B, {B: HEARS}, {"handover": "it is draining"}, "bac", 0),
+        (A2, {A2: LOST, B2: LOST, C2: LOST}, {}, "abc", 2),
+        (B2, {A2: WIPED, B2: LOST, C2: WIPED}, {}, "bac", 2),
+        (B2, {B2: LOST, C2: LOST}, {"waited_s": 1}, "bac", 2),
+        (A2, {A2: says(known=RECORD), B2: LOST, C2: LOST, D: LOST}, {"stored": None, "recover": True}, "abc", 3),
+    ],
+)
+def test_a_claim(me, answers, keys, names, quorum):
+    record = verdict(me, answers, **keys).record
+    assert (record.epoch, record.primary, "".join(record.names), record.quorum) == (6, me, names, quorum)
+
+
+@pytest.mark.parametrize(
+    ("me", "answers", "keys", "why"),
+    [
+        (B, {B: LOST}, {"waited_s": 60}, "no other server confirms"),
+        (B, {B: LOST, C: HEARS, D: LOST}, {"waited_s": 60}, "no other server confirms"),
+        (B, {B: LOST, D: LOST}, {}, "no other server confirms"),
+        (B, {A: HEARS, B: LOST, C: LOST}, {"waited_s": 60}, "a still leads"),
+        (B, {B: HEARS, C: LOST}, {"waited_s": 60}, ""),
+        (C, {B: LOST, C: LOST}, {}, "b is better placed"),
+        (D, {B: LOST, C: LOST, D: LOST}, {"waited_s": 60}, ""),
+        (B, {B: LOST, C: says(known=LATER)}, {"waited_s": 60}, ""),
+        (B2, {B2: LOST, C: LOST}, {"waited_s": 60}, "c is running"),
+        (B2, {B2: LOST}, {"waited_s": 60}, "needs the disk of a or c"),
+        (B2, {B2: LOST, C2: WIPED}, {"waited_s": 60}, "needs the disk of a"),
+        (B2, {B2: LOST, C2: LOST}, {}, "needs the disk of a"),
+        (A2, {A2: LOST}, {"stored": RECOVERING, "waited_s": 60}, "needs the disk of b or c"),
+        (A, {A: WIPED, B: says(known=RECORD), C: WIPED}, {"stored": None}, "draftcell recover"),
+        (A, {A: says(known=RECORD), B: LOST, C: LOST}, {"stored": None, "recover": True}, "once d answers"),
+        (A, {A: WIPED, B: WIPED}, {"stored": None}, "needs c to answer"),
+        (B, {A: WIPED, B: WIPED, C: WIPED}, {"stored": None}, "has yet to found"),
+    ],
+)
+def test_a_wait(me, answers, keys, why):
+    reason = verdict(me, answers, **keys)
+    assert not isinstance(reason, Claim)
+    assert why in reason if why else reason == ""
+
+
+def test_the_home_founds_a_cell_that_nobody_remembers():
+    assert verdict(A, {A: WIPED, B: WIPED, C: WIPED}, stored=None).record == Record(1, 1, A, (B, C))
+
+
+def test_the_new_epoch_exceeds_any_that_a_witness_has_seen():
+    assert verdict(B, {B: LOST, C: says(known=replace(RECORD, epoch=8))}).record.epoch == 9
