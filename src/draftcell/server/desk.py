@@ -5,7 +5,6 @@ from functools import partial
 from draftcell.control.base import Controller, Outcome, Room
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job, Verdict, Verifier
-from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.phone import Admit, Draft, Order, stamp
 from draftcell.replication.primary import Primary
 from draftcell.server.acks import Acks
@@ -138,10 +137,9 @@ class Desk:
         self.outbox.flush()
 
     def _finish(self, seat: Seat, session: Session, now: float) -> None:
+        """The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long."""
         self.meter.finished(seat.number, now, session.finish, len(session.tokens))
         self.stop(seat, now)
-        # The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long.
-        seat.until = self.seats.served_s + SEAT_KEPT_S
         self._verifier.forget(session.id)
 
     def _give_back(self, now: float, turns: list[Turn]) -> None:

@@ -7,8 +7,8 @@ from draftcell.replication.primary import Primary
 LOOK_EVERY_S = 0.1
 ASK_EVERY_S = 0.3
 RECENT_S = 0.5
-SETTLED_S = 3.0  # that the home server stands by before its cell goes back
-LINKED = 0.995  # of the phones, with a spare link to the successor
+SETTLED_S = 3.0  # that the home server has stood by, and no crowd has come, before its cell goes back
+CROWD = 1.02  # the growth in linked phones that counts as one
 STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
 LONGEST_REBUILD_S = 1.0  # of the verifier's caches, so that a planned move keeps every wait under 2 s
 DRAIN_PATIENCE_S = 15.0
@@ -20,6 +20,7 @@ class Handover:
         self._primary = primary
         self._look_at = 0.0
         self._draining_since: float | None = None
+        self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
         self._linked: dict[str, tuple[int, float]] = {}  # by standby: the most phones that it has had, and since when
 
     def due(self, now: float) -> bool:
@@ -29,16 +30,18 @@ class Handover:
         """`trouble` is why this server cannot serve the cell, if it cannot."""
         self._look_at = now + LOOK_EVERY_S
         self._draining_since = (self._draining_since or now) if own.draining else None
-        fit = self._fit(now, home)
+        phones, crowd_at = self._crowd
+        self._crowd = (own.phones, now) if own.phones > CROWD * phones + 1 else (min(phones, own.phones), crowd_at)
         out_of_patience = now - (self._draining_since or now) > DRAIN_PATIENCE_S
-        for follower, condition in fit:
+        for follower, condition in self._fit(now, home):
             # Phones that have a spare link to the successor resume in a round trip; the others must dial.
-            linked = condition.phones >= LINKED * own.phones or now - self._linked[follower.name][1] > STRAGGLERS_S
+            linked = condition.phones >= own.phones or now - self._linked[follower.name][1] > STRAGGLERS_S
             smooth = not condition.draining and ((linked and rebuild_s <= LONGEST_REBUILD_S) or out_of_patience)
+            settled = now - max(follower.in_step_at, self._crowd[1]) >= SETTLED_S
             reason = "" if trouble == UNREACHED and not condition.phones else trouble
             if not reason and smooth and own.draining:
                 reason = "it is draining"
-            elif not reason and smooth and follower.name == home and now - follower.in_step_at >= SETTLED_S:
+            elif not reason and smooth and settled and follower.name == home:
                 reason = "the cell's home server is back"
             if reason:
                 self._look_at = now + ASK_EVERY_S
