@@ -31,6 +31,6 @@ def smol(runner):
     return Bench(runner, SMOL)
 
 
-@pytest.fixture(params=["hash", pytest.param("real", marks=pytest.mark.models)])
+@pytest.fixture(scope="module", params=["hash", pytest.param("real", marks=pytest.mark.models)])
 def bench(request, runner):
-    return Bench(runner, "hash") if request.param == "hash" else request.getfixturevalue("tiny")
+    return Bench(runner, "hash" if request.param == "hash" else request.getfixturevalue("tiny_model"))

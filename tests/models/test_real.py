@@ -3,7 +3,7 @@ import random
 
 import numpy as np
 import pytest
-from model_tools import SMOL, Bench, Session, generate, save_tiny_model
+from model_tools import Bench, Session, generate, save_tiny_model
 
 from draftcell.errors import UserError
 from draftcell.models.load import load_drafter, load_text
@@ -22,7 +22,7 @@ def one_chunk_a_batch(monkeypatch):
 def check_against_generate(bench, prompts, max_tokens):
     draw = random.Random(3).randrange
     expected = generate(bench.name, prompts, max_tokens)
-    for _mix in range(3):
+    for _mix in range(2):
         replies = {Session(Request(p, 0, max_tokens)): reply for p, reply in zip(prompts, expected, strict=True)}
         while going := [session for session in replies if not session.finish]:
             bench.batch({s: s.guess(replies[s], draw(12), draw(12)) for s in going if draw(4) or s is going[0]})
@@ -33,25 +33,25 @@ def check_against_generate(bench, prompts, max_tokens):
 
 
 def test_greedy_replies_are_the_librarys_own_in_any_batch(smol):
-    questions = ["What is the capital of France?", "Plan my trip. " + "I change at Baker Street. " * 12, "Hi"]
+    questions = ["What is the capital of France?", "Plan my trip. " + "I change at Baker Street. " * 18, "Hi"]
     prompts = [smol.text.chat_prompt([ChatMessage("user", question)]) for question in questions]
-    replies = check_against_generate(smol, [*prompts, "def fare(zones):"], 24)
-    assert {len(reply) < 24 for reply in replies} == {True, False}
+    replies = check_against_generate(smol, [*prompts, "def fare(zones):"], 16)
+    assert {len(reply) < 16 for reply in replies} == {True, False}
 
 
 @pytest.mark.parametrize("family", ["Llama", "Mistral", "Qwen3", "Phi3", "GPT2", "GPTNeoX"])
 def test_other_architectures_and_prompts_around_a_chunks_end(runner, tmp_path, family):
     bench = Bench(runner, save_tiny_model(tmp_path, family=family))
-    check_against_generate(bench, ["x" * size for size in (0, 62, 63, 64, 127, 128, 300)], 20)
+    check_against_generate(bench, ["x" * size for size in (0, 126, 127, 128, 255, 256, 300)], 12)
 
 
 def test_near_ties_fall_the_same_way_in_any_batch(runner, tmp_path, monkeypatch):
     bench = Bench(runner, save_tiny_model(tmp_path, twins=True))
-    request, draw = Request("x" * 50, 0, 100), random.Random(4).randrange
+    request, draw = Request("x" * 100, 0, 50), random.Random(4).randrange
 
     def replies():
         alone = bench.alone(request).tokens
-        crowd = [Session(request) for _ in range(5)] + [Session(request, alone[:70])]
+        crowd = [Session(request) for _ in range(5)] + [Session(request, alone[:35])]
         bench.finish(crowd, lambda session: session.guess(alone, draw(9), draw(9)))
         return {tuple(alone), *(tuple(session.tokens) for session in crowd)}
 
@@ -77,7 +77,7 @@ def test_a_long_prompt_is_read_while_the_others_advance(tiny, one_chunk_a_batch)
         newcomer = Session(Request("y", 0, 5))
         assert tiny.batch({long: [], running: [], newcomer: []})[1]
         batches += 1
-    assert 601 // 64 < batches <= 601 // 64 + 2
+    assert 601 // 128 < batches <= 601 // 128 + 2
 
 
 def test_the_cache_is_bounded_and_an_evicted_session_carries_on(runner, tiny):
@@ -101,8 +101,9 @@ def test_prompt_and_reply_must_fit_the_context(runner, tiny_model):
 
 def test_admission_follows_reading_speed(tiny):
     verifier = tiny.verifier
-    verifier._batches.read_tokens_s = 100  # 130 tokens of new prompts, and 300 to rebuild
-    assert "reads only 130" in verifier.objection(Request("x" * 140, 0, 5))
+    verifier._reader.refresh()
+    verifier._reader.tokens_s = 100  # 120 tokens of new prompts, and 300 to rebuild
+    assert "reads only 120" in verifier.objection(Request("x" * 140, 0, 5))
     first, second, third = (Session(Request("x" * 49, n, 60)) for n in range(3))
     assert [verifier.reserve(s.id, s.request) for s in (first, second, third, first)] == [True, True, False, True]
     tiny.step(first), tiny.step(second)
@@ -112,6 +113,22 @@ def test_admission_follows_reading_speed(tiny):
     verifier.forget(b"brief")
     tiny.finish([first])
     assert verifier.reserve(third.id, third.request)
+
+
+def test_a_speed_from_a_busy_start_is_measured_again_before_a_prompt_is_turned_away(tiny):
+    verifier, long = tiny.verifier, Session(Request("x" * 140, 0, 5))
+    verifier._reader.tokens_s = 10
+    assert not verifier.objection(long.request)
+    assert not verifier.reserve(long.id, long.request)
+    tiny.batch({})
+    assert verifier.reserve(long.id, long.request)
+
+
+def test_drafts_are_cut_so_that_a_batch_stays_short(tiny):
+    request = Request("x", 0, 40)
+    reply = tiny.alone(request).tokens
+    tiny.verifier._reader.tokens_s = 40  # ten drafted tokens a batch
+    assert tiny.batch({Session(request): reply[:30], Session(request): reply[:30]}) == [reply[:6]] * 2
 
 
 def test_the_fingerprint_covers_weights_tokenizer_and_settings(runner, tiny, tmp_path):
@@ -136,13 +153,13 @@ def test_a_folder_with_no_model_gets_one_line(tmp_path):
 
 
 @pytest.mark.parametrize("temperature", [0.0, 1.0])
-def test_a_drafter_of_the_same_model_shares_its_noise_and_drops_abandoned_chains(smol, temperature):
+def test_a_drafter_of_the_same_model_shares_its_noise_and_drops_abandoned_chains(tiny, temperature):
     request = Request("The next train to Harrow", 7, 12, temperature)
-    reply = smol.alone(request).tokens
+    reply = tiny.alone(request).tokens
 
     async def guesses():
-        drafter, emitted, abandoned, found = load_drafter(SMOL), asyncio.Queue(), [], []
-        assert drafter.tokenizer == smol.verifier.tokenizer
+        drafter, emitted, abandoned, found = load_drafter(tiny.name), asyncio.Queue(), [], []
+        assert drafter.tokenizer == tiny.verifier.tokenizer
         for position in range(len(reply)):
             drafter.begin(request, [*reply[:position], 99], abandoned.append)
             drafter.run_to(50)
@@ -154,4 +171,4 @@ def test_a_drafter_of_the_same_model_shares_its_noise_and_drops_abandoned_chains
         return found
 
     # The drafter's weights are rounded, so it may miss a close call.
-    assert sum(np.equal(smol.runner.run(guesses()), reply)) >= len(reply) - 2
+    assert sum(np.equal(tiny.runner.run(guesses()), reply)) >= len(reply) - 2

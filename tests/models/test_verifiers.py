@@ -15,14 +15,14 @@ PROMPT = "Next train to Harrow?"
 REQUEST = Request(PROMPT, 2, 24, temperature=1.0)
 
 
-@pytest.fixture
+@pytest.fixture(scope="module")
 def reply(bench):
     session = bench.alone(REQUEST)
     assert session.finish == Finish.LENGTH
     return session.tokens
 
 
-@pytest.fixture
+@pytest.fixture(scope="module")
 def ending(bench):
     """A session whose reply ends with the end token, after 6 to 12 tokens."""
     requests = (Request(PROMPT, seed, 12, temperature=10.0) for seed in itertools.count())

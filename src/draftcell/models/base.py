@@ -32,6 +32,7 @@ class Verified(Struct, gc=False):
     verdicts: list[Verdict]  # one for each job
     start: float  # by the server's clock
     end: float
+    typical: bool = True  # false if it spent time on reading, which its size does not show
 
 
 class Verifier(Protocol):

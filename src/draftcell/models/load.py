@@ -3,6 +3,7 @@
 The libraries for real models are optional and slow to import, so they are imported only when one is named.
 """
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import cache
@@ -20,6 +21,8 @@ if TYPE_CHECKING:
     from draftcell.models.real.model import Model
 
 STAND_IN = "hash"
+# How long torch's threads spin for each other. At the usual 300,000, two models on the same cores run 18 times slower.
+SPIN_COUNT = "10000"
 
 
 def load_verifier(settings: ModelSettings, clock: Clock) -> Verifier:
@@ -62,6 +65,8 @@ def load_model(name: str, threads: int, *, exact: bool) -> "Model":
 
 @contextmanager
 def _loading(name: str) -> Iterator[None]:
+    if "OMP_WAIT_POLICY" not in os.environ:
+        os.environ.setdefault("GOMP_SPINCOUNT", SPIN_COUNT)  # read once, as torch is imported
     try:
         import torch  # noqa: F401  # first, or transformers prints a warning of its own
         from transformers.utils import logging

@@ -99,7 +99,7 @@ class Station:
         def done(verified: Verified) -> None:
             self.batches -= 1
             self._due_at = verified.end + (self._last_s if self.batches else 0.0)
-            if observe:
+            if observe and verified.typical:
                 self._cost.observe(len(jobs), drafted, verified.end - verified.start)
             if self.measured:
                 self.meter.verified(len(jobs), drafted, verified.end - verified.start)

@@ -4,8 +4,9 @@ from dataclasses import dataclass
 
 from draftcell.protocol.limits import SEAT_KEPT_S
 
-PROMPTS_S = 1.3  # of the 2 s before a first token; the rest is the batch ahead, and others' turns in between
+PROMPTS_S = 1.2  # of the 2 s before a first token; the rest is the batch ahead, and others' turns in between
 REBUILD_S = 3.0  # of the 5 s to resume; the rest is the takeover, and the turns of those already rebuilt
+SESSION_TOKENS = 20  # a second of reading buys a seat for each this many tokens, so that one batch serves all seats
 
 
 @dataclass
@@ -27,12 +28,17 @@ class Backlog:
         return session in self._claims
 
     def fits(self, prompt: int, longest: int, read_tokens_s: float, now: float) -> bool:
-        """A lone session always fits, so that the slowest verifier still serves one."""
+        """A lone session may be of any length, so that the slowest verifier still serves one."""
         claims = self._live(now)
+        if prompt + self.unread_tokens(now) > PROMPTS_S * read_tokens_s:
+            return False
         return not claims or (
-            prompt + sum(claim.prompt + claim.reply for claim in claims if not claim.read) <= PROMPTS_S * read_tokens_s
-            and longest + sum(claim.longest for claim in claims) <= REBUILD_S * read_tokens_s
+            longest + sum(claim.longest for claim in claims) <= REBUILD_S * read_tokens_s
+            and len(claims) < read_tokens_s / SESSION_TOKENS
         )
+
+    def unread_tokens(self, now: float) -> int:
+        return sum(claim.prompt + claim.reply for claim in self._live(now) if not claim.read)
 
     def live_tokens(self, now: float) -> int:
         return sum(claim.prompt + claim.reply for claim in self._live(now))

@@ -1,19 +1,18 @@
 """The work of one batch, on the model's thread: read what is new, then check every draft in one pass."""
 
 import time
-from collections import deque
-from hashlib import sha256
 from itertools import takewhile
-from statistics import median
 
 from draftcell.models.base import Job, Verdict
 from draftcell.models.real.choice import Logits, clear_winner, scores
 from draftcell.models.real.context import CHUNK_TOKENS, Context
 from draftcell.models.real.model import Model
+from draftcell.models.real.reader import Reader
 from draftcell.models.stops import cut_at_stop
 from draftcell.protocol.phone import Finish
 
-READING_S = 0.3  # of each batch, give or take a chunk, so that a long prompt does not hold up the others
+READING_S = 0.9  # a batch reads until a session that is ready has waited this long, and leaves the rest for the next
+DRAFTS_S = 0.25  # of a batch, for drafted tokens, however many the phones send
 TIE_S = 0.4  # long replies are settled as they grow, so that a near tie never has more than this to read
 
 
@@ -24,15 +23,10 @@ class Batches:
         self._cache_bytes = cache_bytes
         self._contexts: dict[bytes, Context] = {}  # the least recently used first
         self._reading: dict[bytes, None] = {}  # the longest waiting first
-        self._chunk_times_s: deque[float] = deque(maxlen=15)
-        self.read_tokens_s = 0.0
+        self._advanced_at: dict[bytes, float] = {}
+        self.reader = Reader(model)
+        self.has_read = False  # the last batch did more than check drafts
         self.ties = 0
-
-        trial = Context([token % model.vocabulary for token in range(4 * CHUNK_TOKENS + 3)])
-        while trial.unread > CHUNK_TOKENS:
-            self._read_chunk(trial)
-        # Another processor or library may round the fixed computation differently, and settle a tie the other way.
-        self.arithmetic = sha256(model.run([trial.rest()])[0].tobytes()).hexdigest()
 
     @property
     def size_bytes(self) -> int:
@@ -45,8 +39,9 @@ class Batches:
         verdicts = {job.session: Verdict([], Finish.NOT_YET) for job in jobs}
         tied = [job for job in jobs if job.session in ready and contexts[job.session].tied]
         plain = [job for job in jobs if job.session in ready and not contexts[job.session].tied]
+        longest_draft = int(DRAFTS_S * self.reader.tokens_s / max(len(plain), 1))
         for group in filter(None, (plain, *([job] for job in tied))):
-            drafts = [self._usable_draft(job) for job in group]
+            drafts = [self._usable_draft(job)[:longest_draft] for job in group]
             spans = [contexts[job.session].rest(draft) for job, draft in zip(group, drafts, strict=True)]
             for job, draft, logits in zip(group, drafts, self._model.run(spans), strict=True):
                 verdicts[job.session] = self._judge(job, draft, logits)
@@ -56,42 +51,42 @@ class Batches:
     def forget(self, session: bytes) -> None:
         self._contexts.pop(session, None)
         self._reading.pop(session, None)
+        self._advanced_at.pop(session, None)
 
     def _context(self, job: Job) -> Context:
         context = self._contexts.pop(job.session, None) or Context(self._model.text.encode(job.request.prompt))
         self._contexts[job.session] = context
         context.move_to(job.tokens[: job.position])
-        if context.unread > 1:
+        if context.unread > 1 or context.tied:
             self._reading.setdefault(job.session)
         return context
 
     def _read(self, contexts: dict[bytes, Context]) -> set[bytes]:
         """Spend this batch's reading time. Returns the sessions whose next token can now be chosen."""
-        budget = READING_S * self.read_tokens_s
         waiting = [session for session in self._reading if session in contexts]
-        ready = contexts.keys() - waiting
+        ready, now = contexts.keys() - waiting, time.monotonic()
+        waited_s = max((now - self._advanced_at.get(session, now) for session in ready), default=0.0)
+        budget = (READING_S - waited_s) * self.reader.tokens_s
+        self.has_read = bool(waiting)
         # The longest waiting always takes a step, so nobody starves. After that the shortest go first.
-        steps = waiting[:1]
-        while steps:
-            session, context = steps[0], contexts[steps[0]]
+        session = waiting[0] if waiting else None
+        while session is not None:
+            context = contexts[session]
             budget -= min(context.unread, CHUNK_TOKENS)
             if context.unread > CHUNK_TOKENS:
-                self._read_chunk(context)
+                self.reader.read_chunk(context)
             else:
                 ready.add(session)
                 waiting.remove(session)
                 del self._reading[session]
-            steps = sorted(waiting, key=lambda other: contexts[other].unread) if budget > 0 else []
-        behind = max(contexts.values(), key=lambda context: context.read - context.settled, default=None)
-        if budget > 0 and behind and behind.read - behind.settled > max(TIE_S * self.read_tokens_s, CHUNK_TOKENS):
-            self._read_chunk(behind)
+            affordable = (other for other in waiting if min(contexts[other].unread, CHUNK_TOKENS) <= budget)
+            session = min(affordable, key=lambda other: contexts[other].unread, default=None)
+        if contexts and budget >= CHUNK_TOKENS:
+            behind = max(contexts.values(), key=lambda context: context.read - context.settled)
+            if behind.read - behind.settled > max(TIE_S * self.reader.tokens_s, CHUNK_TOKENS):
+                self.reader.read_chunk(behind)
+                self.has_read = True
         return ready
-
-    def _read_chunk(self, context: Context) -> None:
-        start = time.perf_counter()
-        self._model.run([context.next_chunk()])
-        self._chunk_times_s.append(time.perf_counter() - start)
-        self.read_tokens_s = CHUNK_TOKENS / median(self._chunk_times_s)
 
     def _room(self, job: Job) -> int:
         fitting = self._context_tokens - self._contexts[job.session].prompt_tokens
@@ -121,6 +116,7 @@ class Batches:
             if verdict.finish or token != guess:
                 break
         context.extend(verdict.tokens)
+        self._advanced_at[job.session] = time.monotonic()
         if token is None:
             context.tied = True
             self.ties += 1

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from draftcell.models.real.attention import KeysAndValues, Span
 
-CHUNK_TOKENS = 64
+CHUNK_TOKENS = 128
 
 
 class Context:

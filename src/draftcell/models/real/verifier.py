@@ -15,11 +15,11 @@ from draftcell.settings import ModelSettings
 
 log = logging.getLogger(__name__)
 
-FULL_BATCH_S = 0.05  # once a batch's own tokens take this long, a larger one adds more waiting than goodput
+BATCH_A_THREAD = 8
 
 
 class RealVerifier:
-    patience_s = 1.5  # a batch may spend half a second on reading, which its size does not show
+    patience_s = 1.5  # a batch may spend most of a second on reading, which its size does not show
 
     def __init__(self, model: Model, settings: ModelSettings, clock: Clock) -> None:
         self._model = model
@@ -29,39 +29,45 @@ class RealVerifier:
         self._batches = model.call(lambda: Batches(model, self._context_tokens, settings.cache_mb * 2**20))
         self._backlog = Backlog()
         self._count = lru_cache(256)(model.text.count)
-        read_tokens_s = self._batches.read_tokens_s
-        self.max_batch = min(settings.max_batch, max(4, int(FULL_BATCH_S * read_tokens_s)))
+        self._reader = self._batches.reader
+        self.max_batch = min(settings.max_batch, BATCH_A_THREAD * model.threads)
         self.tokenizer = model.text.tokenizer
         self.fingerprint = (
             f"weights {model.digest[:12]}, tokenizer {model.text.digest[:12]}, ends {sorted(model.end_tokens)}, "
-            f"context {self._context_tokens}, threads {model.threads}, arithmetic {self._batches.arithmetic[:12]}"
+            f"context {self._context_tokens}, threads {model.threads}, arithmetic {self._reader.arithmetic[:12]}"
         )
-        log.info("%s reads %.0f tokens/s on %d threads", settings.name, read_tokens_s, model.threads)
-        if self._context_tokens > REBUILD_S * read_tokens_s:
-            log.warning(
-                "a session of over %.0f tokens may need more than 5 s to resume: "
-                "raise model.threads or lower model.context_tokens",
-                REBUILD_S * read_tokens_s,
-            )
+        self._warned = False
 
     def objection(self, request: Request) -> str:
         tokens = self._count(request.prompt)
         if tokens >= self._context_tokens:
             return f"the prompt has {tokens} tokens, and prompt and reply must fit in {self._context_tokens}"
-        if tokens > (readable := int(PROMPTS_S * self._batches.read_tokens_s)):
+        if self._reader.fresh and tokens > (readable := int(PROMPTS_S * self._reader.tokens_s)):
             return f"the prompt has {tokens} tokens, and this server reads only {readable} in time for a first token"
         return ""
 
     def reserve(self, session: bytes, request: Request) -> bool:
         if session in self._backlog:
             return True
-        claim, now = self._claim(request), self._clock.time()
-        if fits := self._backlog.fits(*claim, self._batches.read_tokens_s, now):
-            self._backlog.add(session, *claim, now)
-        return fits
+        (prompt, longest), now, tokens_s = self._claim(request), self._clock.time(), self._reader.tokens_s
+        if not self._backlog.fits(prompt, longest, tokens_s, now):
+            # Short prompts hold no whole chunk to time, so a refusal may rest on an old speed.
+            if not self._backlog.unread_tokens(now):
+                self._model.thread.submit(self._reader.refresh)
+            return False
+        self._backlog.add(session, prompt, longest, now)
+        if longest > REBUILD_S * tokens_s and self._reader.fresh and not self._warned:
+            self._warned = True
+            log.warning(
+                "at %.0f tokens/s, a session of %d tokens may need more than 5 s to resume: "
+                "raise model.threads or lower model.context_tokens",
+                tokens_s,
+                longest,
+            )
+        return True
 
     def rebuild_s(self) -> float:
-        return self._backlog.live_tokens(self._clock.time()) / self._batches.read_tokens_s
+        return self._backlog.live_tokens(self._clock.time()) / self._reader.tokens_s
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         for job in jobs:
@@ -81,7 +87,8 @@ class RealVerifier:
 
     def _verify(self, jobs: list[Job]) -> Verified:
         start = self._clock.time()
-        return Verified(self._batches.verify(jobs), start, self._clock.time())
+        verdicts = self._batches.verify(jobs)
+        return Verified(verdicts, start, self._clock.time(), typical=not self._batches.has_read)
 
     def _answer(self, jobs: list[Job], done: Callable[[Verified], object], work: asyncio.Future[Verified]) -> None:
         """If the model raised, so does this. The batch is never answered, and the server treats that as a hang."""

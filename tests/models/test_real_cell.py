@@ -1,0 +1,111 @@
+"""`up`, `gateway` and `chat` as a user runs them, with a real model on three servers."""
+
+import asyncio
+import os
+import re
+import signal
+import subprocess
+from contextlib import asynccontextmanager, closing
+from itertools import count
+
+import openai
+import pytest
+from model_tools import generate
+from msgspec.structs import replace
+
+from draftcell.lab.leads import find_leads
+from draftcell.lab.local_cell import PORTS
+from draftcell.lab.processes import DRAFTCELL, Ports
+from draftcell.models.text import ChatMessage, ReplyText
+from draftcell.net.admin_client import AdminClient
+from draftcell.protocol.phone import Request
+from draftcell.settings import Fleet, load_fleet, save_fleet
+from draftcell.tomlfile import read_toml
+
+pytestmark = [pytest.mark.models, pytest.mark.cluster]
+QUESTIONS = ["Next train?", "I change at Baker Street. " * 6, "Late? 🚆"]
+TOKENS = 300
+
+
+@asynccontextmanager
+async def running(*command):
+    process = await asyncio.create_subprocess_exec(*DRAFTCELL, *map(str, command), stdout=subprocess.PIPE)
+    try:
+        yield process
+    finally:
+        if process.returncode is None:
+            process.terminate()
+        await process.communicate()
+
+
+async def printed(process, pattern):
+    async for line in process.stdout:
+        if found := re.search(pattern, line.decode()):
+            return found[1]
+    pytest.fail(f"it ended before it printed {pattern}")
+
+
+def free_ports():
+    with closing(Ports()) as ports:
+        return next(first for first in count(next(ports) + 1) if all(ports.claim(first + n) for n in range(PORTS)))
+
+
+def test_replies_stay_exact_through_a_failover_and_strangers_are_refused(runner, tiny, tmp_path):
+    def spelled(tokens):
+        text = ReplyText(tiny.text)
+        return text.feed(tokens) + text.flush()
+
+    prompts = [tiny.text.chat_prompt([ChatMessage("user", question)]) for question in QUESTIONS]
+    cases = [({"temperature": 0}, question) for question in QUESTIONS] + [({"temperature": 0.7}, QUESTIONS[0])]
+    bare = [prompt.removeprefix("<s>") for prompt in prompts]  # the library's tokenizer adds its own
+    replies = [*generate(tiny.name, bare, TOKENS), tiny.alone(Request(prompts[0], 5, TOKENS, 0.7)).tokens]
+    assert min(map(len, replies)) > 100, "a reply this short might end before the failover"
+    expected = [spelled(reply) for reply in replies]
+    stop = re.findall("[a-z]{2} [a-z]", expected[0])[-1]
+    cases.append(({"temperature": 0, "stop": stop}, QUESTIONS[0]))
+    expected.append(expected[0][: expected[0].index(stop)])
+    fleet_file = tmp_path / "cell" / "fleet.toml"
+
+    async def stream(sdk, options, question, pieces):
+        messages = [{"role": "user", "content": question}]
+        request = {"model": tiny.name, "messages": messages, "seed": 5, "max_tokens": TOKENS, **options}
+        async for chunk in await sdk.chat.completions.create(**request, stream=True):
+            pieces.append(chunk.choices[0].delta.content or "")
+
+    async def check(up):
+        primary, pid = (await printed(up, r"(\w+ +primary .* pid \d+)")).split()[::4]
+        options = "--fleet", fleet_file, "--port", 0, "--drafter", tiny.name, "--phones", len(cases)
+        async with running("gateway", *options) as gateway:
+            url, shown = await printed(gateway, r"(http://\S+/v1)"), [[] for _ in cases]
+            fleet = read_toml(fleet_file, Fleet)  # the primary will come back with another setting
+            save_fleet(fleet_file, replace(fleet, model=replace(fleet.model, context_tokens=999)))
+            async with openai.AsyncOpenAI(base_url=url, api_key="unused", max_retries=10) as sdk:
+                streams = asyncio.gather(
+                    *(stream(sdk, *case, pieces) for case, pieces in zip(cases, shown, strict=True))
+                )
+                while not any(map(any, shown)) and not streams.done():
+                    await asyncio.sleep(0.005)
+                os.kill(int(pid), signal.SIGKILL)
+                assert any(0 < len("".join(pieces)) < len(whole) for pieces, whole in zip(shown, expected, strict=True))
+                await streams
+            assert ["".join(pieces) for pieces in shown] == expected
+
+        command = *DRAFTCELL, "chat", "Hi", "--fleet", fleet_file, "--model", "hash", "--drafter", "none"
+        stranger = subprocess.run(command, capture_output=True, text=True)
+        assert (stranger.returncode, stranger.stdout.strip()) == (1, "")
+        assert re.fullmatch(r"draftcell: .*tokenizer.*\n", stranger.stderr)
+
+        logs = list((fleet_file.parent / "logs").glob("s?.log"))
+        while not any(re.search("refused .* same model.*context 999", log.read_text()) for log in logs):
+            await asyncio.sleep(0.2)
+        await asyncio.sleep(1)
+        async with AdminClient(load_fleet(fleet_file)) as admin:
+            lead = (await find_leads(admin, fleet.servers, 10))[0]
+        assert {lead.server, *lead.status.standbys} == {server.name for server in fleet.servers} - {primary}
+
+    async def run():
+        command = "up", "--model", tiny.name, "--data", fleet_file.parent, "--port", free_ports()
+        async with running(*command) as up, asyncio.timeout(200):
+            await check(up)
+
+    runner.run(run())
