@@ -78,7 +78,7 @@ async def measure(path: Path, busy: float) -> str:
 
 
 if __name__ == "__main__":
-    for busy, switch_s in [(0, 0.005), (0.9, 0.005), (0.9, 0.00005)]:
+    for busy, switch_s in [(0, 0.005), (0.9, 0.005), (0.9, 0.0005)]:
         sys.setswitchinterval(switch_s)
         print(f"loop {busy:.0%} busy, GIL switch interval {switch_s * 1000} ms")
         for name, write in LAYOUTS.items():

@@ -15,8 +15,6 @@ class CellRecords:
     """Fills `ports.Records` from a store."""
 
     def __init__(self, store: Store) -> None:
-        self.problem = ""  # why the last call failed, if it did
-        self.failures = 0
         self._store = store
         self._loop = asyncio.get_running_loop()
         self._calls: set[asyncio.Task[None]] = set()
@@ -51,11 +49,9 @@ class CellRecords:
                 async with asyncio.timeout(ANSWER_WITHIN_S):
                     value = await ask()
             except (StoreError, TimeoutError) as error:
-                self.problem = f"{self._store.name}: {str(error) or 'no answer in time'}"
-                self.failures += 1
-                self._loop.call_soon(failed, self.problem)
+                reason = f"{self._store.name}: {str(error) or 'no answer in time'}"
+                self._loop.call_soon(failed, reason)
             else:
-                self.problem = ""
                 self._loop.call_soon(done, value)
 
         if not self._closed:
