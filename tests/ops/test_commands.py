@@ -1,10 +1,13 @@
 import os
+import re
 import subprocess
 import sys
+from importlib import import_module
 from importlib.metadata import version
 
 import pytest
 
+from draftcell.cli.main import COMMANDS
 from draftcell.net.credentials import Credentials
 
 FLEET = 'servers = [{name = "a"}, {name = "b", host = "localhost"}]\ncells = []\n'
@@ -53,6 +56,9 @@ def test_a_secret_is_private_and_never_overwritten(draftcell, tmp_path):
         ("token phone x --fleet flag.toml --days nan", "--days: must be"),
         ("token peer x --fleet flag.toml", '"phone", "admin", "metrics"'),
         ("token phone x", "--fleet"),
+        ("status", "draftcell-data/fleet.toml: cannot read the file"),
+        ("drain z --fleet open.toml", "no server is named z; the names are a, b"),
+        ("recover 4 --fleet open.toml", "there is no cell 4"),
     ],
 )
 def test_bad_input_gets_one_line(draftcell, arguments, expected):
@@ -63,3 +69,11 @@ def test_bad_input_gets_one_line(draftcell, arguments, expected):
 
 def test_version(draftcell):
     assert draftcell("--version").stdout.strip() == version("draftcell")
+
+
+def test_every_command_is_listed_and_has_an_example(draftcell):
+    listing = draftcell("--help").stdout
+    for name in (name for group in COMMANDS.values() for name in group):
+        assert re.search(rf"\b{name} +[A-Z]", listing)
+        assert f"draftcell {name}" in getattr(import_module(f"draftcell.cli.{name}"), name).__doc__
+    assert "draftcell drain north" in draftcell("drain", "--help").stdout

@@ -1,7 +1,9 @@
+import re
 from pathlib import Path
 
 import pytest
 
+from draftcell import settings
 from draftcell.errors import UserError
 from draftcell.settings import load_fleet, save_fleet
 
@@ -75,3 +77,12 @@ def test_a_bad_file_gets_one_line(tmp_path, text, expected):
 def test_something_that_is_no_fleet_file_gets_one_line(path):
     with pytest.raises(UserError, match=f"^{path}: "):
         load_fleet(Path(path))
+
+
+def test_the_manual_lists_every_key_and_no_other():
+    tables = [
+        value for value in vars(settings).values() if isinstance(value, type) and issubclass(value, settings.Table)
+    ]
+    manual = (Path(__file__).parents[2] / "docs/settings.md").read_text()
+    listed = re.findall(r"^\| `(\w+)`", manual, re.MULTILINE) + re.findall(r"^### `\[+(\w+)", manual, re.MULTILINE)
+    assert set(listed) == {key for table in tables for key in table.__struct_fields__}

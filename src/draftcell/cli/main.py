@@ -4,34 +4,42 @@ import sys
 from importlib.metadata import version
 from pathlib import Path
 
-from cyclopts import App, CycloptsError, config
+from cyclopts import App, CycloptsError, Group, config
 
 from draftcell.errors import UserError
 from draftcell.tomlfile import read_toml
 
-COMMANDS = [
-    "demo",
-    "up",
-    "serve",
-    "status",
-    "drain",
-    "reload",
-    "recover",
-    "secret",
-    "token",
-    "bench",
-    "compare",
-    "stage",
-    "readback",
-    "check",
-    "simulate",
-    "chaos",
-    "scale",
-    "shaper",
-    "phones",
-    "chat",
-    "gateway",
-]
+COMMANDS = {
+    "Try it": {
+        "demo": "Run a cell for half a minute, kill its primary, and check the promises.",
+        "up": "Start a whole cell on this machine, and keep it running.",
+        "chat": "Ask questions and watch the replies stream.",
+        "gateway": "Serve the OpenAI API on this device.",
+    },
+    "Run a fleet": {
+        "serve": "Run one server.",
+        "status": "Show every cell's primary, standbys, phones and goodput.",
+        "drain": "Move a server's work to the others, or undo that.",
+        "reload": "Make servers read the fleet file again.",
+        "recover": "Rebuild a lost cell record.",
+        "secret": "Make the secret that signs tokens.",
+        "token": "Print tokens for phones, operators and scrapers.",
+    },
+    "Measure on real processes": {
+        "bench": "Run a scenario, and check its history against the promises.",
+        "compare": "Run a scenario under several policies.",
+        "stage": "Lay a scenario out for separate machines.",
+        "shaper": "Run a cell's uplink shaper.",
+        "phones": "Run simulated phones.",
+        "readback": "Add what the servers have saved to a history.",
+        "check": "Merge histories, and check them against the promises.",
+    },
+    "Simulate": {
+        "simulate": "Run a scenario in virtual time.",
+        "chaos": "Check the promises under seeded random faults.",
+        "scale": "Show how costs grow with the number of cells.",
+    },
+}
 
 FLAGS_FILE = Path("draftcell.toml")
 HELP = """Let hundreds of weak phones share one strong verifier.
@@ -47,8 +55,11 @@ app = App(
     help=HELP,
     version=lambda: version("draftcell"),
 )
-for name in COMMANDS:
-    app.command(f"draftcell.cli.{name}:{name}", name=name)
+for title, commands in COMMANDS.items():
+    group = Group.create_ordered(title)
+    for place, (name, summary) in enumerate(commands.items()):
+        shown = None if name in sys.argv[1:2] else summary  # a summary would hide the command's own help
+        app.command(f"draftcell.cli.{name}:{name}", name=name, help=shown, group=group, sort_key=place)
 
 
 def main() -> None:
