@@ -109,7 +109,14 @@ async def test_drafts_are_shown_although_the_cell_orders_fewer():
 
 @pytest.mark.parametrize(
     ("servers", "credential", "cell"),
-    [("ws://a", "ada", 0), ([], "ada", 0), (["a:7400"], "ada", 0), (["ws://a"], "", 0), (["ws://a"], "ada", -1)],
+    [
+        ("ws://a", "ada", 0),
+        ([], "ada", 0),
+        (["a:7400"], "ada", 0),
+        (["ws://a:99999"], "ada", 0),
+        (["ws://a"], "", 0),
+        (["ws://a"], "ada", -1),
+    ],
 )
 @in_loop
 async def test_arguments_that_no_server_would_take_fail_at_once(servers, credential, cell):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from urllib.parse import urlsplit
 
 from draftcell.client.drafting import LARGEST_COUNT, Pace
 from draftcell.client.errors import DeniedError
@@ -27,6 +28,14 @@ class NoDrafter:
 
     def run_to(self, position: int) -> None:
         pass
+
+
+def _is_server(url: str) -> bool:
+    try:
+        parts = urlsplit(url)
+        return parts.scheme in ("ws", "wss") and bool(parts.hostname) and parts.port != 0
+    except ValueError:
+        return False
 
 
 class Phone:
@@ -115,7 +124,7 @@ class Phone:
         if isinstance(servers, str) or not servers:
             raise ValueError("servers must be a list with at least one URL")
         for url in servers:
-            if not url.startswith(("ws://", "wss://")):
+            if not _is_server(url):
                 raise ValueError(f"{url}: a server must be ws://HOST:PORT or wss://HOST:PORT")
         if not 0 <= cell <= LARGEST_COUNT:
             raise ValueError(f"{cell}: a cell's number must be from 0 to {LARGEST_COUNT}")
