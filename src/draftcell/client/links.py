@@ -46,6 +46,7 @@ class Line:
     def __init__(self, links: "Links", network: Network, url: str, now: float) -> None:
         self.url = url
         self.status: Status | None = None  # None while the link is opening
+        self.heartbeat = b""  # the status as it came, so that its repeats need no decoding
         self.heard_at = now
         self.listed_at = now  # when its server was last known to be a member
         self._links = links
@@ -112,6 +113,8 @@ class Links:
         if self._stopped:
             return
         line.heard_at = self._clock.time()
+        if data == line.heartbeat and self.primary is not None:
+            return
         try:
             message = to_phone.decode(data)
         except (msgspec.DecodeError, UnicodeError):
@@ -120,7 +123,8 @@ class Links:
             return
         if not isinstance(message, Status):
             self._owner.answered(message, line is self.primary)
-        elif message != line.status or self.primary is None:
+        else:
+            line.heartbeat = data
             self._learn(line, message)
 
     def closed(self, line: Line, reason: str) -> None:

@@ -45,11 +45,12 @@ class HashDrafter:
             self._timer = None
 
     def _draft(self) -> None:
-        token = next_token(self._state)
-        luck = int.from_bytes(sha256(self._salt + self._state).digest()[:8], "little")
-        if luck >= self.agreement * 2**64:
+        state = self._state
+        token = next_token(state)
+        luck = int.from_bytes(sha256(self._salt + state).digest()[:8], "little")
+        if luck >= self.agreement * 2.0**64:
             token = (token + 1 + luck % (VOCABULARY - 1)) % VOCABULARY
-        self._state = advance(self._state, (token,))
+        self._state = advance(state, (token,))
         self._position += 1
         # Counting from when the token was due keeps a late timer from slowing the phone.
         self._due += self._token_s

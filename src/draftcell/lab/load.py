@@ -12,9 +12,10 @@ from draftcell.history import History
 from draftcell.lab.preamble import Address, through_shaper
 from draftcell.lab.rider import Rider, cell_urls
 from draftcell.lab.scenario import PhoneSpec, Scenario
-from draftcell.net.clock import RealClock
+from draftcell.lab.wheel import Wheel
 from draftcell.net.credentials import Credentials
 from draftcell.net.websocket import WebSocketNetwork
+from draftcell.ports import Clock
 from draftcell.settings import Fleet
 
 PROBE_EVERY_S = 0.01
@@ -27,7 +28,7 @@ COLLECT_AFTER = (50_000, 20, 100)
 class Lateness:
     """How late the loop runs a timer. Where this is large, the run measures the load generator, not the cell."""
 
-    def __init__(self, clock: RealClock, start: float) -> None:
+    def __init__(self, clock: Clock, start: float) -> None:
         self._clock = clock
         self._counts: Counter[float] = Counter()
         self._due = max(start, clock.time())
@@ -62,7 +63,7 @@ async def run_phones(
     stop: asyncio.Event,
 ) -> None:
     """Run from `start` until the scenario ends or `stop` is set. Then every phone that is still there leaves."""
-    clock = RealClock()
+    clock = Wheel()
     credentials, tls = Credentials(fleet.secret_file), phone_tls(fleet.tls.ca) if fleet.tls else None
     urls = {cell: cell_urls(fleet, cell) for cell in shapers}
     riders = []
@@ -85,4 +86,5 @@ async def run_phones(
     for rider in riders:
         rider.leave()
     history.flush()
+    clock.close()
     await asyncio.sleep(GOODBYE_S)
