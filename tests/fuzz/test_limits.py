@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import psutil
 import pytest
-from fuzz.sockets import CONTINUATION, TEXT, UPGRADE, RawLink, connect, frame, hung_up, phone_link, stranger
+from fuzz.sockets import CONTINUATION, PING, TEXT, UPGRADE, RawLink, connect, frame, hung_up, phone_link, stranger
 from real_fleet import real_fleet, riders, until
 
 from draftcell.net.process import prepare
@@ -44,6 +44,8 @@ CLOSED_FOR = {
     "size in fragments": (frame(LARGEST, final=False) + frame(b"\0", CONTINUATION), "20480 bytes at most"),
     "draft length": (frame(draft(limits.MAX_DRAFT_TOKENS + 1)), "length <= 64"),
     "rate": (frame(encode(Alive())) * 2 * limits.MESSAGE_BURST, "250 messages a second"),
+    "rate of pings": (frame(b"", PING) * 3 * limits.MESSAGE_BURST, " a second"),
+    "rate of fragments": (frame(b"", final=False) + frame(b"", CONTINUATION, final=False) * 1500, " a second"),
     "text": (frame(b"hello", TEXT), "must be binary"),
     "garbage": (frame(b"\xc1"), "malformed message"),
 }

@@ -62,7 +62,7 @@ class _Control:
     def received(self, data: bytes) -> None:
         try:
             message = shares_decoder.decode(data)
-        except (msgspec.DecodeError, UnicodeError) as error:
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             self._link.close(f"not a share change: {error}")
         else:
             self._link.send(msgspec.msgpack.encode(Applied(message.serial, self._table.apply(message, self._link))))

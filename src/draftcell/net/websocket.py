@@ -11,11 +11,11 @@ from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
 from draftcell.net.gate import Gate
 from draftcell.ports import Acceptor, Receiver
-from draftcell.protocol.limits import HELLO_WITHIN_S
+from draftcell.protocol.limits import HELLO_WITHIN_S, MESSAGE_BURST
 
 BETWEEN_SERVERS_BYTES = 64 << 20
 CLOSE_REASON_BYTES = 120
-CLOSE_WITHIN_S = 2.0
+CLOSE_WITHIN_S = 0.5
 BINARY = WSMsgType.BINARY
 
 Opener = Callable[[str, int], Awaitable[socket.socket]]
@@ -29,6 +29,7 @@ class WebSocketLink(picows.WSListener):
         self._receiver: Receiver | None = None
         self._early: list[bytes] = []
         self._parts = bytearray()
+        self._scraps = (0, 0)
         self._reason = "the connection was lost"
         self._closed = False
         self.file_number = -1
@@ -66,29 +67,40 @@ class WebSocketLink(picows.WSListener):
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
         try:
-            self._take(frame)
+            if not self._closed and self._receiver is not None:
+                self._take(frame, self._receiver)
+            elif frame.msg_type == WSMsgType.CLOSE:
+                transport.disconnect()
         except Exception as error:  # picows would only close the link, and hide the fault from the process
             _report(error)
             self._hang_up("internal error")
 
-    def _take(self, frame: WSFrame) -> None:
+    def _take(self, frame: WSFrame, receiver: Receiver) -> None:
         kind = frame.msg_type
-        if self._closed or self._receiver is None:
-            return
         if kind == BINARY and frame.fin:
-            self._receiver.received(frame.get_payload_as_bytes())
+            receiver.received(frame.get_payload_as_bytes())
+        elif self._too_many_scraps():
+            self._hang_up(f"a link may carry {MESSAGE_BURST} pings and fragments a second at most")
+        elif kind == WSMsgType.PING and self._transport is not None:
+            self._transport.send_pong(frame.get_payload_as_bytes())
         elif kind in (BINARY, WSMsgType.CONTINUATION):
             self._parts += frame.get_payload_as_memoryview()
             if len(self._parts) > self._most_bytes:
                 self._hang_up(f"a message may have {self._most_bytes} bytes at most")
             elif frame.fin:
                 data, self._parts = bytes(self._parts), bytearray()
-                self._receiver.received(data)
+                receiver.received(data)
         elif kind == WSMsgType.CLOSE:
             self._reason = (frame.get_close_message() or b"the other end closed the link").decode(errors="replace")
             self._hang_up("")
-        else:
+        elif kind != WSMsgType.PONG:
             self._hang_up("messages must be binary")
+
+    def _too_many_scraps(self) -> bool:
+        """Frames that are not whole messages never reach the receiver, which counts the rest."""
+        second = int(asyncio.get_running_loop().time())
+        self._scraps = (second, self._scraps[1] + 1 if self._scraps[0] == second else 1)
+        return self._scraps[1] > MESSAGE_BURST
 
     def on_ws_disconnected(self, transport: WSTransport) -> None:
         receiver, self._receiver, self._transport, self._closed = self._receiver, None, None, True
@@ -110,7 +122,9 @@ class WebSocketLink(picows.WSListener):
         if transport is not None:
             text = reason.encode()[:CLOSE_REASON_BYTES].decode(errors="ignore").encode()
             transport.send_close(WSCloseCode.POLICY_VIOLATION if reason else WSCloseCode.OK, text)
-            transport.disconnect()
+            # Closing a socket with unread input resets it, and the reset can overtake the reason.
+            if not reason:
+                transport.disconnect()
             asyncio.get_running_loop().call_later(CLOSE_WITHIN_S, transport.disconnect, False)
 
 
@@ -189,6 +203,7 @@ async def listen(
         ssl=tls,
         ssl_handshake_timeout=HELLO_WITHIN_S if tls else None,
         backlog=4096,
+        enable_auto_pong=False,
         max_frame_size=most_bytes,
         websocket_handshake_timeout=HELLO_WITHIN_S,
         read_buffer_init_size=2048,

@@ -53,7 +53,7 @@ class Door:
         elif (phone := self._identify(hello.credential)) is None:
             caller.close(f"{DENIED}the token is missing, expired or not signed by this operator")
         elif hello.tokenizer not in (0, self._tokenizer):
-            caller.close(f"{DENIED}the drafter's tokenizer is not the one that this server's model uses")
+            caller.close(f"{DENIED}the phone's tokenizer is not the one that this server's model uses")
         elif host is None:
             caller.close(f"this server does not hold cell {hello.cell}")
         else:

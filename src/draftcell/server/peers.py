@@ -110,7 +110,7 @@ class Inbound:
             self.link.send(ECHO)
         try:
             message = (peer.messages if self._sender else peer.greetings).decode(data)
-        except (msgspec.DecodeError, UnicodeError) as error:
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             self.link.close(f"not a message between servers: {error}")
             return
         if isinstance(message, peer.Greeting):

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Mapping
 
+import msgspec
+
 from draftcell.ports import Link, Network
 from draftcell.protocol.limits import FLOOR_SHARE, WHOLE_UPLINK
 from draftcell.protocol.phone import encode
@@ -81,7 +83,12 @@ class ShareTable:
             self._send({})
 
     def received(self, data: bytes) -> None:
-        applied = applied_decoder.decode(data)
+        try:
+            applied = applied_decoder.decode(data)
+        except (msgspec.DecodeError, UnicodeError, RecursionError):
+            self.close()
+            self.closed("what answers at its address is not a shaper")
+            return
         self.heard_at = self._context.clock.time()
         if applied.refusal:
             self.close()
