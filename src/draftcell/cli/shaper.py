@@ -9,7 +9,6 @@ from pathlib import Path
 import uvloop
 
 from draftcell.errors import UserError
-from draftcell.lab.load import COLLECT_AFTER
 from draftcell.lab.preamble import Address, parse_address
 from draftcell.lab.shaper import Shaper
 from draftcell.net.process import prepare, stop_signal
@@ -52,6 +51,5 @@ async def _run(fleet: Path, cell: int, listen: Address, history: Path | None) ->
     loop.add_signal_handler(signal.SIGUSR2, process.restore)
     loop.add_signal_handler(signal.SIGHUP, reload)
     gc.freeze()
-    gc.set_threshold(*COLLECT_AFTER)
     async with process.serving(listen):
         await stop.wait()

@@ -3,54 +3,23 @@
 import asyncio
 import contextlib
 import gc
-from collections import Counter
 from collections.abc import Mapping, Sequence
-from itertools import accumulate
 
 from draftcell.client.tls import phone_tls
 from draftcell.history import History
+from draftcell.lab.lateness import Lateness
 from draftcell.lab.preamble import Address, through_shaper
 from draftcell.lab.rider import Rider, cell_urls
 from draftcell.lab.scenario import PhoneSpec, Scenario
 from draftcell.lab.wheel import Wheel
 from draftcell.net.credentials import Credentials
 from draftcell.net.websocket import WebSocketNetwork
-from draftcell.ports import Clock
 from draftcell.settings import Fleet
 
-PROBE_EVERY_S = 0.01
 FLUSH_EVERY_S = 0.25
 GOODBYE_S = 0.1
 # Phones make many short-lived objects and hardly any cycles, and a full collection would stall them all.
 COLLECT_AFTER = (50_000, 20, 100)
-
-
-class Lateness:
-    """How late the loop runs a timer. Where this is large, the run measures the load generator, not the cell."""
-
-    def __init__(self, clock: Clock, start: float) -> None:
-        self._clock = clock
-        self._counts: Counter[float] = Counter()
-        self._due = max(start, clock.time())
-        self._timer = clock.call_at(self._due, self._probe)
-
-    def stop(self) -> dict[str, float]:
-        self._timer.cancel()
-        late_ms = sorted(self._counts)
-        below = list(zip(late_ms, accumulate(self._counts[value] for value in late_ms), strict=True))
-        probes = self._counts.total()
-        figures = {
-            f"late_{name}_ms": next((value for value, count in below if count >= fraction * probes), 0.0)
-            for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1))
-        }
-        mean_ms = sum(value * count for value, count in self._counts.items()) / max(probes, 1)
-        return {"probes": probes, "late_mean_ms": round(mean_ms, 2), **figures}
-
-    def _probe(self) -> None:
-        # Probes keep to a fixed grid, so a long stall counts once for each that it held up.
-        self._counts[round((self._clock.time() - self._due) * 1000, 1)] += 1
-        self._due += PROBE_EVERY_S
-        self._timer = self._clock.call_at(self._due, self._probe)
 
 
 async def run_phones(

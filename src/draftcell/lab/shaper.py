@@ -11,7 +11,7 @@ import msgspec
 
 from draftcell.errors import UserError
 from draftcell.history import History
-from draftcell.lab.load import Lateness
+from draftcell.lab.lateness import Lateness
 from draftcell.lab.preamble import Address, parse_address, preamble_decoder
 from draftcell.lab.shaper_proxy import PhoneEnd
 from draftcell.lab.shaper_shares import ShareTable

@@ -1,0 +1,48 @@
+# The shaper: exact time, one process
+
+## The problem
+
+Every goodput figure passes through the shaper. If it gives a phone less than its share, or adds delay of its own, the
+bench measures the shaper. Event-loop timers count whole milliseconds and run late, and a packet at a 10% share lasts 3 ms.
+
+## Timing packets
+
+- **Chained timers.** Start the next packet when the last one's timer fires. Each packet loses the timer's lateness.
+- **A token bucket on a tick.** Not built. A bucket lets a phone save up idle time, which the rules forbid, and a tick visits
+  every sender.
+- **Replay (chosen).** Keep each packet's exact end in a heap. A timer only says "look now"; everything due is then replayed at
+  its own time. A late timer delays one arrival and costs no airtime.
+
+Replay was chosen by reasoning, and measured against chained timers afterwards. Both are in `benchmarks/uplink_timers.py`
+(d7b80d0). The part of its rate that one phone got:
+
+| share | 0.1% | 1% | 10% | 50% |
+| --- | --- | --- | --- | --- |
+| replay | 99.9% | 99.9% | 99.9% | 99.9% |
+| chained | 99.5% | 95.5% | 90.3% | 43.8% |
+
+So chained timers would have done at the floor, and would have biased every comparison of shares against the large ones.
+
+Phones without a share split the idle airtime, so their rate changes whenever anyone starts or stops. They all have the same
+rate, so their packets end at marks on one common meter, and a change touches none of them. The model holds no bytes and takes
+a clock, so the simulator runs the same file. `tests/lab/test_uplink.py` holds it to a brute-force model within 2 ms.
+
+## Its CPU
+
+On `fast-verifier` the shaper took 83% of a core, second only to the primary. `perf` put 51% of that in the kernel: on
+loopback, a write runs the receiver's TCP stack too. The interpreter had 37% and the event loop 8%.
+
+| Tried, with `benchmarks/shaper.py` (23,000 messages a second) | CPU | Memory |
+| --- | --- | --- |
+| uvloop's transports (kept) | 70%, 69% | 62 MB |
+| aiofastnet's transports (a two-line change, not kept or committed) | 69%, 70% | 96 MB |
+| Unix sockets on the phones' side | Did not run: the WebSocket library sets a TCP option on every socket | |
+
+I expected the faster transports to help, and they could not, because the cost is one system call a message each way, on
+different sockets, with nothing to coalesce. A process for each direction would halve it, but one process for each cell is
+part of the bench's rules.
+
+What was missing was evidence, so the shaper now times a 10 ms timer all its life, as the phones' processes do, and every
+report has both figures. CPU alone misleads in both directions. A busy loop handles more messages for each wake-up, so
+it has more room than its percentage suggests. And on three cores the shaper showed 35% while running 0.6 s late at p99; in
+another such run the kernel's own count had it waiting for a core for 5.4 s out of 12, on the same core as the primary.
