@@ -2,7 +2,6 @@
 
 import sys
 from collections.abc import Callable, Sequence
-from typing import Protocol, runtime_checkable
 
 from draftcell.client.links import Links
 from draftcell.models.base import Drafter
@@ -16,14 +15,6 @@ LARGEST_COUNT = 2**31 - 1
 NEVER = sys.maxsize
 
 
-@runtime_checkable
-class Batching(Protocol):
-    """A drafter that would rather hand over several tokens at a time, as the simulated phones' does to save CPU."""
-
-    def needed_at(self, position: int) -> None:
-        """Emit what is drafted so far. Later tokens may be held back until the chain reaches `position`."""
-
-
 class Pace:
     """The drafter's recent time for a token. It outlives sessions."""
 
@@ -31,9 +22,10 @@ class Pace:
         self.seconds = 0.0
         self._tokens = 0
 
-    def observe(self, seconds: float, tokens: int) -> None:
-        self._tokens = min(self._tokens + tokens, max(PACE_WINDOW_TOKENS, tokens))
-        self.seconds += (seconds - tokens * self.seconds) / self._tokens
+    def observe(self, seconds: float) -> None:
+        if self._tokens < PACE_WINDOW_TOKENS:
+            self._tokens += 1
+        self.seconds += (seconds - self.seconds) / self._tokens
 
 
 class Chain:
@@ -58,20 +50,12 @@ class Chain:
         self._draft_max = 0
         self._stamp = 0
         self._acked_at = 0.0
-        self._needed = 0  # the next token that is acted on; those before it may come late
-        self._run_began = (0.0, 0)  # the time and position from which the drafter has worked without being timed
-        self._needed_at = drafter.needed_at if isinstance(drafter, Batching) else lambda position: None
+        self._token_began_at = 0.0
         drafter.begin(request, (), self._add)
         self._run_to(HEAD_START_TOKENS)
-        self._await_next()
-
-    def collect(self) -> None:
-        """Take in all that has been drafted by now. This comes before anything that depends on the chain."""
-        self._needed_at(self._needed)
 
     def advance(self, reply: Sequence[int], new: list[int]) -> None:
         """`new` has become final at the end of `reply`. The chain lives on only if it foresaw all of it."""
-        self.collect()
         self._start = len(reply)
         if self.tokens[: len(new)] == new:
             del self.tokens[: len(new)]
@@ -81,7 +65,6 @@ class Chain:
             self._drafter.begin(self._request, reply, self._add)
 
     def obey(self, ack: Ack) -> None:
-        self.collect()
         order, origin = ack.order, ack.position + len(ack.tokens)
         self._stamp, self._acked_at, self._step = ack.stamp, self._clock.time(), order.step
         self._send_max = min(origin + min(order.send_max, MAX_DRAFT_TOKENS), self._request.max_tokens)
@@ -89,7 +72,6 @@ class Chain:
         self._run_to(origin + max(order.draft_max, self.least_ahead))
         if self._start + len(self.tokens) >= self._send_at:
             self._send(self._acked_at)
-        self._await_next()
 
     def unsend(self) -> None:
         """The primary holds none of the chain. Send nothing until its next order."""
@@ -102,26 +84,18 @@ class Chain:
 
     def _run_to(self, position: int) -> None:
         if self._start + len(self.tokens) >= self._draft_max:
-            self._run_began = self._clock.time(), self._start + len(self.tokens)
+            self._token_began_at = self._clock.time()
         self._draft_max = min(position, self._request.max_tokens)
         self._drafter.run_to(self._draft_max)
 
     def _add(self, token: int) -> None:
+        now = self._clock.time()
+        self._pace.observe(now - self._token_began_at)
+        self._token_began_at = now
         self.tokens.append(token)
-        if (end := self._start + len(self.tokens)) < self._needed:
-            return
-        now, (began_at, began) = self._clock.time(), self._run_began
-        self._pace.observe(now - began_at, end - began)
-        self._run_began = now, end
-        if end >= self._send_at:
+        if self._start + len(self.tokens) >= self._send_at:
             self._send(now)
-        self._await_next()
         self._grew()
-
-    def _await_next(self) -> None:
-        each = self.least_ahead or not self._pace.seconds
-        self._needed = self._start + len(self.tokens) + 1 if each else min(self._send_at, self._draft_max)
-        self._needed_at(self._needed)
 
     def _send(self, now: float) -> None:
         start = self._start
