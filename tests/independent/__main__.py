@@ -14,7 +14,7 @@ import cyclopts
 
 from .check_bench import BenchCheck
 from .check_record import RecordCheck
-from .fleet import DRAFTCELL
+from .credentials import DRAFTCELL
 from .record import read
 from .run import Layout, run
 
@@ -22,6 +22,8 @@ SCENARIOS = Path(__file__).parents[2] / "scenarios"
 LAYOUTS = {
     "sqlite": Layout(servers=3, phones=(300,), etcd=False),
     "etcd": Layout(servers=3, phones=(300,), etcd=True),
+    "secure": Layout(servers=3, phones=(200,), etcd=False, secure=True),
+    "expiry": Layout(servers=3, phones=(300,), etcd=False, retention_s=30),
     "network": Layout(servers=4, phones=(220, 40, 25, 15), etcd=True),
 }
 app = cyclopts.App(name="python -m tests.independent")
@@ -53,7 +55,7 @@ def faults(
     policy: str = "flow",
     out: Path = Path("out/independent"),
 ):
-    """Play random faults on one layout: sqlite, etcd or network."""
+    """Play random faults on one layout: sqlite, etcd, secure, expiry or network."""
     seed = secrets.randbelow(10**6) if seed is None else seed
     folder = out.resolve() / f"{layout}-{seed}"
     folder.mkdir(parents=True)

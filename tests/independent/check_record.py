@@ -11,6 +11,8 @@ from .waits import PROGRESS_S, RESUME_S, Wait, judge_waits, outage, primary_faul
 
 # New sessions may be refused, but no cell in these runs is full, so one that is kept out this long is stuck.
 ADMISSION_S = 15
+# Expiry counts only the time in which the cell was served, and an abandoned reply runs on for 10 s.
+EXPIRY_LATE = 2
 
 
 @dataclass
@@ -19,6 +21,7 @@ class Session:
     answer: list
     id: str | None = None
     held: int = 0
+    served_at: float = 0
 
 
 class Request(NamedTuple):
@@ -75,7 +78,7 @@ class RecordCheck:
         self.violations.append(Violation(check, self._t, detail))
 
     def _on_start(self, event):
-        self._model_seed = event["model_seed"]
+        self._model_seed, self._retention_s = event["model_seed"], event.get("retention_s", 900)
 
     def _on_trouble(self, event):
         self._broken("recovery", event["what"])
@@ -141,7 +144,10 @@ class RecordCheck:
     def _on_gave_up(self, event):
         phone, code = event["phone"], event["code"]
         want = self._wants.get(phone)
-        if want and code != want.expect:
+        session = self._tickets.get((phone, event["ticket"]))
+        if session and code == "unknown_session" and self._t - session.served_at >= self._retention_s:
+            self.counts["expired"] += 1
+        elif want and code != want.expect:
             check = "lost" if code in ("position_not_saved", "unknown_session") and not want.expect else "error"
             self._broken(check, f"phone {phone} ticket {want.ticket} ({want.why}) got {code}, not {want.expect}")
         self._stop_wanting(phone)
@@ -220,6 +226,10 @@ class RecordCheck:
         link.acked_to[ticket] = end
         fresh = max(0, end - session.held) if position <= session.held else 0
         session.held += fresh
+        if is_answer and session.held > fresh and self._t - session.served_at > EXPIRY_LATE * self._retention_s:
+            self._broken("expiry", f"{who} was resumed {self._t - session.served_at:.0f} s after it was last served")
+        if fresh or is_answer:
+            session.served_at = self._t
         self.counts["tokens"] += fresh
         self.counts["end_tokens"] += bool(fresh and finish == 1)
         want = self._wants.get(session.phone)

@@ -11,6 +11,7 @@ import time
 import aiohttp
 import uvloop
 
+from .credentials import trust
 from .phone import Phone
 from .record import Recorder
 from .rider import Rider
@@ -27,16 +28,17 @@ def early_enders(model_seed):
 
 
 class Crowd:
-    def __init__(self, urls, cell_weights, seed, record):
+    def __init__(self, urls, names, cell_weights, seed, record):
+        self.names = names
         self.urls, self.cell_weights, self.model_seed, self.record = urls, cell_weights, seed, record
         self.early_enders = early_enders(seed)
         self.radio_up, self.reading_back, self.recent_lag_s = True, False, 0.0
         cells = [cell for cell, count in enumerate(cell_weights) for _ in range(count)]
         self.riders = [Rider(Phone(n, cell, self, random.Random(f"{seed} {n}"))) for n, cell in enumerate(cells)]
 
-    async def run(self, radio_down, read_back):
+    async def run(self, ssl, radio_down, read_back):
         parent = os.getppid()
-        connector = aiohttp.TCPConnector(limit=0)
+        connector = aiohttp.TCPConnector(limit=0, ssl=ssl)
         async with aiohttp.ClientSession(connector=connector) as self.http, asyncio.TaskGroup() as self.tasks:
             lives = [self.tasks.create_task(rider.live()) for rider in self.riders]
             while not all(life.done() for life in lives):
@@ -55,13 +57,13 @@ class Crowd:
                 rider.phone.hang_up()
 
 
-def run_crowd(path, origin, urls, cell_weights, seed, radio_down, read_back):
+def run_crowd(folder, origin, urls, names, cell_weights, seed, radio_down, read_back):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     # A full collection would show as a wait that the servers did not cause.
     gc.set_threshold(50_000, 50, 1000)
-    record = Recorder(path, origin)
+    record = Recorder(folder / "phones.jsonl", origin)
     try:
-        uvloop.run(Crowd(urls, cell_weights, seed, record).run(radio_down, read_back))
+        uvloop.run(Crowd(urls, names, cell_weights, seed, record).run(trust(folder), radio_down, read_back))
     finally:
         record.close()

@@ -239,7 +239,7 @@ class Faults:
             leader.start()
 
     async def rude_phones(self):
-        await break_limits(self.fleet.urls[self.primary], self.cell, self.record)
+        await break_limits(self.fleet, self.primary, self.cell, self.record)
 
     async def delete_record(self):
         with self.fault("delete_record"):

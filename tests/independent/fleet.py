@@ -8,17 +8,16 @@ import shutil
 import signal
 import socket
 import subprocess
-import sys
 import time
-from pathlib import Path
 
 import aiohttp
 import msgspec
 
+from . import credentials
 from .cell_records import EtcdRecords, SqliteRecords
+from .credentials import DRAFTCELL
 from .proxy import Wires
 
-DRAFTCELL = str(Path(sys.executable).with_name("draftcell"))
 START_S = 40
 
 
@@ -61,7 +60,10 @@ class Fleet:
         self._free = (port for port in range(24000, 25000) if self._is_free(port))
         self._ports = [list(itertools.islice(self._free, 3)) for _ in range(layout.servers)]
         self._etcd_urls = []
-        self.urls = [f"ws://{self.host}:{ports[0]}" for ports in self._ports]
+        self._s = "s" if layout.secure else ""
+        self.names = [*map(str, range(sum(layout.phones))), "rude"]
+        self._headers = {}
+        self.urls = [f"ws{self._s}://{self.host}:{ports[0]}" for ports in self._ports]
 
     @property
     def processes(self):
@@ -74,8 +76,8 @@ class Fleet:
         return SqliteRecords(self.folder / "records.sqlite")
 
     async def start(self):
-        self._http = aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=0.5))
         settings = {
+            "retention_s": self.layout.retention_s,
             "lend": len(self.layout.phones) > 1,
             "servers": [
                 {"name": f"s{n}", "host": self.host, "port": phone, "peer_port": peer, "admin_port": admin}
@@ -88,7 +90,15 @@ class Fleet:
         if self.layout.etcd:
             self._add_etcd()
             settings["records"] = {"etcd": self._etcd_urls}
+        if self.layout.secure:
+            credentials.issue(self.folder, self.host)
+            settings |= credentials.SETTINGS
         (self.folder / "fleet.toml").write_bytes(msgspec.toml.encode(settings))
+        if self.layout.secure:
+            self.names = credentials.tokens(self.folder, "phone", self.names)
+            self._headers = {"Authorization": f"Bearer {credentials.tokens(self.folder, 'metrics', ['check'])[0]}"}
+        connector = aiohttp.TCPConnector(ssl=credentials.trust(self.folder))
+        self._http = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=0.5))
         for n in range(self.layout.servers):
             command = [DRAFTCELL, "serve", "--fleet", "fleet.toml", "--name", f"s{n}", "--data", f"s{n}"]
             for peer, ports in enumerate(self._ports):
@@ -111,7 +121,8 @@ class Fleet:
 
     async def members(self):
         """Each served cell's servers, the primary first. Used to aim faults, never to judge them."""
-        statuses = await asyncio.gather(*(self._json(f"http://{self.host}:{p[2]}/status") for p in self._ports))
+        urls = [f"http{self._s}://{self.host}:{ports[2]}/status" for ports in self._ports]
+        statuses = await asyncio.gather(*(self._json(url, headers=self._headers) for url in urls))
         serving = [cell for status in statuses for cell in status.get("cells", []) if cell["serving"]]
         return {
             cell["cell"]: [int(name[1:]) for name in (cell["primary"], *cell["standbys"])]

@@ -6,14 +6,15 @@ import contextlib
 import aiohttp
 from msgspec import msgpack
 
+from .credentials import trust
 from .record import ALIVE, ASK, DRAFT, ERROR, HELLO
 
 CLOSE_WITHIN_S = 5
 
 
-def misdeeds(cell):
+def misdeeds(cell, name):
     """What each sends, and how the reason must start."""
-    hello = [HELLO, 1, cell, "rude", 1]
+    hello = [HELLO, 1, cell, name, 1]
     after_hello = {
         "text frame": "hello",
         "not MessagePack": b"\xc1",
@@ -25,14 +26,14 @@ def misdeeds(cell):
     }
     return {
         "no Hello": ([[ALIVE]], ""),
-        "wrong version": ([[HELLO, 2, cell, "rude", 1]], "denied: "),
-        "wrong cell": ([[HELLO, 1, 999, "rude", 1]], ""),
-        "wrong tokenizer": ([[HELLO, 1, cell, "rude", 2]], "denied: "),
+        "wrong version": ([[HELLO, 2, cell, name, 1]], "denied: "),
+        "wrong cell": ([[HELLO, 1, 999, name, 1]], ""),
+        "wrong tokenizer": ([[HELLO, 1, cell, name, 2]], "denied: "),
         "no tokens": ([hello, [ASK, 1, ["Hi", 2, 0]]], "Error bad_request"),
         "too many tokens": ([hello, [ASK, 1, ["Hi", 2, 8193]]], "Error bad_request"),
         "long prompt": ([hello, [ASK, 1, ["é" * 8193, 2, 5]]], "Error bad_request"),
         "too fast": ([hello, *[[ALIVE]] * 800], ""),
-    } | {name: ([hello, message], "") for name, message in after_hello.items()}
+    } | {what: ([hello, message], "") for what, message in after_hello.items()}
 
 
 async def reason_given(http, url, messages):
@@ -53,7 +54,10 @@ async def reason_given(http, url, messages):
     return None
 
 
-async def break_limits(url, cell, record):
-    async with aiohttp.ClientSession() as http:
-        for name, (messages, prefix) in misdeeds(cell).items():
+async def break_limits(fleet, server, cell, record):
+    cases, url = misdeeds(cell, fleet.names[-1]), fleet.urls[server]
+    if fleet.layout.secure:
+        cases["unsigned name"] = ([[HELLO, 1, cell, "0", 1]], "denied: ")
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=trust(fleet.folder))) as http:
+        for name, (messages, prefix) in cases.items():
             record("limit", name=name, prefix=prefix, reason=await reason_given(http, url, messages))

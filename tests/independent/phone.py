@@ -158,7 +158,7 @@ class Phone:
         if cell != self.cell or not self.online:
             self.close(link, "hung up")
             return
-        self.send(link, [HELLO, 1, cell, str(self.number), 1])
+        self.send(link, [HELLO, 1, cell, self.crowd.names[self.number], 1])
         while (frame := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
             if not link.closed:
                 self._receive(link, msgpack.decode(frame.data))

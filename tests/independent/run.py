@@ -19,6 +19,8 @@ class Layout:
     servers: int
     phones: tuple[int, ...]
     etcd: bool
+    secure: bool = False
+    retention_s: int = 900
     policy: str = "flow"
 
 
@@ -26,14 +28,15 @@ async def run(layout, seed, for_s, folder, only=()):
     """Return the merged record, which is also left in the folder."""
     origin, rng = time.time(), random.Random(seed)
     record = Recorder(folder / "driver.jsonl", origin)
-    record("start", model_seed=seed, origin=origin)
+    record("start", model_seed=seed, origin=origin, retention_s=layout.retention_s)
     spawn = multiprocessing.get_context("spawn")
     radio_down, read_back = spawn.Event(), spawn.Event()
     fleet = Fleet(layout, seed, folder)
-    arguments = (folder / "phones.jsonl", origin, fleet.urls, layout.phones, seed, radio_down, read_back)
-    crowd = spawn.Process(target=run_crowd, args=arguments, daemon=True)
+    crowd = None
     try:
         await fleet.start()
+        arguments = (folder, origin, fleet.urls, fleet.names, layout.phones, seed, radio_down, read_back)
+        crowd = spawn.Process(target=run_crowd, args=arguments, daemon=True)
         crowd.start()
         await asyncio.sleep(5)
         await _play(Faults(fleet, rng, record, radio_down), for_s, only)
@@ -42,7 +45,7 @@ async def run(layout, seed, for_s, folder, only=()):
         if crowd.exitcode != 0:
             raise RuntimeError(f"the phones did not finish; see {folder}")
     finally:
-        if crowd.is_alive():
+        if crowd and crowd.is_alive():
             crowd.kill()
         await fleet.stop()
         record.close()

@@ -116,6 +116,7 @@ PLANTED = {
     "a whole table without the phone": ("floor", {"new shares": shares(4, 2, {}) | {"whole": True}}),
     "shares from an old epoch": ("share_epoch", {"a": shares(5, 1, {})}),
     "a limit that is not kept": ("limit", {"a": event(9, "limit", name="long draft", prefix="", reason=None)}),
+    "a session that outlives its time": ("expiry", {"start": event(0, "start", model_seed=1, retention_s=5)}),
     "a server that exits": ("recovery", {"a": event(9, "trouble", what="s0 exited by itself")}),
 }
 
