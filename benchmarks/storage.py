@@ -1,12 +1,15 @@
 """Time from a batch's write to its callback, while the loop thread is busy: python benchmarks/storage.py"""
 
 import asyncio
+import itertools
+import multiprocessing
 import os
 import random
 import statistics
 import sys
 import tempfile
 import time
+from collections import deque
 from pathlib import Path
 
 import psutil
@@ -49,17 +52,58 @@ LAYOUTS = {
     "session rows, by id": row_for_each_session,
     "session rows, by age": row_for_each_session_clustered,
     "plain file": plain_file,
+    "log, in a process": None,
 }
 
 
-async def measure(path: Path, busy: float) -> str:
-    folder, waits_ms = DataFolder(path), []
+def with_sessions(path):
+    folder = DataFolder(path)
     folder._file._db.executescript(
         "CREATE TABLE sessions (id INTEGER PRIMARY KEY, tokens BLOB);"
         f"WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < {KEPT_SESSIONS})"
         "INSERT INTO sessions SELECT i, randomblob(500) FROM n; PRAGMA wal_checkpoint(RESTART)"
     )
-    written, begun = psutil.Process().io_counters().write_chars, time.monotonic()
+    return folder
+
+
+class WriterProcess:
+    """The same log, written by a process, which shares no GIL with the loop."""
+
+    def __init__(self, path):
+        self._pipe, theirs = multiprocessing.Pipe()
+        self._waiting = deque()
+        self.writer = multiprocessing.get_context("spawn").Process(target=self.write_for_ever, args=(path, theirs))
+        self.writer.start()
+        self._pipe.recv()
+        asyncio.get_running_loop().add_reader(self._pipe.fileno(), self._finish)
+
+    @staticmethod
+    def write_for_ever(path, pipe):
+        file, ids = entries.EntryFile(path / "log"), itertools.count(1)
+        pipe.send(file.start())
+        while group := [pipe.recv_bytes()]:
+            while pipe.poll():
+                group.append(pipe.recv_bytes())
+            file.write([entries.Entry(next(ids), 0, body).sql() for body in group])
+            pipe.send(len(group))
+
+    def append(self, cell, entry, done):
+        self._waiting.append(done)
+        self._pipe.send_bytes(entry)
+
+    def close(self):
+        asyncio.get_running_loop().remove_reader(self._pipe.fileno())
+        self.writer.kill()
+
+    def _finish(self):
+        for _ in range(self._pipe.recv()):
+            self._waiting.popleft()()
+
+
+async def measure(path: Path, busy: float, make) -> str:
+    folder, waits_ms = make(path), []
+    writer = psutil.Process(folder.writer.pid if make is WriterProcess else None)
+    written, begun = writer.io_counters().write_chars, time.monotonic()
     for number in range(WRITES):
         at = time.monotonic()
         folder.append(0, os.urandom(1500), lambda at=at: waits_ms.append((time.monotonic() - at) * 1000))
@@ -71,7 +115,7 @@ async def measure(path: Path, busy: float) -> str:
         await asyncio.sleep(max(0, begun + (number + 1) * EVERY_S - time.monotonic()))
     while len(waits_ms) < WRITES:
         await asyncio.sleep(0.01)
-    written_kb = (psutil.Process().io_counters().write_chars - written) / WRITES / 1000
+    written_kb = (writer.io_counters().write_chars - written) / WRITES / 1000
     folder.close()
     cuts = statistics.quantiles(waits_ms, n=100)
     return f"median {cuts[49]:5.1f} ms, p99 {cuts[98]:5.1f} ms, {written_kb:4.0f} kB a write"
@@ -84,4 +128,6 @@ if __name__ == "__main__":
         for name, write in LAYOUTS.items():
             entries.EntryFile.write = write
             with tempfile.TemporaryDirectory() as scratch:
-                print(f"  {name:22}", uvloop.run(measure(Path(scratch), busy)))
+                print(
+                    f"  {name:22}", uvloop.run(measure(Path(scratch), busy, with_sessions if write else WriterProcess))
+                )
