@@ -10,16 +10,12 @@ import subprocess
 import sys
 import tempfile
 import time
-import timeit
 from urllib.request import urlopen
 
 from playwright.sync_api import sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
-from draftcell.control.base import Outcome
 from draftcell.lab.processes import DRAFTCELL
-from draftcell.lab.sim.world import World
-from draftcell.server.metrics.meter import CellMeter
 
 PORT = 9300
 URL = f"http://127.0.0.1:{PORT + 2}"
@@ -72,9 +68,6 @@ def measure(page):
 
 
 if __name__ == "__main__":
-    meter, outcomes = CellMeter(World(0)), [Outcome(seat, 4, 3, 0, 9) for seat in range(64)]
-    batch_us = min(timeit.repeat(lambda: meter.acknowledged(0.0, outcomes), number=1000)) * 1000
-    print(f"counting a batch of 64: {batch_us:.0f} µs")
     with tempfile.TemporaryDirectory() as data, sync_playwright() as driver:
         phones = sys.argv[1] if len(sys.argv) > 1 else "800"
         command = [*DRAFTCELL, "up", "--data", data, "--port", str(PORT), "--phones", phones]

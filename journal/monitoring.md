@@ -1,0 +1,31 @@
+# Counting without slowing the batch loop
+
+## The problem
+
+The primary's one thread is the scarce resource, and it sends 2,000 to 13,000 acks a second. Each ack should be counted and its wait put
+in a histogram.
+
+## Options
+
+`python benchmarks/meter.py` holds both ways of counting a batch of 64; the loser came in with the same commit as this file. On one core of a 32-core Intel Xeon virtual machine:
+
+| Way | A batch | Of a core, at 200 batches a second |
+| --- | --- | --- |
+| **Plain numbers, turned into metrics at a scrape** | 18 µs | 0.4% |
+| prometheus-client's own counters and histogram, updated for each ack | 129 µs | 2.6% |
+
+The library takes a lock for every update and searches buckets in Python. The plain numbers were written first, on that suspicion, and
+measured afterwards. The library still writes the text format.
+
+## Whose clock
+
+A phone that resumes says how long it has waited, and adding that would let the metrics show a failover's gap. It would also let any one
+phone page the operator by lying. So waits are the server's own, and the manual says what they leave out.
+
+## The page
+
+The first sketch showed one server. But the moment most worth watching is a failover, which is when that server dies. The page now asks
+all of the cell's servers and merges their samples, each placed by its age so that no clocks need agree.
+
+The first real picture showed goodput falling almost to nothing at a planned handover, although the old primary serves until the last moment. The new primary's first
+sample covered a whole second, of which it had served only the end. That sample is now left out, and each epoch has its own line.
