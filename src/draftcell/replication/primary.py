@@ -168,7 +168,8 @@ class Primary:
         if follower.stage == Stage.COMPARING:
             table = self._copy.table
             follower.compared(holdings, table)
-            table.clock = max(table.clock, holdings.clock)
+            if holdings.clock > table.clock:
+                table.clock, self._next_second_at = holdings.clock, now + 1
             self._filled(follower, [], now)
 
     def _filled(self, follower: Follower, pieces: list[Piece], now: float) -> None:

@@ -24,7 +24,7 @@ from draftcell.settings import ControlSettings, PolicyName
 # Each of these loses state. The design rides out one at a time, so the next waits until every cell is whole again.
 FORGETFUL = ("wipe", "corrupt", "rollback", "lose_record", "rollback_record")
 CRASHES = ("kill", "power_loss", "power_cut", "blackout", "etcd_leader", "drain")
-SILENCES = ("pause", "partition", "mute", "deafen", "cut_one_way", "break_links")
+SILENCES = ("pause", "partition", "split", "mute", "deafen", "cut_one_way", "break_links")
 AILMENTS = ("full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper")
 OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records")
 KINDS = (*FORGETFUL, *CRASHES, *SILENCES, *AILMENTS, *OF_RECORDS, "move", "edit_fleet")

@@ -153,6 +153,12 @@ class Faults:
     def partition(self, machine: Machine) -> Repair:
         return _together([self.mute(machine), self.deafen(machine)])
 
+    def split(self, machine: Machine) -> Repair:
+        """It and about a third of the other servers lose touch with the rest."""
+        names = self._cluster.machines
+        side = [name for name in names if name == machine.name or self._world.rng.random() < 1 / 3]
+        return self.cut([(one, other) for one in names for other in names if (one in side) != (other in side)])
+
     def mute(self, machine: Machine) -> Repair:
         return self.cut([(machine.name, other) for other in self._cluster.machines])
 
