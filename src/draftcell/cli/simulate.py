@@ -20,8 +20,9 @@ def simulate(
     *,
     policy: PolicyName = DEFAULT.policy,
     draft_length: int = DEFAULT.draft_length,
-    floor_tokens_s: float = DEFAULT.floor_tokens_s,
+    floor: float = DEFAULT.floor_tokens_s,
     equal_shares: bool = False,
+    seed: int | None = None,
     out: Path | None = None,
 ) -> None:
     """Run a scenario as `bench` does, but in virtual time and in one process. Exits with 1 if a promise was broken.
@@ -36,21 +37,21 @@ def simulate(
         Who picks lengths, shares and batches.
     draft_length
         The one length that fifo uses.
-    floor_tokens_s
+    floor
         The rate that every phone should get, if the verifier can afford it.
     equal_shares
         Give every phone the same share of the uplink.
+    seed
+        Use this in place of the scenario's seed.
     out
         A folder for history.jsonl and report.json.
     """
-    plan = load_scenario(scenario)
+    plan = load_scenario(scenario, seed)
     if not 0 <= draft_length <= MAX_DRAFT_TOKENS:
         raise UserError(f"--draft-length: must be from 0 to {MAX_DRAFT_TOKENS}")
-    if not 0 <= floor_tokens_s <= 1000:
-        raise UserError("--floor-tokens-s: must be from 0 to 1000")
-    control = ControlSettings(
-        policy=policy, draft_length=draft_length, floor_tokens_s=floor_tokens_s, equal_shares=equal_shares
-    )
+    if not 0 <= floor <= 1000:
+        raise UserError("--floor: must be from 0 to 1000")
+    control = ControlSettings(policy=policy, draft_length=draft_length, floor_tokens_s=floor, equal_shares=equal_shares)
     try:
         if out is not None:
             out.mkdir(parents=True, exist_ok=True)

@@ -1,0 +1,120 @@
+"""The bugs that the simulator found, each as a script. A seed's run shifts with every change to the code."""
+
+import pytest
+from msgspec.structs import replace
+from simulated import LONG, Probe, flowing, running, stored
+
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.watch import lengths_on_disk
+from draftcell.protocol import peer
+from draftcell.protocol import phone as wire
+from draftcell.server.peers import Peers
+
+
+def test_a_recovery_on_an_empty_disk_expires_nothing():
+    sim = running(servers=2, standbys=1, hardware=Hardware(clock_offset_s=100_000), for_s=2)
+    probe = Probe(sim)
+    probe.ask(LONG)
+    sim.run_for(1)
+    repair = sim.faults.inject("power_cut")
+    sim.machines["s0"].folder.contents = {}
+    sim.faults.cut_from_records(sim.machines["s1"])
+    repair()
+    sim.run_for(1)
+    sim.run_until(sim.serving, 4, "a recovery")
+    sim.run_for(3)
+    assert sim.primary().name == "s0"
+    assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
+
+
+def test_a_recovery_lists_nobody_until_its_own_disk_has_the_merge():
+    sim = running()
+    repair = sim.faults.inject("power_cut")
+    sim.machines["s0"].folder.contents = {}
+    for name in ("s1", "s2"):
+        sim.faults.cut_from_records(sim.machines[name])
+    unstick = sim.faults.full_disk(sim.machines["s0"])
+    repair()
+    sim.run_for(4)
+    assert (sim.primary().name, sim.record(0).quorum) == ("s0", 2)
+    unstick()
+    sim.run_until(sim.serving, 1, "the cell to be served")
+
+
+@pytest.mark.parametrize("lost", [peer.Compare, peer.Holdings, peer.Fill, peer.Filled])
+def test_a_catch_up_starts_again_when_one_of_its_messages_is_lost(lost, monkeypatch):
+    sim = running()
+    send, dropped = Peers.send, []
+
+    def drop_one(peers, name, message):
+        if isinstance(message, lost) and not dropped:
+            dropped.append(message)
+        else:
+            send(peers, name, message)
+
+    monkeypatch.setattr(Peers, "send", drop_one)
+    sim.faults.inject("wipe", sim.members()[1])()
+    sim.run_for(0.1)
+    sim.run_until(sim.whole, 2, "the standby to be listed again")
+    assert dropped
+
+
+def test_a_cell_whose_servers_are_all_draining_is_served():
+    sim = running(servers=2, standbys=1)
+    standby = sim.members()[1]
+    sim.faults.inject("kill", standby)()
+    sim.run_until(lambda: standby.process.alive, 1, "a restart", step_s=0.0001)
+    for machine in sim.machines.values():
+        machine.node.drain()
+    assert len(flowing(sim)) == 6
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_nobody_takes_a_new_cell_from_its_founder(seed):
+    sim = running(1, 1, 1, hardware=Hardware(jitter_s=0.01, record_s=0.02, clock_offset_s=1), for_s=0, seed=seed)
+    assert [sim.record(cell).epoch for cell in range(3)] == [1, 1, 1]
+
+
+@pytest.mark.parametrize("damage", ["lose", "roll back"])
+def test_a_deposed_primary_cannot_write_a_damaged_record_again(damage):
+    sim = running(servers=5)
+    old, first = sim.primary(), sim.store.values[0]
+    sim.faults.inject("kill", sim.members()[1])()
+    sim.run_for(0.1)
+    sim.run_until(lambda: sim.whole() and set(sim.record(0).names) == {"s0", "s1", "s2"}, 5, "s1 to be back")
+    sim.faults.cut([path for name in ("s1", "s2", "s3") for path in (("s0", name), (name, "s0"))])
+    reconnect = sim.faults.cut_from_records(old)
+    sim.run_for(6)
+    assert set(sim.record(0).names) == {"s1", "s2", "s3"}
+    sim.faults.cut_from_records(sim.primary())
+    sim.faults.lose_record(0)
+    if damage == "roll back":
+        sim.store.values[0] = first
+    reconnect()
+    sim.run_for(4)
+    assert not old.status(0).serving
+    assert sim.record(0).epoch == 2
+
+
+def test_a_deposed_primary_saves_what_it_had_yet_to_write():
+    sim = running()
+    old, probe = sim.primary(), Probe(sim)
+    probe.send(wire.Ask(1, LONG))
+    table, session = old.node.cells[0].context.copy.table, wire.session_id("probe", LONG)
+    sim.run_until(lambda: session in table.sessions, 1, "the ask", step_s=0.0001)
+    old.node.cells[0].replica.deposed("the script says so")
+    sim.run_until(lambda: sim.record(0).epoch > 1 and sim.whole(), 5, "a new epoch")
+    assert stored(sim, LONG) == []
+    assert [session in lengths_on_disk(machine, 0) for machine in sim.members()] == [True] * 3
+
+
+def test_standbys_that_gave_way_do_not_take_over_when_the_record_is_rolled_back():
+    sim = running(servers=5)
+    first, servers = sim.store.values[0], sim.fleet.servers
+    sim.reload(replace(sim.fleet, servers=(servers[0], *reversed(servers[1:]))))
+    sim.run_until(lambda: set(sim.record(0).names) == {"s0", "s3", "s4"}, 2, "new standbys")
+    sim.run_for(0.05)
+    sim.faults.cut([("s0", "s1"), ("s0", "s2"), ("s3", "s1"), ("s3", "s2"), ("s4", "s1"), ("s4", "s2")])
+    sim.store.values[0], sim.store.tampered = first, True
+    sim.conclude()
+    assert sim.record(0).epoch == 1

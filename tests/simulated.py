@@ -1,0 +1,134 @@
+"""Small simulated fleets for tests that read as scripts. Every one is watched, and `conclude` judges its history."""
+
+import msgspec
+
+from draftcell.lab.scenario import Scenario, draw_phones
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.trial import Trial
+from draftcell.models import hashed
+from draftcell.protocol import phone as wire
+from draftcell.settings import ControlSettings
+
+MODEL_SEED = 1
+LONG = wire.Request("When is the last train?", seed=2**40, max_tokens=3000)
+RIDERS = {
+    "join_s": [0, 0.5],
+    "draft_tokens_s": [5, 30],
+    "agreement": [0.4, 0.9],
+    "channel": [0.35, 1],
+    "round_trip_ms": [10, 40],
+    "prompt_bytes": [30, 100],
+    "reply_tokens": [20, 400],
+}
+
+
+def scenario(*groups, max_batch=8, fixed_ms=60, **keys):
+    """Each group is a count of riders, whose cell is its place in the list, or a table of keys."""
+    tables = [{"cell": n, "count": group} if isinstance(group, int) else group for n, group in enumerate(groups or [6])]
+    plan = {"seed": MODEL_SEED, "duration_s": 1000, "uplink": {"capacity_mbit_s": 40}, **keys}
+    plan |= {"verifier": {"max_batch": max_batch, "fixed_ms": fixed_ms}, "phones": [RIDERS | table for table in tables]}
+    return msgspec.convert(plan, Scenario)
+
+
+def running(*groups, control=None, hardware=None, for_s=6, seed=1, **keys):
+    """A fleet whose riders have had time to open their spare links."""
+    sim = Trial(scenario(*groups, **keys), control or ControlSettings(), hardware or Hardware(), seed)
+    sim.run_for(for_s)
+    return sim
+
+
+def events(sim, kind, since_s=0.0):
+    return [row for row in sim.rows if row["event"] == kind and row["t"] >= sim.start_s + since_s]
+
+
+def flowing(sim, for_s=2.0):
+    """The phones that get tokens in the next moments, once any acks that are on their way have arrived."""
+    sim.run_for(0.1)
+    since_s = sim.now_s
+    sim.run_for(for_s)
+    return {row["phone"] for row in events(sim, "ack", since_s)}
+
+
+def tokens_s(sim, phones, for_s=5):
+    since_s = sim.now_s
+    sim.run_for(for_s)
+    return sum(len(row["tokens"]) for row in events(sim, "ack", since_s) if row["phone"] in phones) / for_s
+
+
+def stored(sim, request):
+    """What cell 0's primary holds of a probe's reply, or None."""
+    sessions = {row.session: row.tokens for row in sim.primary().node.stored(0)}
+    return sessions.get(wire.session_id("probe", request).hex())
+
+
+def acks_sent(sim, machine):
+    """A list that grows by each ack with tokens that the machine sends from now on."""
+    sent = []
+
+    def overhear(sender, message):
+        if sender is machine and isinstance(message, wire.Ack) and message.tokens:
+            sent.append(message)
+
+    sim.watch.listeners.append(overhear)
+    return sent
+
+
+def target(request, past_the_end=False):
+    state, tokens = hashed.first_state(MODEL_SEED, request), []
+    while len(tokens) < request.max_tokens and (past_the_end or tokens[-1:] != [hashed.END_TOKEN]):
+        tokens.append(hashed.next_token(state))
+        state = hashed.advance(state, tokens[-1:])
+    return tokens
+
+
+class Probe:
+    """One link of a phone that says only what the script tells it to. It stays out of the history."""
+
+    def __init__(self, sim, machine=None, name="probe", cell=0, channel=1.0):
+        self.heard = []
+        self.closed_for = None
+        self._sim = sim
+        self._name = name
+        spec = msgspec.structs.replace(draw_phones(sim.scenario)[0], phone=name, channel=channel, round_trip_ms=10)
+        server = sim.fleet.server((machine or sim.primary(cell)).name)
+        self.link = sim.stations[cell].dial(spec, sim.fleet.phone_url(server), self)
+        self.send(wire.Hello(wire.VERSION, cell, name))
+
+    def send(self, message):
+        self.link.send(wire.encode(message))
+
+    def received(self, data):
+        self.heard.append(wire.to_phone.decode(data))
+
+    def closed(self, reason):
+        self.closed_for = reason
+
+    def all(self, kind):
+        return [message for message in self.heard if isinstance(message, kind)]
+
+    def wait_for(self, kind, within_s=3):
+        self._sim.run_until(lambda: self.all(kind), within_s, f"the probe to be sent {kind.__name__}", step_s=0.002)
+        return self.all(kind)[0]
+
+    def ask(self, request):
+        self.send(wire.Ask(1, request))
+        return self.wait_for(wire.Admit).session
+
+    def resume(self, request, position, from_cell=None):
+        self.send(wire.Resume(1, wire.session_id(self._name, request), position, from_cell=from_cell))
+
+    def draft(self, position, tokens):
+        stamp = self.all(wire.Ack)[-1].stamp if self.all(wire.Ack) else 0
+        self.send(wire.Draft(position, tokens, follows=False, stamp=stamp, held_ms=0, pace_us=1000))
+
+    def tokens(self):
+        """All that it was sent, end to end, so that a repeat or a gap shows."""
+        return [token for ack in self.all(wire.Ack) for token in ack.tokens]
+
+    def finish(self, within_s=30):
+        for _ in range(within_s * 10):
+            if finishes := [ack.finish for ack in self.all(wire.Ack) if ack.finish]:
+                return finishes[0]
+            self.send(wire.Alive())
+            self._sim.run_for(0.1)
+        raise AssertionError("the probe's reply never ended")
