@@ -96,6 +96,11 @@ class Desk:
             turns.append((seat, job))
         return turns
 
+    def hurry(self, now: float) -> None:
+        """Give every session a turn soon, the longest wait first."""
+        seats = self.seats.by_number.values()
+        self.controller.returned([seat.number for seat in seats if seat.running and seat.job is None], now)
+
     def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict]) -> None:
         """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""
         outcomes, gained, finished, empty = [], [], [], turns[len(verdicts) :]

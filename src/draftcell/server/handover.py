@@ -1,5 +1,8 @@
 """When a primary should give its cell to a standby, and to which."""
 
+from collections.abc import Callable
+from math import inf
+
 from draftcell.protocol.peer import Condition
 from draftcell.replication.follower import Follower
 from draftcell.replication.primary import Primary
@@ -16,8 +19,11 @@ UNREACHED = "it hears neither the shaper nor any phone"
 
 
 class Handover:
-    def __init__(self, primary: Primary) -> None:
+    def __init__(self, primary: Primary, sweep: Callable[[float], float]) -> None:
+        """`sweep` starts giving every session a turn, and returns how long that will take."""
         self._primary = primary
+        self._sweep = sweep
+        self._swept_at = -inf
         self._look_at = 0.0
         self._draining_since: float | None = None
         self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
@@ -43,10 +49,15 @@ class Handover:
                 reason = "it is draining"
             elif not reason and smooth and settled and follower.name == home:
                 reason = "the cell's home server is back"
-            if reason:
+            if not reason:
+                continue
+            if trouble or now < self._swept_at + ASK_EVERY_S:
                 self._look_at = now + ASK_EVERY_S
                 self._primary.hand_over(follower, reason)
-                return
+            else:
+                # A phone may be most of the way through its 2 s, and has yet to find the new primary.
+                self._look_at = self._swept_at = now + self._sweep(now)
+            return
 
     def _fit(self, now: float, home: str) -> list[tuple[Follower, Condition]]:
         """The standbys that could take the cell, best first."""

@@ -207,9 +207,10 @@ class Reception:
         self._vacate(seat, now)
         if seat.session is not session:
             self._forget(seat)
+        kept_share = seat.lost_at is not None and resume.position > 0  # shares stay in force through a failover
         seat.caller, seat.session, seat.lost_at = caller, session, None
         seat.ticket, seat.sent, seat.until = resume.ticket, resume.position, seats.served_s + SEAT_KEPT_S
-        if seat.share_serial <= seats.table.applied:
+        if kept_share or seat.share_serial <= seats.table.applied:
             self._desk.start(seat, session, now, waited_s)
         else:
             self._desk.touch(session)

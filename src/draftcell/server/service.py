@@ -25,6 +25,7 @@ from draftcell.settings import CellSettings, Fleet
 GOODPUT_WINDOW_S = 5
 STALLED_DISK_S = 0.7
 STUCK_S = 1.0
+LONGEST_SWEEP_S = 1.0
 PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
 
 
@@ -62,7 +63,7 @@ class Service:
         self.desk = Desk(primary, table, controller, seats, Outbox(primary, clock), premises.verifier, meter)
         visits = Visits(context.cell, premises.holders, context.send)
         self.reception: Reception = Reception(self.desk, table, premises.verifier, visits, self._most_seats)
-        self.handover = Handover(primary)
+        self.handover = Handover(primary, self._sweep)
         self.borrower = Borrower(context, self.desk)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
         premises.station.desks.append(self.desk)
@@ -101,6 +102,12 @@ class Service:
         if self.shares.url and self.reception.open and len(self.desk.seats) and unheard_s > ALIVE_EVERY_S / 2:
             return UNREACHED
         return ""
+
+    def _sweep(self, now: float) -> float:
+        self.desk.hurry(now)
+        cost = self._premises.cost
+        batches = len(self._premises.station.desks) * self.desk.running / cost.max_batch
+        return min(batches * cost.predict(cost.max_batch, 0), LONGEST_SWEEP_S)
 
     def _most_seats(self) -> int:
         others = self._premises.seats() - len(self.desk.seats)
