@@ -102,8 +102,8 @@ def test_prompt_and_reply_must_fit_the_context(runner, tiny_model):
 def test_admission_follows_reading_speed(tiny):
     verifier = tiny.verifier
     verifier._reader.refresh()
-    verifier._reader.tokens_s = 100  # 120 tokens of new prompts, and 300 to rebuild
-    assert "reads only 120" in verifier.objection(Request("x" * 140, 0, 5))
+    verifier._reader.tokens_s = verifier._reader.best_tokens_s = 100  # 100 tokens of new prompts, and 300 to rebuild
+    assert "reads only 140" in verifier.objection(Request("x" * 140, 0, 5))
     first, second, third = (Session(Request("x" * 49, n, 60)) for n in range(3))
     assert [verifier.reserve(s.id, s.request) for s in (first, second, third, first)] == [True, True, False, True]
     tiny.step(first), tiny.step(second)
@@ -117,7 +117,7 @@ def test_admission_follows_reading_speed(tiny):
 
 def test_a_speed_from_a_busy_start_is_measured_again_before_a_prompt_is_turned_away(tiny):
     verifier, long = tiny.verifier, Session(Request("x" * 140, 0, 5))
-    verifier._reader.tokens_s = 10
+    verifier._reader.tokens_s = verifier._reader.best_tokens_s = 10
     assert not verifier.objection(long.request)
     assert not verifier.reserve(long.id, long.request)
     tiny.batch({})

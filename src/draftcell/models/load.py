@@ -44,7 +44,7 @@ def load_text(name: str) -> Text:
         return RealText(name)
 
 
-def load_drafter(name: str, threads: int = 2) -> Drafter:
+def load_drafter(name: str, threads: int = 1) -> Drafter:
     """A real model's drafter. Call inside the event loop that it is to emit on. Drafters share the weights.
 
     The stand-in's drafter needs a simulated phone's speed and agreement, so it belongs to the lab.

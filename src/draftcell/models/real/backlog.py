@@ -4,7 +4,8 @@ from dataclasses import dataclass
 
 from draftcell.protocol.limits import SEAT_KEPT_S
 
-PROMPTS_S = 1.2  # of the 2 s before a first token; the rest is the batch ahead, and others' turns in between
+LONE_PROMPT_S = 1.4  # of the 2 s before a first token
+PROMPTS_S = 1.0  # beside other sessions, since the batch ahead and their turns in between take time too
 REBUILD_S = 3.0  # of the 5 s to resume; the rest is the takeover, and the turns of those already rebuilt
 SESSION_TOKENS = 20  # a second of reading buys a seat for each this many tokens, so that one batch serves all seats
 
@@ -28,12 +29,13 @@ class Backlog:
         return session in self._claims
 
     def fits(self, prompt: int, longest: int, read_tokens_s: float, now: float) -> bool:
-        """A lone session may be of any length, so that the slowest verifier still serves one."""
+        """A lone session's reply may be of any length, so that the slowest verifier still serves one."""
         claims = self._live(now)
-        if prompt + self.unread_tokens(now) > PROMPTS_S * read_tokens_s:
-            return False
-        return not claims or (
-            longest + sum(claim.longest for claim in claims) <= REBUILD_S * read_tokens_s
+        if not claims:
+            return prompt <= LONE_PROMPT_S * read_tokens_s
+        return (
+            prompt + self.unread_tokens(now) <= PROMPTS_S * read_tokens_s
+            and longest + sum(claim.longest for claim in claims) <= REBUILD_S * read_tokens_s
             and len(claims) < read_tokens_s / SESSION_TOKENS
         )
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import lru_cache, partial
 
 from draftcell.models.base import Job, Verified
-from draftcell.models.real.backlog import PROMPTS_S, REBUILD_S, Backlog
+from draftcell.models.real.backlog import LONE_PROMPT_S, REBUILD_S, Backlog
 from draftcell.models.real.batches import Batches
 from draftcell.models.real.model import Model
 from draftcell.ports import Clock
@@ -42,7 +42,7 @@ class RealVerifier:
         tokens = self._count(request.prompt)
         if tokens >= self._context_tokens:
             return f"the prompt has {tokens} tokens, and prompt and reply must fit in {self._context_tokens}"
-        if self._reader.fresh and tokens > (readable := int(PROMPTS_S * self._reader.tokens_s)):
+        if self._reader.fresh and tokens > (readable := int(LONE_PROMPT_S * self._reader.best_tokens_s)):
             return f"the prompt has {tokens} tokens, and this server reads only {readable} in time for a first token"
         return ""
 
