@@ -165,6 +165,23 @@ def test_a_denied_spare_does_not_end_the_reply_or_waste_the_uplink():
     world.check_outcome("running")
 
 
+def test_a_server_that_fell_silent_is_dialled_at_once_when_it_wins_an_epoch():
+    world = admitted([A, B])
+    world.mute(A)
+    world.check_dials(B, 3500)
+    status(world, B, epoch=2, servers=[A, B])
+    world.check_dials(A, 0)
+
+
+def test_a_dial_that_a_power_cut_left_hanging_is_repeated_once_its_server_leads():
+    world = World()
+    world.ask(REQUEST)
+    world.check_dials(A, 0)
+    world.check_dials(B, 3000)
+    status(world, B, epoch=2, servers=[A, B])
+    world.check_dials(A, 2000)
+
+
 def test_garbage_from_a_server_costs_only_that_link():
     world = admitted()
     world.links[A].receiver.received(b"\xc1")

@@ -19,6 +19,7 @@ STALL_S = 0.25  # a tick this late means that the silence was this process's own
 HANDSHAKE_S = 2.5  # how long an opening link has the uplink to itself
 TLS_HANDSHAKE_S = 4.0
 OPEN_WITHIN_S = 12.0
+STUCK_S = 1.0  # past a handshake's time, a link to a server that has since become the primary is dialled again
 TAKEOVER_S = 1.5  # how long an open link is given to name the primary, before others are tried at a guess
 REDIAL_LIKELIEST_S = 0.4
 REDIAL_S = 1.2
@@ -50,6 +51,7 @@ class Line:
         self.heard_at = now
         self.listed_at = now  # when its server was last known to be a member
         self._links = links
+        self.dialled_in = links.known_epoch
         self.link = network.dial(url, self)
 
     def received(self, data: bytes) -> None:
@@ -63,6 +65,7 @@ class Links:
     def __init__(self, clock: Clock, network: Network, servers: Sequence[str], hello: Hello, owner: Owner) -> None:
         self.primary: Line | None = None
         self.epoch = 0  # the primary's
+        self.known_epoch = 0  # the newest on any open link, when one last spoke
         self.padding = 0
         self.sent_at = 0.0
         self.trouble = "no server has answered"  # the latest reason for having no primary
@@ -148,6 +151,9 @@ class Links:
         line.status = status
         if opened and self.primary is None:
             self._hold_off(TAKEOVER_S)
+        if status.servers and status.epoch > self.known_epoch:
+            self._redial_at.pop(status.servers[0], None)  # whatever was wrong with it, it has won an epoch since
+        self.known_epoch = self._newest_epoch()
         switch = status.serving and (self.primary is None or status.epoch > self.epoch)
         if switch:
             self._drop_backlog(line)
@@ -200,7 +206,12 @@ class Links:
                 line.heard_at = min(now, line.heard_at + late_s)
             elif now - line.heard_at > (SILENCE_S if line.status else OPEN_WITHIN_S):
                 line.link.close()
-                self._forget(line, "it fell silent", SILENCE_S)
+                self._forget(line, "it fell silent", 0 if self._outdated(line) else SILENCE_S)
+                if not self._lines:
+                    self._redial_at = {line.url: self._redial_at[line.url]}  # all fell silent, so start afresh
+            elif line.status is None and self._outdated(line) and now - line.heard_at > self._handshake_s + STUCK_S:
+                line.link.close()
+                self._forget(line, "it did not answer", 0)
             elif line is self.primary or line.url in self._members:
                 line.listed_at = now
             elif self.flowing and now - line.listed_at > UNLISTED_KEPT_S:
@@ -208,6 +219,11 @@ class Links:
                 self._forget(line, "it is not a member", 0)
         self._dial_next()
         self._owner.tick(now)
+
+    def _outdated(self, line: Line) -> bool:
+        """Its server has won an epoch since. A link that a power cut interrupted is never answered, nor refused."""
+        epoch = line.status.epoch if line.status else line.dialled_in
+        return line.url == self._members[0] and self.known_epoch > epoch
 
     def _dial_next(self) -> None:
         """Dial the server that is due, or set a timer if one is due before the next tick."""
