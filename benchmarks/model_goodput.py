@@ -75,8 +75,7 @@ def recordings(path: Path) -> dict[str, list[Recording]]:
 class Replay:
     """Nothing after a wrong guess counts, so it does not matter that later guesses followed the right text."""
 
-    def __init__(self, tokenizer: int, recorded: list[Recording], tokens_s: float, doubt: float) -> None:
-        self._doubt, self._ended = doubt, False
+    def __init__(self, tokenizer: int, recorded: list[Recording], tokens_s: float) -> None:
         self.tokenizer = tokenizer
         self._recorded = {recording.prompt: recording for recording in recorded}
         self._token_s = 1 / tokens_s
@@ -85,13 +84,12 @@ class Replay:
 
     def begin(self, request: Request, tokens: Sequence[int], emit: Callable[[int], object]) -> None:
         self.run_to(0)
-        self._ended = False
         self._recording, self._position, self._emit = self._recorded[request.prompt], len(tokens), emit
 
     def run_to(self, position: int) -> None:
         self._limit = position
         if self._timer is None and position > self._position:
-            self._timer = asyncio.get_running_loop().call_later(0 if self._ended else self._token_s, self._draft)
+            self._timer = asyncio.get_running_loop().call_later(self._token_s, self._draft)
         elif self._timer is not None and position <= self._position:
             self._timer.cancel()
             self._timer = None
@@ -99,11 +97,8 @@ class Replay:
     def _draft(self) -> None:
         guesses, self._timer = self._recording.guesses, None
         self._position += 1
-        at = min(self._position, len(guesses)) - 1
-        token = 2**31 - 1 if self._ended else guesses[at]
-        self._ended |= self._recording.confidence[at] < self._doubt
         self.run_to(self._limit)
-        self._emit(token)
+        self._emit(guesses[min(self._position, len(guesses)) - 1])
 
 
 @dataclass
@@ -187,7 +182,6 @@ def main(
     phones: tuple[int, ...] = (1, 4, 32),
     seconds: float = 40,
     draft_tokens_s: float = 30,
-    doubt: tuple[float, ...] = (0.0,),
     live: bool = False,
     pause: bool = False,
     cell_cores: tuple[int, ...] = (),
@@ -197,14 +191,12 @@ def main(
     replies, text, seeds = recordings(recorded), load_text(TARGET), itertools.count()
     cores = os.sched_getaffinity(0)
 
-    async def measure(cluster: Cluster, kind: str, count: int, least: float) -> str:
+    async def measure(cluster: Cluster, kind: str, count: int) -> str:
         tally, requests = Tally(), zip(seeds, itertools.cycle(replies[kind]))
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(watch(cluster, tally))]
             for number in range(count):
-                drafter = (
-                    load_drafter(DRAFTER) if live else Replay(text.tokenizer, replies[kind], draft_tokens_s, least)
-                )
+                drafter = load_drafter(DRAFTER) if live else Replay(text.tokenizer, replies[kind], draft_tokens_s)
                 client = Client(cell_urls(cluster.fleet, 0), f"{kind}{count}-{number}", drafter=drafter, patience_s=600)
                 tasks.append(group.create_task(ride(client, requests, tally)))
             if pause:
@@ -224,10 +216,9 @@ def main(
                 os.sched_setaffinity(0, cell_cores or cores)
                 await cluster.start()
                 os.sched_setaffinity(0, cores - set(cell_cores))
-                for kind, count, least in itertools.product(prompts, phones, doubt):
+                for kind, count in itertools.product(prompts, phones):
                     await asyncio.sleep(2)
-                    result = await measure(cluster, kind, count, least)
-                    print(f"{name:13} {kind:5} {count:2} phones, doubt {least}: {result}", flush=True)
+                    print(f"{name:13} {kind:5} {count:2} phones: {await measure(cluster, kind, count)}", flush=True)
 
     for name in policy:
         with tempfile.TemporaryDirectory() as folder:

@@ -4,15 +4,10 @@ import asyncio
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from scipy.special import softmax
-
 from draftcell.models.real.choice import scores
 from draftcell.models.real.context import CHUNK_TOKENS, Context
 from draftcell.models.real.model import Model
 from draftcell.protocol.phone import Request
-
-DOUBT = 0.4  # a draft ends with the first token that the drafter gives a lower probability than this
-NO_TOKEN = 2**31 - 1  # fills an ended draft at once, so that it is sent; the verifier checks nothing from there on
 
 
 class RealDrafter:
@@ -27,7 +22,6 @@ class RealDrafter:
         self._stepping = False
         self._prompt: str | None = None  # this and the context belong to the model's thread
         self._context = Context([])
-        self._doubted: list[int] | None = None  # the chain that has ended
 
     def begin(self, request: Request, tokens: Sequence[int], emit: Callable[[int], object]) -> None:
         self._chain = request, list(tokens), emit
@@ -57,8 +51,6 @@ class RealDrafter:
 
     def _next_token(self, request: Request, reply: list[int]) -> int | None:
         """None if the step went on reading."""
-        if reply is self._doubted:
-            return NO_TOKEN
         if request.prompt != self._prompt:
             self._prompt, self._context = request.prompt, Context(self._model.text.encode(request.prompt))
         context = self._context
@@ -69,9 +61,6 @@ class RealDrafter:
         if context.unread > CHUNK_TOKENS:
             self._model.run([context.next_chunk()])
             return None
-        scored = scores(self._model.run([context.rest()])[0][-1], request, len(reply))
-        token = int(scored.argmax())
-        if softmax(scored).max() < DOUBT:
-            self._doubted = reply
+        token = int(scores(self._model.run([context.rest()])[0][-1], request, len(reply)).argmax())
         context.extend([token])
         return token
