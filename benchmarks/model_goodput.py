@@ -34,7 +34,7 @@ from draftcell.settings import ControlSettings, ModelSettings, PolicyName, save_
 TARGET, DRAFTER = "HuggingFaceTB/SmolLM2-360M-Instruct", "HuggingFaceTB/SmolLM2-135M-Instruct"
 QUESTIONS = Path(__file__).with_name("questions.txt").read_text().splitlines()[:12]
 STOPS = "Kenton", "Wembley Central", "Willesden Junction", "Queen's Park", "Euston"
-TIMETABLE = " ".join(f"The 08:{n + 10} calls at {STOPS[n % 5]}, from platform {n % 4 + 1}." for n in range(14))
+TIMETABLE = " ".join(f"The 08:{n + 10} calls at {STOPS[n % 5]}, from platform {n % 4 + 1}." for n in range(8))
 SYSTEM = {"short": [], "long": [ChatMessage("system", f"You help riders at Harrow. {TIMETABLE}")]}
 RECORDED = Path.home() / ".cache" / "draftcell-recorded-replies.json"
 REPLY_TOKENS = 64

@@ -80,6 +80,14 @@ def test_a_long_prompt_is_read_while_the_others_advance(tiny, one_chunk_a_batch)
     assert 601 // 128 < batches <= 601 // 128 + 2
 
 
+def test_overdue_sessions_hold_reading_back_but_never_starve_it(tiny, monkeypatch):
+    monkeypatch.setattr("draftcell.models.real.batches.OVERDUE_S", 0)
+    running, newcomer = Session(Request("x", 0, 100)), Session(Request("y", 0, 100))
+    tiny.step(running)
+    gains = [list(map(len, tiny.batch({running: [], newcomer: []}))) for _ in range(2)]
+    assert gains == [[1, 0], [1, 1]]
+
+
 def test_the_cache_is_bounded_and_an_evicted_session_carries_on(runner, tiny):
     small = Bench(runner, tiny.name, cache_mb=1)
     sessions = [Session(Request(f"{n} " * 100, n, 3)) for n in range(30)]

@@ -7,6 +7,7 @@ from draftcell.protocol.limits import SEAT_KEPT_S
 LONE_PROMPT_S = 1.4  # of the 2 s before a first token
 PROMPTS_S = 1.0  # beside other sessions, since the batch ahead and their turns in between take time too
 REBUILD_S = 3.0  # of the 5 s to resume; the rest is the takeover, and the turns of those already rebuilt
+CALM_S = 0.4
 SESSION_TOKENS = 20  # a second of reading buys a seat for each this many tokens, so that one batch serves all seats
 
 
@@ -34,13 +35,14 @@ class Backlog:
         if not claims:
             return prompt <= LONE_PROMPT_S * read_tokens_s
         return (
-            prompt + self.unread_tokens(now) <= PROMPTS_S * read_tokens_s
+            prompt + sum(claim.prompt + claim.reply for claim in claims if not claim.read) <= PROMPTS_S * read_tokens_s
             and longest + sum(claim.longest for claim in claims) <= REBUILD_S * read_tokens_s
             and len(claims) < read_tokens_s / SESSION_TOKENS
         )
 
-    def unread_tokens(self, now: float) -> int:
-        return sum(claim.prompt + claim.reply for claim in self._live(now) if not claim.read)
+    def calm(self, now: float) -> bool:
+        """Whether every session can spare the time of a chunk."""
+        return all(claim.read and now - claim.seen_at < CALM_S for claim in self._live(now))
 
     def live_tokens(self, now: float) -> int:
         return sum(claim.prompt + claim.reply for claim in self._live(now))

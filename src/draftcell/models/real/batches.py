@@ -12,6 +12,7 @@ from draftcell.models.stops import cut_at_stop
 from draftcell.protocol.phone import Finish
 
 READING_S = 0.9  # a batch reads until a session that is ready has waited this long, and leaves the rest for the next
+OVERDUE_S = 0.7  # after such a wait, a session gets a batch with no reading at all, though never two in a row
 DRAFTS_S = 0.25  # of a batch, for drafted tokens, however many the phones send
 TIE_S = 0.4  # long replies are settled as they grow, so that a near tie never has more than this to read
 
@@ -26,6 +27,7 @@ class Batches:
         self._advanced_at: dict[bytes, float] = {}
         self.reader = Reader(model)
         self.has_read = False  # the last batch did more than check drafts
+        self._hurried = False
         self.ties = 0
 
     @property
@@ -67,7 +69,10 @@ class Batches:
         ready, now = contexts.keys() - waiting, time.monotonic()
         waited_s = max((now - self._advanced_at.get(session, now) for session in ready), default=0.0)
         budget = (READING_S - waited_s) * self.reader.tokens_s
-        self.has_read = bool(waiting)
+        self._hurried = waited_s > OVERDUE_S and not self._hurried
+        self.has_read = bool(waiting) and not self._hurried
+        if self._hurried:
+            return ready
         # The longest waiting always takes a step, so nobody starves. After that the shortest go first.
         session = waiting[0] if waiting else None
         while session is not None:

@@ -52,7 +52,7 @@ class RealVerifier:
         (prompt, longest), now, tokens_s = self._claim(request), self._clock.time(), self._reader.tokens_s
         if not self._backlog.fits(prompt, longest, tokens_s, now):
             # Short prompts hold no whole chunk to time, so a refusal may rest on an old speed.
-            if not self._backlog.unread_tokens(now):
+            if self._backlog.calm(now):
                 self._model.thread.submit(self._reader.refresh)
             return False
         self._backlog.add(session, prompt, longest, now)
