@@ -25,6 +25,10 @@ class Auction:
         self._slope[seat] = slope
         self._ramp[seat] = -RAMP * due_at
 
+    def set_aside(self, seat: int, until: float) -> None:
+        """Make no bid, but be picked by then."""
+        self.latest_at[seat] = min(self.latest_at[seat], until)
+
     def withdraw(self, seats: Ints | int) -> None:
         self._level[seats] = self._ramp[seats] = -np.inf
         self.latest_at[seats] = np.inf

@@ -7,13 +7,27 @@ from draftcell.control.policy import NO_DRAFT
 from draftcell.protocol.phone import Order
 
 CREDIT_S = DEBT_S = 2.0  # the floor is a mean over about this long
-DEEP_DEBT_S = 0.6  # a phone this far behind the floor catches up before it is given another slow upload
+DEEP_DEBT_S = 0.4  # a phone this far behind the floor catches up before it is given another slow upload
 LATE_S = 0.15  # a draft is waited for this long past its time, even by a phone that is due
-FIRST_CHANCE_BEATS = 1.5
+SPARE_BATCHES, SPARE_FADE = 1.5, 0.7  # a filler that is passed over about this often goes back to drafting
+IDLE_GROWTH = 0.3
+PROBE_S = 0.3
 
 
 class Bidder:
-    __slots__ = ("_auction", "_market", "_paid_until", "_seat", "filler", "order", "ordered_at", "plan", "wanted")
+    __slots__ = (
+        "_auction",
+        "_market",
+        "_paid_until",
+        "_seat",
+        "_batch",
+        "_spare",
+        "filler",
+        "order",
+        "ordered_at",
+        "plan",
+        "wanted",
+    )
 
     def __init__(self, seat: int, now: float, market: Market, auction: Auction) -> None:
         self.plan = Plan()
@@ -23,19 +37,23 @@ class Bidder:
         self.filler = False  # it takes the slots that are left over, as often as it can
         self._paid_until = now  # each token pays for a stretch of the floor rate
         self._seat = seat
+        self._batch = 0
+        self._spare = 0.0
         self._market = market
         self._auction = auction
 
     def started(self, now: float) -> None:
         self._paid_until = max(self._paid_until, now - DEEP_DEBT_S / 2)  # time between replies is not owed
+        self._batch = self._market.batches
 
-    def served(self, now: float, checked: int, gained: int) -> None:
+    def served(self, now: float, batch: float, checked: int, gained: int) -> None:
         market, paid_until = self._market, self._paid_until
-        self.filler = (
-            (self.filler or not checked)
-            and now - self.ordered_at < market.turn_s + FIRST_CHANCE_BEATS * market.beat_s
-            and paid_until > now
-        )
+        passed_over, self._batch = batch - self._batch - 1, market.batches
+        if self.filler:
+            self._spare = self._spare + passed_over if passed_over > 0 else self._spare * SPARE_FADE
+            self.filler = self._spare < SPARE_BATCHES and paid_until > now
+        elif passed_over <= 0 and not checked and paid_until > now:
+            self.filler, self._spare = True, 0.0
         if paid_until < now - DEBT_S:
             paid_until = now - DEBT_S
         paid_until += gained * market.floor_token_s
@@ -46,10 +64,10 @@ class Bidder:
         made = int((now - self.ordered_at) / self.plan.pace_s)
         return max(self.wanted - made, 0) if made >= self.order.send_at else self.wanted
 
-    def give_order(self, now: float, held: int, remaining: int, uploading: bool) -> Order:
+    def give_order(self, now: float, held: int, remaining: int, may_draft: bool) -> Order:
         plan = self.plan
         order = plan.filler_order if self.filler else plan.order
-        if uploading or (plan.slow and self._paid_until < now - DEEP_DEBT_S):
+        if not may_draft or (plan.slow and self._paid_until < now - DEEP_DEBT_S):
             order = NO_DRAFT
         wanted = plan.length if order.send_at else 0
         if remaining <= order.draft_max:
@@ -61,6 +79,8 @@ class Bidder:
         self.order, self.ordered_at, self.wanted = order, now, wanted
         if remaining == 1 and plan.profit:
             self._auction.bid(self._seat, now, self._whole_bid(now, 0, 0.0), plan.profit, self._paid_until)
+        elif plan.probe and wanted and not held:
+            self._auction.set_aside(self._seat, now + PROBE_S)
         else:
             self.bid(now, held)
         return order
@@ -72,7 +92,7 @@ class Bidder:
             due_at = self._paid_until
         if not held and not wanted:
             # It has no draft to lose. The longer it is left, the more it needs the ack that sets it drafting again.
-            self._auction.bid(self._seat, now, 1 - profit * (market.turn_s + 2 * market.beat_s), profit + 0.01, due_at)
+            self._auction.bid(self._seat, now, 1 - profit * market.turn_s, IDLE_GROWTH * profit + 0.01, due_at)
             return
         if held > plan.useful:
             held = plan.useful

@@ -86,14 +86,14 @@ class Cohorts(Policy):
         )
 
     def _order(self, seat: int, now: float, window_s: float, length: int) -> Order:
-        length = min(length, int(self.remaining[seat]) - 1) * (seat not in self.uploads.pending)
+        length = min(length, int(self.remaining[seat]) - 1) * self.uploads.may_order(seat, now)
         self._ordered[seat] = length
         self._ready_at[seat] = now + window_s + GRACE_S if length > self.held[seat] else now
         self._rests_until[seat] = now + window_s if length == 0 else now
         if length <= 0:
             return NO_DRAFT
         if self.uplink.padded:
-            self.uploads.ordered(seat, length - int(self.held[seat]), now + window_s, float(self.share[seat]))
+            self.uploads.ordered(seat, length - int(self.held[seat]), now, window_s)
         return Order(length, 0, length, 2 * length + 1)
 
     def _tick(self, now: float) -> None:

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from draftcell.control.airtime import Airtime
 from draftcell.control.base import Outcome
 from draftcell.control.crowd import FRAME_BYTES, Crowd, Floats, Ints, Uplink
 from draftcell.protocol.limits import MAX_SEATS
@@ -9,9 +10,10 @@ from draftcell.protocol.phone import STAMP_MS, Draft
 
 PRIOR_AGREEMENT = 0.65
 PRIOR_TRIALS = 8.0  # how much the cell's mean counts for in a phone's agreement
+OPTIMISM = 0.3  # standard errors, so that a phone is not written off on little evidence
 MEMORY_TRIALS = 300.0
 MEMORY_S = 120.0  # so that a phone that is asked for no drafts drifts back to the prior, and is tried again
-MEMORY_MESSAGES = 40.0
+MEMORY_MESSAGES = 30.0
 
 PRIOR_PACE_S = 0.05
 PACE_LIMITS_S = 0.002, 2.0
@@ -20,7 +22,7 @@ PRIOR_ROUND_TRIP_S, ROUND_TRIP_SPREAD_S = 0.04, 0.05
 PRIOR_SLOWNESS, SLOWNESS_SPREAD = 1.4, 1.5  # slowness is one over the channel
 JITTER_S, UPLOAD_JITTER = 0.005, 0.1
 LONGEST_TRANSIT_S = 10.0
-MOST_MESSAGES = 20_000  # kept between refreshes
+SAMPLE_EVERY_S = 0.3  # of each phone's messages
 
 
 class Estimates:
@@ -30,29 +32,36 @@ class Estimates:
         self.crowd = Crowd(*np.zeros((4, MAX_SEATS)))
         self.timed = np.zeros(MAX_SEATS, dtype=bool)  # whether a draft has come from the seat
         self._uplink = uplink
+        self._airtime = Airtime()
         self._prior = PRIOR_AGREEMENT
         self._matches = np.zeros(MAX_SEATS)
         self._trials = np.zeros(MAX_SEATS)
         self._link = np.zeros((5, MAX_SEATS))  # the normal equations of transit = round trip + upload * slowness
         self._heard_at = [0.0] * MAX_SEATS
+        self._sample_at = [-np.inf] * MAX_SEATS
         self._messages: list[float] = []
         self._turns: list[int] = []
         self._refreshed_at = 0.0
 
     def reset(self, seat: int) -> None:
         self.timed[seat] = False
+        self._sample_at[seat] = -np.inf
         self._matches[seat] = self._trials[seat] = self._link[:, seat] = 0
         self.crowd.agreement[seat] = self._prior
         self.crowd.pace_s[seat] = PRIOR_PACE_S
         self.crowd.round_trip_s[seat] = PRIOR_ROUND_TRIP_S
         self.crowd.channel[seat] = 1 / PRIOR_SLOWNESS
 
+    def shared(self, now: float, shares: Floats) -> None:
+        self._airtime.shared(now, shares)
+
     def heard(self, seat: int, now: float, draft: Draft, size: int) -> None:
-        if len(self._messages) < 5 * MOST_MESSAGES:
+        if now >= self._sample_at[seat]:
+            self._sample_at[seat] = now + SAMPLE_EVERY_S
             transit_ms = (now * 1000 - draft.stamp - draft.held_ms) % STAMP_MS
             # A phone cannot claim to draft faster than it has just sent, less a stall.
             least_us = 0 if draft.follows else (draft.held_ms - STALL_MS) * 1000 / (len(draft.tokens) or 1)
-            self._messages += seat, transit_ms, now - self._heard_at[seat], size, max(draft.pace_us, least_us)
+            self._messages += seat, now, transit_ms, now - self._heard_at[seat], size, max(draft.pace_us, least_us)
         self._heard_at[seat] = now
 
     def checked(self, outcomes: list[Outcome]) -> None:
@@ -61,8 +70,7 @@ class Estimates:
             if outcome.checked and outcome.remaining:
                 self._turns += outcome.seat, outcome.checked, outcome.gained
 
-    def refresh(self, now: float, seated: Ints, shares: Floats) -> None:
-        """`shares` are those in force since the last refresh."""
+    def refresh(self, now: float, seated: Ints) -> None:
         seats, checked, gained = np.array(self._turns, np.int64).reshape(-1, 3).T
         self._turns.clear()
         tried = np.bincount(seats, np.minimum(gained, checked), MAX_SEATS)
@@ -73,23 +81,25 @@ class Estimates:
         matches, trials = self._matches[seated], self._trials[seated]
         weight = 1 / (trials + PRIOR_TRIALS)
         self._prior = float((matches @ weight + PRIOR_AGREEMENT) / (trials @ weight + 1))
-        self.crowd.agreement[seated] = np.clip((matches + PRIOR_TRIALS * self._prior) * weight, 0.01, 0.99)
+        mean = (matches + PRIOR_TRIALS * self._prior) * weight
+        self.crowd.agreement[seated] = np.clip(mean + OPTIMISM * np.sqrt(mean * (1 - mean) * weight), 0.01, 0.99)
         if self._messages:
-            self._fold_messages(shares)
+            self._fold_messages()
 
-    def _fold_messages(self, shares: Floats) -> None:
-        rows = np.array(self._messages).reshape(-1, 5)
+    def _fold_messages(self) -> None:
+        rows = np.array(self._messages).reshape(-1, 6)
         self._messages.clear()
-        seat_column, transit_ms, gap_s, size, pace_us = rows.T
+        seat_column, heard_at, transit_ms, gap_s, size, pace_us = rows.T
         seats = seat_column.astype(np.int64)
         self.timed[seats] = True
         self.crowd.pace_s[seats] = np.clip(pace_us / 1e6, *PACE_LIMITS_S)
 
         transit_s = transit_ms / 1000
-        upload_s = self._uplink.airtime_s(size + FRAME_BYTES) / shares[seats]
         # A message that queued behind the one before shows the channel alone, in the gap between the two.
         alone = transit_s - self.crowd.round_trip_s[seats] < gap_s
         took_s = np.where(alone, transit_s, gap_s)
+        share = self._airtime.mean_share(seats, heard_at - took_s.clip(1e-3, LONGEST_TRANSIT_S), heard_at)
+        upload_s = self._uplink.airtime_s(size + FRAME_BYTES) / share
         weight = (transit_s < LONGEST_TRANSIT_S) / (JITTER_S**2 + (UPLOAD_JITTER * upload_s) ** 2)
         terms = (alone, alone * upload_s, upload_s**2, alone * took_s, upload_s * took_s)
         self._link *= np.exp(-np.bincount(seats, minlength=MAX_SEATS) / MEMORY_MESSAGES)

@@ -5,6 +5,8 @@ profit: the tokens a second that it earns above those prices. A phone's bid for 
 for a turn now, and be no worse off than with its best later turn. The lowest bid that wins moves the price.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from draftcell.control.auction import Auction
@@ -21,7 +23,7 @@ from draftcell.protocol.phone import Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
 
 PLAN_EVERY_S = 0.25
-SHARE_SMOOTHING = 0.25
+SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
 LEND_WITHIN_S = 0.9  # a longer wait could not absorb a failed loan
 MOVE_PRICE = 0.3  # tokens for moving a session to another verifier, whose cache is cold
@@ -35,9 +37,11 @@ class Flow(Policy):
         self.market = Market(cost, settings.floor_tokens_s)
         self.bidders: dict[int, Bidder] = {}
         self._auction = Auction()
-        self._planned_at = -np.inf
+        self._planned_at = self._ticked_at = -np.inf
+        self._planning: Iterator[None] = iter(())
         self._longest = 4 * SPARE_LENGTHS
-        self._picked_at = np.zeros(MAX_SEATS)
+        self._picked = np.zeros((MAX_SEATS, 2))  # when, and in which batch
+        self._batch = 0  # the one whose outcomes are being taken
         self._useful = np.zeros(MAX_SEATS, np.int64)
         self._verifier = np.zeros(MAX_SEATS, np.int64)
 
@@ -69,7 +73,8 @@ class Flow(Policy):
 
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
         if outcomes:
-            self.market.turned(now - float(self._picked_at[outcomes[0].seat]))
+            picked_at, self._batch = self._picked[outcomes[0].seat].tolist()
+            self.market.turned(now - picked_at)
         return super().verified(now, outcomes)
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
@@ -89,7 +94,7 @@ class Flow(Policy):
         if len(seats):
             market.picked(now, len(seats), cutoff, home)
             auction.withdraw(seats)
-            self._picked_at[seats] = now
+            self._picked[seats] = now, market.batches
             self._verifier[seats] = room.verifier
         return seats, np.minimum(self.held[seats], self._useful[seats])
 
@@ -103,28 +108,39 @@ class Flow(Policy):
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         seat = outcome.seat
         self._auction.latest_at[seat] = now + self.market.patience_s
-        self.bidders[seat].served(now, outcome.checked, outcome.gained)
+        self.bidders[seat].served(now, self._batch, outcome.checked, outcome.gained)
         return self._order(seat, now, outcome.held, outcome.remaining)
 
     def _order(self, seat: int, now: float, held: int, remaining: int) -> Order:
         bidder, uploads = self.bidders[seat], self.uploads
         if seat in uploads.pending and self.estimates.timed[seat]:
-            uploads.settle(seat, bidder.unsent(now))
-        order = bidder.give_order(now, held, remaining, seat in uploads.pending)
-        if bidder.plan.slow:
-            uploads.ordered(seat, bidder.wanted - held, now + bidder.plan.arrives_s, float(self.share[seat]))
+            uploads.settle(seat, now, bidder.unsent(now))
+        slow = bidder.plan.slow
+        order = bidder.give_order(
+            now, held, remaining, uploads.may_order(seat, now) if slow else seat not in uploads.pending
+        )
+        if slow:
+            uploads.ordered(seat, bidder.wanted - held, now, bidder.plan.arrives_s)
         return order
 
     def _tick(self, now: float) -> None:
-        if (elapsed_s := now - self._planned_at) >= PLAN_EVERY_S:
+        self._ticked_at = now
+        if next(self._planning, True) and now >= self._planned_at + PLAN_EVERY_S:
             self._planned_at = now
-            self.market.settle(elapsed_s)
-            if len(seats := self._refresh(now)):
-                self._plan(now, seats)
+            self._planning = self._plan(now)
 
-    def _plan(self, now: float, seats: Ints) -> None:
-        market, crowd, shares = self.market, self.estimates.crowd[seats], self.share[seats]
+    def _plan(self, now: float) -> Iterator[None]:
+        """One step at each tick, since a fast verifier would run dry during all of them together."""
+        market = self.market
+        market.settle()
+        if not len(seats := self._refresh(now)):
+            return
+        # A seat that changes hands meanwhile has a new bidder, which this plan does not reach.
+        bidders = [self.bidders[seat] for seat in seats.tolist()]
+        crowd, timed, shares = self.estimates.crowd[seats], self.estimates.timed[seats], self.share[seats]
+        yield
         options = Options(crowd, self.uplink, market.terms(), self._longest)
+        now = self._ticked_at
         if self.settings.equal_shares:
             self._set_shares(now, seats, np.full(len(seats), FLOOR))
         else:
@@ -132,11 +148,12 @@ class Flow(Policy):
             market.price_uplink(wanted)
             self._set_shares(now, seats, shares + SHARE_SMOOTHING * (fill_uplink(wanted) - shares))
         shares = self.share[seats]
+        yield
         choice = options.choose(shares)
         self._longest = min(int(choice.lengths.max()) + SPARE_LENGTHS, MAX_DRAFT_TOKENS)
-        plans = make_plans(crowd, self.estimates.timed[seats], self.uplink, shares, choice, market)
-        bidders = [self.bidders[seat] for seat in seats.tolist()]
+        market.planned(choice, self.active[seats], np.array([bidder.filler for bidder in bidders]))
+        yield
+        plans = make_plans(crowd, timed, self.uplink, shares, choice, market)
         for bidder, plan in zip(bidders, plans, strict=True):
             bidder.plan = plan
         self._useful[seats] = [plan.useful for plan in plans]
-        market.planned(choice, self.active[seats], np.array([bidder.filler for bidder in bidders]))

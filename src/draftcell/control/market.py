@@ -8,6 +8,7 @@ from draftcell.control.options import Choice, Terms
 from draftcell.control.policy import LONGEST_WAIT_S
 
 PRICE_MEMORY_S = 1.0
+SUPPLY_MEMORY_S = 0.8
 LARGEST_RISE = 1.5
 DEAREST_SLOT = 20.0
 SMOOTHING = 0.3
@@ -27,12 +28,14 @@ class Market:
         self.turn_s = cost.predict(cost.max_batch, 0)  # from being picked to the verdict
         self.beat_s = self.turn_s  # between this cell's batches at home
         self.picked_at = 0.0
+        self.batches = 0  # picked at home
         self.slots_s = self.home_slots_s = cost.max_batch / self.turn_s
         self.lending = False
         self.floor_tokens_s = self._wanted_floor = floor_tokens_s
         self._cost = cost
         self._size = float(cost.max_batch)
         self._hurry = 0.0  # the tokens a second that phones lose by sitting in batches
+        self._last_at = self._settled_at = -np.inf
         self._cutoffs = 0.0
         self._batches = self._home_batches = self._slots = self._home_slots = 0
         self._derive()
@@ -45,26 +48,32 @@ class Market:
 
     def picked(self, now: float, slots: int, cutoff: float, home: bool) -> None:
         self._cutoffs += min(cutoff, self.slot_price + LARGEST_RISE)
+        if now > self._last_at + LONGEST_WAIT_S:
+            self._settled_at = now - self.beat_s  # time with nothing to do says nothing about the supply
+        self._last_at = now
         self._batches += 1
         self._slots += slots
         if home:
+            self.beat_s += 0.1 * (min(now - self.picked_at, 4 * self.turn_s) - self.beat_s)
             self.picked_at = now
+            self.batches += 1
             self._home_batches += 1
             self._home_slots += slots
 
     def turned(self, seconds: float) -> None:
         self.turn_s += 0.1 * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
 
-    def settle(self, elapsed_s: float) -> None:
+    def settle(self) -> None:
         """Learn from the batches since the last call."""
-        if not self._batches:
+        cost, elapsed_s = self._cost, self._last_at - self._settled_at
+        if not self._batches or elapsed_s <= 0:
             return
-        cost = self._cost
+        self._settled_at = self._last_at
         step = min(elapsed_s / PRICE_MEMORY_S, 0.7) * (self._cutoffs / self._batches - self.slot_price)
         self.slot_price = min(self.slot_price + step, DEAREST_SLOT)
-        self.slots_s += SMOOTHING * (self._slots / elapsed_s - self.slots_s)
-        self.home_slots_s += SMOOTHING * (self._home_slots / elapsed_s - self.home_slots_s)
-        self.beat_s += SMOOTHING * (min(elapsed_s / max(self._home_batches, 1), 4 * self.turn_s) - self.beat_s)
+        weight = min(elapsed_s / SUPPLY_MEMORY_S, 0.5)
+        self.slots_s += weight * (self._slots / elapsed_s - self.slots_s)
+        self.home_slots_s += weight * (self._home_slots / elapsed_s - self.home_slots_s)
         self.lending = self._batches > self._home_batches
         self._size += SMOOTHING * (self._slots / self._batches - self._size)
         # A second of the verifier is worth the slots that it could have held, and the phones' time.

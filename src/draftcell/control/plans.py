@@ -15,6 +15,9 @@ from draftcell.protocol.phone import Order
 TOP_UP_BEATS = 1.0  # how long a phone goes on sending while it waits for a batch
 LEAST_GAP_S = 0.012  # between a phone's messages
 LEAST_TOKEN_PRICE = 0.01
+PROBE_ABOVE_PRICE = (
+    0.3  # where slots are cheaper, a phone that is too slow to be timed between turns is too slow to draft
+)
 
 _order = lru_cache(maxsize=8192)(Order)
 
@@ -30,6 +33,7 @@ class Plan(Struct, gc=False):
     token_s: float = 1.0  # between the arrivals of tokens, which the upload may slow
     arrives_s: float = 0.0  # from the ack until the planned length is in hand
     slow: bool = False  # a stale upload would hold up the next
+    probe: bool = False  # its draft is waited for, so that it can be timed
 
 
 def make_plans(
@@ -40,8 +44,8 @@ def make_plans(
     def upload_s(tokens: Ints) -> Floats:
         return uplink.draft_airtime_s(tokens) / (shares * crowd.channel)
 
-    # A phone that has not been timed drafts one token, which is the surest to arrive.
-    length = np.where(timed, choice.lengths, np.minimum(choice.lengths, 1))
+    # A phone that has not been timed drafts one token, which is the surest to arrive and tell its pace.
+    length = np.where(timed, choice.lengths, 1)
     useful = _whole(np.log(max(market.token_price, LEAST_TOKEN_PRICE)) / np.log(crowd.agreement)).clip(length)
     piece = length.clip(1, uplink.piece_tokens)
     step = _whole(np.ceil(np.maximum(1.2 * upload_s(np.ones(1, np.int64)), LEAST_GAP_S) / pace_s))
@@ -54,16 +58,17 @@ def make_plans(
     ahead = 2 + _whole((away_s + 3 * beat_s) / pace_s)
     send_at = (length - 1) % piece + 1
     orders = np.stack([send_at, step, send_max, _whole(send_max + ahead)]) * (length > 0)
-    slow = np.where(timed, ~tops_up | (upload_s(length) > length * pace_s + away_s), uplink.padded)
+    probe = ~timed & (uplink.padded or market.slot_price > PROBE_ABOVE_PRICE)
+    slow = probe | timed & (~tops_up | (upload_s(length) > length * pace_s + away_s))
 
     # A filler's draft is of use only if it outruns the verifier, and then only from where it catches up.
     outruns = tops_up & (token_s < market.turn_s) & (useful > 1)
     caught_up = np.minimum(1 + _whole(crowd.round_trip_s / beat_s), useful)
     racing = np.stack([caught_up, step, useful, _whole(useful + ahead)])
-    filler_orders = np.where(outruns, racing, orders * (~slow & (step_s < beat_s)))
+    filler_orders = np.where(outruns, racing, orders * (~timed | ~slow & (step_s < beat_s)))
 
     arrives_s = crowd.round_trip_s + np.maximum(length * pace_s + piece_s, piece * pace_s + piece_s * length / piece)
-    columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, arrives_s, slow
+    columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, arrives_s, slow, probe
     both = map(_order, *orders.tolist()), map(_order, *filler_orders.tolist())
     return list(map(Plan, *both, *(column.tolist() for column in columns)))
 

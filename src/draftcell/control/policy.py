@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from draftcell.control.base import Outcome, Room
+from draftcell.control.base import OWN_VERIFIER, Outcome, Room
 from draftcell.control.cost import VerifierCost
 from draftcell.control.crowd import FLOOR, Floats, Ints, Uplink, fill_uplink
 from draftcell.control.estimates import Estimates
@@ -26,7 +26,7 @@ class Policy(ABC):
         self.cost = cost
         self.uplink = Uplink.of(cell)
         self.estimates = Estimates(self.uplink)
-        self.uploads = Uploads(self.estimates)
+        self.uploads = Uploads(self.uplink, self.estimates.timed)
         self.seated = np.zeros(MAX_SEATS, dtype=bool)
         self.active = np.zeros(MAX_SEATS, dtype=bool)  # has a session under way
         self.waiting = np.zeros(MAX_SEATS, dtype=bool)  # active, and in no batch
@@ -42,7 +42,7 @@ class Policy(ABC):
         self.served_at[seat] = -np.inf
         self.share[seat] = FLOOR
         self.estimates.reset(seat)
-        self.uploads.pending.pop(seat, None)
+        self.uploads.reset(seat)
 
     def unseat(self, seat: int, now: float) -> None:
         self.stop(seat, now)
@@ -63,7 +63,7 @@ class Policy(ABC):
         self.held[seat] = held
         self.estimates.heard(seat, now, draft, size)
         if seat in self.uploads.pending:
-            self.uploads.settle(seat, len(draft.tokens))
+            self.uploads.settle(seat, now, len(draft.tokens))
 
     @abstractmethod
     def ready(self, now: float) -> int: ...
@@ -71,7 +71,7 @@ class Policy(ABC):
     def pick(self, now: float, room: Room) -> list[tuple[int, int]]:
         seats, lengths = self._choose(now, room)
         self.waiting[seats] = False
-        while lengths.sum() > max(room.drafted_tokens, 0):
+        while room.verifier != OWN_VERIFIER and lengths.sum() > max(room.drafted_tokens, 0):
             lengths = np.minimum(lengths, lengths.max() - 1)
         return list(zip(seats.tolist(), lengths.tolist(), strict=True))
 
@@ -120,14 +120,15 @@ class Policy(ABC):
     def _refresh(self, now: float) -> Ints:
         """Bring the estimates up to date, and return the seats that are taken."""
         seats = np.flatnonzero(self.seated)
-        self.estimates.refresh(now, seats, self.share)
+        self.estimates.refresh(now, seats)
         return seats
 
     def _set_shares(self, now: float, seats: Ints, shares: Floats) -> None:
         """Hand out the whole uplink in about these proportions."""
-        shares = fill_uplink(np.maximum(fill_uplink(shares), self.uploads.review(now)[seats]))
+        shares = fill_uplink(np.maximum(fill_uplink(shares), self.uploads.review(now, self.share, len(seats))[seats]))
         if (self.share[seats] != shares).any():
             self.share[seats] = shares
+            self.estimates.shared(now, self.share)
             self._shares_changed = True
 
     def _longest_waiting(self, seats: Ints, count: int) -> Ints:

@@ -66,7 +66,7 @@ class Rounds(Policy):
         self._predicted_s = self._verify_s(len(members)) + self.cost.per_token_s * int(self._lengths[members].sum())
         # The orders that have furthest to go leave first.
         members = members[np.argsort(-self._lengths[members] * self.estimates.crowd.pace_s[members], kind="stable")]
-        orders = [(seat, self._order(seat)) for seat in members.tolist()]
+        orders = [(seat, self._order(seat, now)) for seat in members.tolist()]
         return [(seat, order) for seat, order in orders if order.send_at]
 
     @abstractmethod
@@ -98,11 +98,11 @@ class Rounds(Policy):
         crowd = self.estimates.crowd
         reach = (self._deadline - now - 2 * crowd.round_trip_s[seat]) / crowd.pace_s[seat]
         self._lengths[seat] = min(self._lengths[seat], max(int(reach), 0))
-        return self._order(seat)
+        return self._order(seat, now)
 
-    def _order(self, seat: int) -> Order:
+    def _order(self, seat: int, now: float) -> Order:
         length = min(int(self._lengths[seat]), int(self.remaining[seat]) - 1)
-        if length <= 0 or seat in self.uploads.pending:
+        if length <= 0:
             return NO_DRAFT
         self._awaited.add(seat)
         return Order(length, 0, length, length)
@@ -112,8 +112,8 @@ class Rounds(Policy):
 
     def _problem(self, now: float, seats: Ints) -> Round:
         verify_s = self._verify_s(int(np.count_nonzero(self.active))) * self._stretch
-        # After a failover the phones have already waited, so the first round is short.
-        waited_s = max(now - float(self.served_at[self.active].min()) - verify_s, 0.0)
+        # After a failover the phones have already waited, so the first round is short. A few may only say so.
+        waited_s = max(now - float(np.percentile(self.served_at[self.active], 10)) - verify_s, 0.0)
         longest_s = max(LONGEST_ROUND_S - waited_s, verify_s + 0.02)
         crowd = self.estimates.crowd[seats]
         per_token_s = self.cost.per_token_s * self._stretch
@@ -142,10 +142,12 @@ class Planned(Rounds):
         lengths = np.where(self.estimates.timed[seats], plan.lengths, np.minimum(plan.lengths, 1))
         return Plan(plan.window_s, lengths, plan.shares)
 
-    def _order(self, seat: int) -> Order:
-        order = super()._order(seat)
+    def _order(self, seat: int, now: float) -> Order:
+        if not self.uploads.may_order(seat, now):
+            return NO_DRAFT
+        order = super()._order(seat, now)
         if self.uplink.padded:
-            self.uploads.ordered(seat, order.send_at, self._deadline, float(self.share[seat]))
+            self.uploads.ordered(seat, order.send_at, now, self._deadline - now)
         return order
 
     def _tick(self, now: float) -> None:

@@ -4,49 +4,82 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from draftcell.control.crowd import FLOOR, Floats
-from draftcell.control.estimates import Estimates
+from draftcell.control.crowd import FLOOR, Flags, Floats, Uplink
 from draftcell.protocol.limits import MAX_SEATS
 
+WEAKEST_CHANNEL = 0.05
 LATE_S = 0.4
-PROBE_SHARE = 8 * FLOOR  # gets 4 kB over the weakest channel in 2 s
-GIVE_UP_S, GIVE_UP_PROBE_S = 1.0, 4.0
+LONGEST_S = 1.5  # no draft is planned to take longer
+RESCUE_S = 3.0  # the time in which a late draft then gets through, over the weakest channel
+LARGEST_RESCUE = 0.05
+PROBES_PER_RESCUE = 4  # few probes need one
+REPLANNED_S = 1.1  # by then, what a probe showed is in the plan
 PROBE_AGAIN_S = 20.0  # the phone may have no drafter
 
 
 @dataclass(slots=True)
 class Upload:
     tokens: int  # ordered, and not yet heard
-    due_at: float
-    share: float
+    late_at: float
+    airtime_s: float  # what it may still need, if its channel is the weakest
+    rescue_share: float
 
 
 class Uploads:
-    """Keeps each seat to one slow draft at a time, and gives a late one the share to finish with."""
+    """Keeps each seat to one slow draft at a time, and gives a late one the share to finish with.
 
-    def __init__(self, estimates: Estimates) -> None:
+    The first draft of a phone that has not been timed is a probe: nobody knows how long it will take.
+    """
+
+    def __init__(self, uplink: Uplink, timed: Flags) -> None:
         self.pending: dict[int, Upload] = {}
-        self._timed = estimates.timed
+        self._uplink = uplink
+        self._timed = timed
+        self._token_airtime_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0]) / WEAKEST_CHANNEL
+        self._probe_at = [-np.inf] * MAX_SEATS
+        self._probes_left = 0.0
+        self._reviewed_at = 0.0
 
-    def ordered(self, seat: int, tokens: int, due_at: float, share: float) -> None:
+    def reset(self, seat: int) -> None:
+        self.pending.pop(seat, None)
+        self._probe_at[seat] = -np.inf
+
+    def may_order(self, seat: int, now: float) -> bool:
+        if seat in self.pending or now < self._probe_at[seat]:
+            return False
+        return self._probes_left >= 1 or bool(self._timed[seat])
+
+    def ordered(self, seat: int, tokens: int, now: float, within_s: float) -> None:
         if tokens > 0:
-            self.pending[seat] = Upload(tokens, due_at, share if self._timed[seat] else max(share, PROBE_SHARE))
+            airtime_s = self._token_airtime_s * (tokens if self._uplink.padded else 1)
+            late_at = now + min(within_s + LATE_S, LONGEST_S)
+            self.pending[seat] = Upload(tokens, late_at, airtime_s, min(airtime_s / RESCUE_S, LARGEST_RESCUE))
+            self._probes_left -= not self._timed[seat]
 
-    def settle(self, seat: int, tokens: int) -> None:
+    def settle(self, seat: int, now: float, tokens: int) -> None:
         """This many of the seat's tokens have been heard, or will never be sent."""
         upload = self.pending[seat]
         upload.tokens -= tokens
         if upload.tokens <= 0:
             del self.pending[seat]
+            if self._uplink.padded and not self._timed[seat]:
+                self._probe_at[seat] = now + REPLANNED_S
 
-    def review(self, now: float) -> Floats:
-        """The least share that each seat needs. A timed phone whose draft never came must be timed afresh."""
+    def review(self, now: float, shares: Floats, seated: int) -> Floats:
+        """The least share that each seat needs. `shares` have been in force since the last review.
+
+        A draft that has had all the airtime that it could need was never sent, and its phone must be timed afresh.
+        """
         least = np.full(MAX_SEATS, FLOOR)
-        for seat, upload in [item for item in self.pending.items() if item[1].due_at < now]:
-            timed, late_s = self._timed[seat], now - upload.due_at
-            if late_s > (GIVE_UP_S if timed else PROBE_AGAIN_S):
+        for seat, upload in [item for item in self.pending.items() if item[1].late_at < now]:
+            upload.airtime_s -= shares[seat] * (now - max(self._reviewed_at, upload.late_at))
+            least[seat] = upload.rescue_share
+            if upload.airtime_s <= 0:
                 del self.pending[seat]
+                self._probe_at[seat] = now + (REPLANNED_S if self._timed[seat] else PROBE_AGAIN_S)
                 self._timed[seat] = False
-            elif timed or LATE_S < late_s < GIVE_UP_PROBE_S:
-                least[seat] = upload.share
+        self._reviewed_at = now
+        extra = self._token_airtime_s / RESCUE_S - FLOOR
+        most = PROBES_PER_RESCUE * (1 - FLOOR * seated) / min(extra, LARGEST_RESCUE) if extra > FLOOR else MAX_SEATS
+        self._probes_left = most - int(np.count_nonzero(~self._timed[list(self.pending)]))
         return least
