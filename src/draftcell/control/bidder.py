@@ -17,10 +17,10 @@ PROBE_S = 0.3
 class Bidder:
     __slots__ = (
         "_auction",
+        "_batch",
         "_market",
         "_paid_until",
         "_seat",
-        "_batch",
         "_spare",
         "filler",
         "order",

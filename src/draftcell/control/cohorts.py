@@ -48,17 +48,21 @@ class Cohorts(Policy):
         return len(self._queue(now))
 
     def _queue(self, now: float) -> Ints:
-        """The seats of the cohorts that are ready, cohort by cohort."""
+        """The seats that can wait no longer, and then the cohorts that are ready, one by one."""
         seats = np.flatnonzero(self.waiting)
         cohorts, served_at = self._cohort[seats], self.served_at[seats]
-        late = served_at < now - LONGEST_WAIT_S + 2 * self.cost.predict(self.cost.max_batch, 0)
+        batch_s = self.cost.predict(self.cost.max_batch, 0)
+        late = served_at < now - LONGEST_WAIT_S + 2 * batch_s
+        # A late seat takes its cohort with it, unless a turn for everyone takes so long that others could not wait.
+        alone = late & (len(seats) / self.cost.max_batch * batch_s > LONGEST_WAIT_S / 2)
+        if not alone.any():
+            late = np.bincount(cohorts, late)[cohorts] > 0
         drafting = np.bincount(cohorts, self._ready_at[seats] > now)[cohorts] > 0
         resting = np.bincount(cohorts, self._rests_until[seats] < now)[cohorts] == 0
-        pressing = np.bincount(cohorts, late)[cohorts] > 0
         since = np.full(MAX_SEATS, np.inf)
         np.minimum.at(since, cohorts, served_at)
-        order = np.lexsort((served_at, cohorts, since[cohorts], resting & ~pressing))
-        return seats[order[(pressing | ~drafting)[order]]]
+        order = np.lexsort((served_at, cohorts, since[cohorts], resting & ~late, np.where(alone, served_at, np.inf)))
+        return seats[order[(late | ~drafting)[order]]]
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         queue = self._queue(now)

@@ -26,15 +26,16 @@ PLAN_EVERY_S = 0.25
 SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
 LEND_WITHIN_S = 0.9  # a longer wait could not absorb a failed loan
-MOVE_PRICE = 0.3  # tokens for moving a session to another verifier, whose cache is cold
+MOVE_PRICE = 0.5  # tokens for moving a session to another verifier, whose cache is cold
 NO_VERIFIER = -1
-PRECIOUS_FILLERS = 0.85
+FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
+PRECIOUS_FILLERS = 0.85  # the slot price below which fillers are too few
 
 
 class Flow(Policy):
     def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
         super().__init__(settings, cell, cost)
-        self.market = Market(cost, settings.floor_tokens_s)
+        self.market = Market(cost, settings.floor_tokens_s, self.uplink.padded)
         self.bidders: dict[int, Bidder] = {}
         self._auction = Auction()
         self._planned_at = self._ticked_at = -np.inf
@@ -90,7 +91,9 @@ class Flow(Policy):
         seats = rank.argpartition(-slots)[MAX_SEATS - slots :]
         if (cutoff := float(bids[seats].min(initial=np.inf))) <= market.least_price:
             cutoff = market.least_price
-            seats = seats[bids[seats] > (cutoff if cutoff > 0.05 else -np.inf)]
+            seats = seats[bids[seats] > (cutoff if cutoff > FREE_SLOT else -np.inf)]
+        elif cutoff == np.inf and np.count_nonzero(self.waiting) <= slots:
+            cutoff = market.least_price  # all were due, but nobody was left out
         if len(seats):
             market.picked(now, len(seats), cutoff, home)
             auction.withdraw(seats)
@@ -144,7 +147,7 @@ class Flow(Policy):
         if self.settings.equal_shares:
             self._set_shares(now, seats, np.full(len(seats), FLOOR))
         else:
-            wanted = options.demand(market.uplink_price)
+            wanted = np.where(self.uploads.unheard(now)[seats], FLOOR, options.demand(market.uplink_price))
             market.price_uplink(wanted)
             self._set_shares(now, seats, shares + SHARE_SMOOTHING * (fill_uplink(wanted) - shares))
         shares = self.share[seats]

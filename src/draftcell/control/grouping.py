@@ -73,7 +73,9 @@ class Timetabler:
 
             return at(bisect(lambda price: shares[at(price), columns].sum() <= 1 + 1e-9, 0.0, 16.0, 8)[1])
 
-        rows = choose(bisect(lambda price: load[choose(price), columns].sum() <= LOAD, 0.0, 13.0, 10)[0])
+        rows, fewer = map(choose, bisect(lambda price: load[choose(price), columns].sum() <= LOAD, 0.0, 13.0, 10))
+        if batch_s[rows, columns].sum() > LONGEST_CYCLE_S:
+            rows = fewer
         goodput = float(rate[rows, columns].sum() / max(load[rows, columns].sum(), 1))
         each = rows[column], np.arange(len(cohorts))
         return Timetable(cohorts, self._lengths[each], self._windows_s[each[0]], self._shares[each], goodput)

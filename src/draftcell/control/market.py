@@ -14,16 +14,18 @@ DEAREST_SLOT = 20.0
 SMOOTHING = 0.3
 QUEUE_BEATS = 0.3  # a draft's mean wait for a batch
 SLACK_S = 0.03  # between a draft's planned arrival and the last moment for its turn
+SHORTEST_WAIT_S, WAIT_ROUNDS = 0.6, 2.5
+LEAST_TOKEN_PRICE = 0.004  # for the phone's battery, on a verifier that checks tokens for nothing
 FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
 
 
 class Market:
     """Supply is measured, since the verifier may be shared with other cells, or helped by lenders."""
 
-    def __init__(self, cost: VerifierCost, floor_tokens_s: float) -> None:
+    def __init__(self, cost: VerifierCost, floor_tokens_s: float, padded: bool) -> None:
         self.slot_price = 1.0  # in tokens: the lowest bid that gets into a batch
         self.least_price = 0.0  # for a slot in a batch that has room, which it still makes longer
-        self.token_price = 0.0  # for checking a drafted token
+        self.token_price = LEAST_TOKEN_PRICE  # for checking a drafted token
         self.uplink_price = 100.0  # tokens a second for the whole uplink
         self.turn_s = cost.predict(cost.max_batch, 0)  # from being picked to the verdict
         self.beat_s = self.turn_s  # between this cell's batches at home
@@ -34,6 +36,8 @@ class Market:
         self.floor_tokens_s = self._wanted_floor = floor_tokens_s
         self._cost = cost
         self._size = float(cost.max_batch)
+        self._wait_s = LONGEST_WAIT_S
+        self._padded = padded
         self._hurry = 0.0  # the tokens a second that phones lose by sitting in batches
         self._last_at = self._settled_at = -np.inf
         self._cutoffs = 0.0
@@ -78,7 +82,7 @@ class Market:
         self._size += SMOOTHING * (self._slots / self._batches - self._size)
         # A second of the verifier is worth the slots that it could have held, and the phones' time.
         second_price = (self.slot_price * self._size + self._hurry * self.turn_s) / cost.predict(round(self._size), 0)
-        self.token_price = second_price * cost.per_token_s
+        self.token_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
         self.least_price = min(second_price * cost.per_sequence_s, self.slot_price)
         self._cutoffs = 0.0
         self._batches = self._home_batches = self._slots = self._home_slots = 0
@@ -96,10 +100,13 @@ class Market:
         cost = self._cost
         # An idle verifier shows few slots, but has them.
         slots_s = max(self.slots_s, 0.3 * cost.max_batch / cost.predict(cost.max_batch, 0))
+        # Where a turn for everyone comes cheap, shorter waits leave more time to ride out a fault.
+        if not self._padded:
+            self._wait_s = min(SHORTEST_WAIT_S + WAIT_ROUNDS * len(active) / self.slots_s, LONGEST_WAIT_S)
         affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / choice.tokens))
         self.floor_tokens_s += SMOOTHING * (min(self._wanted_floor, affordable) - self.floor_tokens_s)
         self._derive()
 
     def _derive(self) -> None:
-        self.patience_s = LONGEST_WAIT_S - self.turn_s - 1.5 * self.beat_s  # from one turn's end to the next pick
+        self.patience_s = self._wait_s - self.turn_s - 1.5 * self.beat_s  # from one turn's end to the next pick
         self.floor_token_s = 1 / max(self.floor_tokens_s, 1e-3)

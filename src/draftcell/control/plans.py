@@ -14,7 +14,6 @@ from draftcell.protocol.phone import Order
 
 TOP_UP_BEATS = 1.0  # how long a phone goes on sending while it waits for a batch
 LEAST_GAP_S = 0.012  # between a phone's messages
-LEAST_TOKEN_PRICE = 0.01
 PROBE_ABOVE_PRICE = (
     0.3  # where slots are cheaper, a phone that is too slow to be timed between turns is too slow to draft
 )
@@ -46,7 +45,7 @@ def make_plans(
 
     # A phone that has not been timed drafts one token, which is the surest to arrive and tell its pace.
     length = np.where(timed, choice.lengths, 1)
-    useful = _whole(np.log(max(market.token_price, LEAST_TOKEN_PRICE)) / np.log(crowd.agreement)).clip(length)
+    useful = _whole(np.log(market.token_price) / np.log(crowd.agreement)).clip(length)
     piece = length.clip(1, uplink.piece_tokens)
     step = _whole(np.ceil(np.maximum(1.2 * upload_s(np.ones(1, np.int64)), LEAST_GAP_S) / pace_s))
     step = np.where(piece < length, piece, np.minimum(step, uplink.piece_tokens))

@@ -1,6 +1,7 @@
 """Slow uploads. All that a phone sends queues behind its draft, and a phone that is not heard loses its seat."""
 
 from dataclasses import dataclass
+from math import exp
 
 import numpy as np
 
@@ -36,9 +37,10 @@ class Uploads:
         self._uplink = uplink
         self._timed = timed
         self._token_airtime_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0]) / WEAKEST_CHANNEL
-        self._probe_at = [-np.inf] * MAX_SEATS
+        self._probe_at = np.full(MAX_SEATS, -np.inf)
         self._probes_left = 0.0
-        self._reviewed_at = 0.0
+        self._reviewed_at = self._joins_s = 0.0
+        self._seated = 0
 
     def reset(self, seat: int) -> None:
         self.pending.pop(seat, None)
@@ -48,6 +50,10 @@ class Uploads:
         if seat in self.pending or now < self._probe_at[seat]:
             return False
         return self._probes_left >= 1 or bool(self._timed[seat])
+
+    def unheard(self, now: float) -> Flags:
+        """The seats whose last probe was never answered."""
+        return self._probe_at > now + REPLANNED_S
 
     def ordered(self, seat: int, tokens: int, now: float, within_s: float) -> None:
         if tokens > 0:
@@ -78,8 +84,12 @@ class Uploads:
                 del self.pending[seat]
                 self._probe_at[seat] = now + (REPLANNED_S if self._timed[seat] else PROBE_AGAIN_S)
                 self._timed[seat] = False
-        self._reviewed_at = now
+        # Phones that are still arriving will take the spare uplink before a rescue is over.
+        elapsed_s = max(now - self._reviewed_at, 0.1)
+        self._joins_s = max((seated - self._seated) / elapsed_s, self._joins_s * exp(-elapsed_s))
+        spare = 1 - FLOOR * (seated + self._joins_s * RESCUE_S)
+        self._reviewed_at, self._seated = now, seated
         extra = self._token_airtime_s / RESCUE_S - FLOOR
-        most = PROBES_PER_RESCUE * (1 - FLOOR * seated) / min(extra, LARGEST_RESCUE) if extra > FLOOR else MAX_SEATS
+        most = PROBES_PER_RESCUE * spare / min(extra, LARGEST_RESCUE) if extra > FLOOR else MAX_SEATS
         self._probes_left = most - int(np.count_nonzero(~self._timed[list(self.pending)]))
         return least
