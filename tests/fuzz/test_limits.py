@@ -1,6 +1,7 @@
 """Each stated limit, on real sockets, while an honest phone rides along and every server must stay up."""
 
 import resource
+import ssl
 import time
 from contextlib import ExitStack
 
@@ -83,16 +84,13 @@ def test_a_phone_that_stops_reading_is_dropped_and_can_resume(fleet):
     with phone_link(fleet, "deaf", cramped=True) as link:
         link.say(Ask(1, Request("Next train?", 1, limits.MAX_REPLY_TOKENS)))
         session, shown = link.answer().session, []
-        while len(shown) < 700:
+        while len(shown) < 400:
             shown += link.answer().tokens
-        server = psutil.Process(fleet.servers["a"].process.pid)
-        port = link.socket.getsockname()[1]
-
-        def dropped():
-            link.write(frame(encode(Resume(1, session, 0))) * 5)
-            return port not in {each.raddr.port for each in server.net_connections() if each.raddr}
-
-        until(dropped)
+        with pytest.raises((ConnectionError, ssl.SSLError)):
+            for _ in range(600):
+                # Both within their limits, so that nothing but the unread answers can close the link.
+                link.socket.sendall(frame(encode(Resume(1, session, 0))) + frame(bytes(125), PING) * 20)
+                time.sleep(0.05)
     with phone_link(fleet, "deaf") as link:
         link.say(Resume(2, session, 0))
         assert until(lambda: isinstance(ack := link.answer(), Ack) and ack).tokens[: len(shown)] == shown
