@@ -56,8 +56,8 @@ def test_whom_to_list(states, blocked, listed):
 @pytest.mark.parametrize(
     ("states", "called", "preferred"),
     [
-        ({"b": CURRENT, "c": CURRENT}, "bc", "bc"),
-        ({"b": SILENT, "c": CURRENT}, "bcd", "cd"),
+        ({"b": CURRENT, "c": CURRENT}, "bcd", "bc"),
+        ({"b": SILENT, "c": CURRENT}, "bcde", "cd"),
         ({"b": DRAINING, "c": CURRENT, "d": SILENT}, "bcde", "ce"),
         ({"b": SILENT, "c": DRAINING, "d": SILENT, "e": SILENT}, "bcde", "c"),
     ],

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-Role = Literal["primary", "standby", "catching up", "spare"]
+Role = Literal["primary", "standby", "reserve", "catching up", "spare"]
 
 
 class CellStatus(Struct):

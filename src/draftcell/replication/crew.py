@@ -1,4 +1,8 @@
-"""Which standbys a primary calls, awaits and lists."""
+"""Which standbys a primary calls, awaits and lists.
+
+One more server than is listed gets every write, without being awaited. That reserve can replace a standby in one swap,
+and shows which side is cut off when every listed standby falls silent.
+"""
 
 from draftcell.protocol.peer import Member
 from draftcell.replication.context import Context
@@ -8,6 +12,7 @@ ANSWER_WITHIN_S = 1.0  # or the next candidate is called as well
 LATE_S = 0.3  # behind another standby
 CURRENT_S = 0.15  # close enough to the others to be awaited
 RECENT_S = 1.5
+RESERVES = 1
 
 
 class Crew:
@@ -28,18 +33,30 @@ class Crew:
     def muster(self, now: float, bound: list[Member]) -> None:
         """Follow the first candidates that answer, keep calling those before them, and keep all who are listed."""
         context = self._context
-        names = [member.name for member in bound]
-        self.preferred = []
+        answering: list[Follower] = []
         leaving: list[str] = []
+        followers = {
+            name: self.followers.get(name) or Follower(name, now) for name in (member.name for member in bound)
+        }
         for name in context.candidates:
-            if name != context.me.name and len(self.preferred) < context.standbys:
-                names.append(name)
-                follower = self.followers.get(name)
-                if not _silent(follower, now):
-                    (leaving if _draining(follower) else self.preferred).append(name)
+            if name != context.me.name and len(answering) < context.standbys + RESERVES:
+                follower = followers.setdefault(name, self.followers.get(name) or Follower(name, now))
+                if _silent(follower, now):
+                    continue
+                if _draining(follower):
+                    leaving.append(name)
+                else:
+                    answering.append(follower)
+        freshest = max((follower.fresh_at for follower in answering if follower.confirming), default=-float("inf"))
+        keeping_up = [follower.name for follower in answering if not _trailing(follower, freshest)]
         # Without any standby the cell would stop, so a draining one must do until another answers.
-        self.preferred = self.preferred or leaving[:1]
-        self.followers = {name: self.followers.get(name) or Follower(name, now) for name in names}
+        self.preferred = keeping_up[: context.standbys] or leaving[:1]
+        self.followers = followers
+
+    def wanted(self, follower: Follower, bound: list[Member]) -> bool:
+        """A draining server gets no writes, unless the cell still depends on it."""
+        depended_on = follower.name in self.preferred or any(member.name == follower.name for member in bound)
+        return depended_on or not _draining(follower)
 
     def choose(
         self, now: float, bound: list[Member], released: int, blocked: tuple[int, float] | None
@@ -91,8 +108,14 @@ class Crew:
         return tuple(kept)
 
 
-def _silent(follower: Follower | None, now: float) -> bool:
-    return follower is not None and follower.stage == Stage.CALLING and now - follower.heard_at > ANSWER_WITHIN_S
+def _trailing(follower: Follower, freshest: float) -> bool:
+    if follower.lost_at is not None:
+        return freshest > follower.lost_at
+    return freshest - (follower.fresh_at if follower.confirming else follower.heard_at) > LATE_S
+
+
+def _silent(follower: Follower, now: float) -> bool:
+    return follower.stage == Stage.CALLING and now - follower.heard_at > ANSWER_WITHIN_S
 
 
 def _draining(follower: Follower | None) -> bool:

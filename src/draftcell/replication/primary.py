@@ -95,7 +95,8 @@ class Primary:
     def tick(self, now: float) -> None:
         self.crew.muster(now, self.listing.bound)
         for follower in self.crew.followers.values():
-            if follower.stage != Stage.CALLING and now - follower.heard_at > GIVE_UP_S:
+            gone = now - follower.heard_at > GIVE_UP_S or not self.crew.wanted(follower, self.listing.bound)
+            if gone and follower.stage != Stage.CALLING:
                 self._restart(follower, now)
             if follower.stage == Stage.CALLING and now >= follower.call_at:
                 self._call(follower, now)
@@ -159,8 +160,7 @@ class Primary:
             follower.member, follower.confirmed = sender, 0
         follower.condition, follower.lost_at = join.condition, None
         self._heard_at = follower.heard_at = now
-        needed = sender.name in self.listing.record.names or self.crew.preferred == [sender.name]
-        if needed or not join.condition.draining:
+        if self.crew.wanted(follower, self.listing.bound):
             compare = follower.compare(self._context.cell, self.epoch, self._seq, self._copy.table)
             self._context.send(follower.name, compare)
 

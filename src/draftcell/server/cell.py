@@ -81,7 +81,7 @@ class Cell:
                 waiting_for = f"a standby in step; {awaited} is not" if awaited else "its own disk or verifier"
                 waiting_for += f"; the record store: {primary.listing.trouble}" if primary.listing.trouble else ""
         elif replica.role.in_step and not replica.spare:
-            role = "standby"
+            role = "standby" if record and self.context.me.name in record.names else "reserve"
         return CellStatus(
             cell=self.settings.id,
             role=role,

@@ -78,6 +78,8 @@ class Service:
         premises = self._premises
         # A successor must rebuild a real model's caches, so a draining server first lets its replies run out.
         self.reception.closing = premises.draining and premises.verifier.rebuild_s() > 0
+        if not self.reception.open:
+            self.heard_at = now  # phones and the shaper have no reason to speak yet
         self.reception.tick(now, elapsed_s, self.primary.serving(now) and premises.station.measured)
         sessions = sum(desk.running for desk in premises.station.desks)
         packed = premises.fleet.lend and self.desk.running and sessions > PACKED_BATCHES * premises.verifier.max_batch
