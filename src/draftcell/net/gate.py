@@ -6,7 +6,7 @@ from typing import Any
 
 from draftcell.protocol.limits import HELLO_WITHIN_S, MAX_STRANGERS
 
-ACCEPTS_A_TURN = 6  # a TLS handshake can take 2 ms, and heartbeats must get in between
+ACCEPTS_A_TURN = 16  # a TLS handshake can take 2 ms, and heartbeats must get in between
 
 
 class Gate(socket.socket):

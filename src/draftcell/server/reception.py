@@ -17,7 +17,7 @@ from draftcell.sessions.table import Session, Table
 REVIEW_EVERY_S = 0.1
 LINGER_S = 0.3  # after a leave, since the next ask often follows
 SHAPER_WITHIN_S = 1.0  # after that, a session starts although its share is not known to be in force
-JUST_FINISHED_S = 2  # the last ack of such a reply may have been lost with the old primary
+TOUCHED_WITHIN_S = 2
 LONGEST_CLAIMED_WAIT_S = 5.0
 
 
@@ -107,7 +107,7 @@ class Reception:
 
     def touch_seated(self) -> None:
         for seat in self._seats.by_phone.values():
-            if seat.session is not None and seat.session.touched < self._table.clock - JUST_FINISHED_S:
+            if seat.session is not None and seat.session.touched < self._table.clock - TOUCHED_WITHIN_S:
                 self._desk.touch(seat.session)
         self._desk.outbox.flush()
 
@@ -133,11 +133,8 @@ class Reception:
         """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""
         self._inherited = True
         clock, seats = self._table.clock, self._seats
-        recent = [
-            session
-            for session in self._table.sessions.values()
-            if session.touched >= clock - (JUST_FINISHED_S if session.finish else SEAT_KEPT_S)
-        ]
+        # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
+        recent = [session for session in self._table.sessions.values() if session.touched >= clock - SEAT_KEPT_S]
         for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
             if session.head.phone not in seats.by_phone and len(seats) < MAX_SEATS:
                 seat = seats.reserve(session.head.phone, now, SEAT_KEPT_S / 2 if session.finish else SEAT_KEPT_S)
