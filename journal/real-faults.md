@@ -23,8 +23,8 @@ One machine cannot drop unsynced writes, so `power_cut` there is only a kill of 
 - **Spare links evicted the standby that they were for.** A TLS accept cost the server about 2 ms. When a standby was listed,
   800 phones dialled it within a second, it fell 0.3 s behind and was unlisted, the phones closed their links, and it was listed
   again: every 2.5 s, for the rest of the run. Phones now keep an unlisted spare and spread their dials, and servers pace accepts.
-  That run had three cores, its phones ran 4 s late, and it broke Resume 985 times. I first read all of that as the servers'
-  doing. The summary now says when the phones or the shaper were short of CPU.
+  That run had three cores, its phones were starved of CPU, and it broke Resume 985 times. How much of that was the
+  servers' doing could not be told. The summary now says when the phones or the shaper were short of CPU.
 - **Going home too soon.** After a shaper restart, the cell went back to its home server while phones were still reconnecting.
   Three of 800 had no link to the home yet, and waited up to 3.3 s.
 

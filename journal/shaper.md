@@ -43,6 +43,15 @@ different sockets, with nothing to coalesce. A process for each direction would 
 part of the bench's rules.
 
 What was missing was evidence, so the shaper now times a 10 ms timer all its life, as the phones' processes do, and every
-report has both figures. CPU alone misleads in both directions. A busy loop handles more messages for each wake-up, so
-it has more room than its percentage suggests. And on three cores the shaper showed 35% while running 0.6 s late at p99; in
-another such run the kernel's own count had it waiting for a core for 5.4 s out of 12, on the same core as the primary.
+report has both figures. CPU alone misleads: on three cores the shaper showed under 50%, while the kernel's own count had it
+waiting for a core for 5.4 s out of 12, on the same core as the primary.
+
+The probe was wrong at first. It kept to a fixed grid but caught up one point a turn, so a loop with turns of over 10 ms
+looked later and later: a median of 280 ms in one starved run. It now counts every overdue point at once.
+
+## Failed dials
+
+The shaper accepts a phone's connection before it dials the server, so a phone used to build a TLS session for every dial to
+a dead server. During a power cut that took the phones' processes from 40% to 90% of a core each, and the restarting servers,
+which need 0.8 s alone, took 2.2 s. The preamble can now ask for one byte once the server has accepted, so the dial fails where
+it would on a real network. No airtime changes: a failed dial was never charged.

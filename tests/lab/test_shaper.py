@@ -195,6 +195,15 @@ def test_a_bad_preamble_closes_only_that_connection(tmp_path, opening):
     uvloop.run(scene())
 
 
+def test_a_dial_to_a_dead_server_fails_before_any_handshake(tmp_path):
+    async def scene():
+        async with rig(tmp_path) as made:
+            with pytest.raises(ConnectionError):
+                await through_shaper(made.address, "2", 1, 0)(LOOPBACK, made.fleet.servers[1].port)
+
+    uvloop.run(scene())
+
+
 def test_a_flood_is_left_waiting_in_the_phones_own_socket(tmp_path):
     async def scene():
         async with rig(tmp_path) as made:

@@ -13,6 +13,7 @@ from draftcell.protocol.limits import MAX_NAME_CHARS
 from draftcell.settings import Milliseconds
 
 MAX_PREAMBLE_BYTES = 2048
+CONNECTED = b"\n"
 
 Address = tuple[str, int]
 
@@ -23,6 +24,7 @@ class Preamble(Struct, frozen=True, omit_defaults=True):
     round_trip_ms: Milliseconds
     server: str  # host:port, as in the fleet file
     credential: str = ""  # the phone's own, if the fleet has a secret
+    confirm: bool = False  # asks for CONNECTED once the server has accepted
 
 
 preamble_decoder = msgspec.json.Decoder(Preamble)
@@ -40,13 +42,16 @@ def through_shaper(shaper: Address, phone: str, channel: float, round_trip_ms: f
 
     async def open_socket(host: str, port: int) -> socket.socket:
         loop = asyncio.get_running_loop()
-        preamble = Preamble(phone, channel, round_trip_ms, f"{host}:{port}", credential)
+        preamble = Preamble(phone, channel, round_trip_ms, f"{host}:{port}", credential, confirm=True)
         connection = socket.socket(socket.AF_INET6 if ":" in shaper[0] else socket.AF_INET)
         try:
             connection.setblocking(False)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             await loop.sock_connect(connection, shaper)
             await loop.sock_sendall(connection, msgspec.json.encode(preamble) + b"\n")
+            # A dial to a dead server must fail here, as on a real network, before any work goes into a TLS session.
+            if await loop.sock_recv(connection, len(CONNECTED)) != CONNECTED:
+                raise ConnectionRefusedError(f"{host}:{port} cannot be reached")
         except BaseException:
             connection.close()
             raise

@@ -89,7 +89,7 @@ class Shaper:
     def restore(self) -> None:
         self._on_air = True
 
-    def _route(self, line: bytes) -> tuple[Pipe, Address] | None:
+    def _route(self, line: bytes) -> tuple[Pipe, Address, bool] | None:
         if not self._on_air or len(self._phones) > MOST_LINKS:
             return None
         try:
@@ -99,7 +99,7 @@ class Shaper:
         server = self._servers.get(preamble.server)
         if not server or self._credentials.subject("phone", preamble.credential or preamble.phone) != preamble.phone:
             return None
-        return self._uplink.open(preamble.phone, preamble.channel, preamble.round_trip_ms), server
+        return self._uplink.open(preamble.phone, preamble.channel, preamble.round_trip_ms), server, preamble.confirm
 
     def _record(self, epoch: int, shares: dict[str, float], whole: bool) -> None:
         if self._history:

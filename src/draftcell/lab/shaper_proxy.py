@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import cast
 
-from draftcell.lab.preamble import MAX_PREAMBLE_BYTES, Address
+from draftcell.lab.preamble import CONNECTED, MAX_PREAMBLE_BYTES, Address
 from draftcell.lab.shaper_framing import Framer
 from draftcell.lab.uplink import Pipe
 from draftcell.protocol.limits import HELLO_WITHIN_S
@@ -14,8 +14,8 @@ MOST_HELD_BYTES = 512 << 10  # each way; beyond it the sender is left to wait, a
 BOOKKEEPING_BYTES = 400  # what holding a message costs besides its bytes
 CLOSE_WITHIN_S = 5.0
 
-# Reads a preamble, and gives the phone's pipe and the server's address unless the connection is to be refused.
-Route = Callable[[bytes], tuple[Pipe, Address] | None]
+# Reads a preamble, and gives the phone's pipe, the server's address and `confirm`, unless it is to be refused.
+Route = Callable[[bytes], tuple[Pipe, Address, bool] | None]
 
 
 class _End(asyncio.Protocol):
@@ -133,9 +133,9 @@ class PhoneEnd(_End):
         if len(line) > MAX_PREAMBLE_BYTES:
             self.cut()
         elif ended and (route := self._route(line)):
-            self.pipe, server = route
+            self.pipe, server, confirm = route
             self._preamble = b""
-            self._dialling = asyncio.get_running_loop().create_task(self._dial(server))
+            self._dialling = asyncio.get_running_loop().create_task(self._dial(server, confirm))
             self._hold(rest)
         elif ended:
             self.cut()
@@ -146,7 +146,7 @@ class PhoneEnd(_End):
         self.held_bytes += len(data)
         super().pump()
 
-    async def _dial(self, server: Address) -> None:
+    async def _dial(self, server: Address, confirm: bool) -> None:
         self.other = other = _ServerEnd(self)
         try:
             await asyncio.get_running_loop().create_connection(lambda: other, *server)
@@ -154,5 +154,7 @@ class PhoneEnd(_End):
             self.cut()
         else:
             self._deadline.cancel()
+            if confirm and not self.transport.is_closing():
+                self.transport.write(CONNECTED)
             self._joined, self.held_bytes = True, 0
             self.pump()
