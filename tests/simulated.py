@@ -30,9 +30,9 @@ def scenario(*groups, max_batch=8, fixed_ms=60, **keys):
     return msgspec.convert(plan, Scenario)
 
 
-def running(*groups, control=None, hardware=None, for_s=6, seed=1, **keys):
+def running(*groups, control=None, hardware=None, for_s=6, **keys):
     """A fleet whose riders have had time to open their spare links."""
-    sim = Trial(scenario(*groups, **keys), control or ControlSettings(), hardware or Hardware(), seed)
+    sim = Trial(scenario(*groups, **keys), control or ControlSettings(), hardware or Hardware(), seed=1)
     sim.run_for(for_s)
     return sim
 

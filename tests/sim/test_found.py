@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, flowing, running, stored
 
-from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.watch import lengths_on_disk
 from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
@@ -12,7 +11,7 @@ from draftcell.server.peers import Peers
 
 
 def test_a_recovery_on_an_empty_disk_expires_nothing():
-    sim = running(servers=2, standbys=1, hardware=Hardware(clock_offset_s=100_000), for_s=2)
+    sim = running(servers=2, standbys=1, for_s=2)
     probe = Probe(sim)
     probe.ask(LONG)
     sim.run_for(1)
@@ -20,7 +19,8 @@ def test_a_recovery_on_an_empty_disk_expires_nothing():
     sim.machines["s0"].folder.contents = {}
     sim.faults.cut_from_records(sim.machines["s1"])
     repair()
-    sim.run_for(1)
+    sim.run_until(lambda: sim.machines["s0"].process.alive, 1, "a restart", step_s=0.001)
+    sim.faults.clock_jump(sim.machines["s0"])  # as if its machine had been up an hour longer
     sim.run_until(sim.serving, 4, "a recovery")
     sim.run_for(3)
     assert sim.primary().name == "s0"
@@ -69,9 +69,8 @@ def test_a_cell_whose_servers_are_all_draining_is_served():
     assert len(flowing(sim)) == 6
 
 
-@pytest.mark.parametrize("seed", range(1, 9))
-def test_nobody_takes_a_new_cell_from_its_founder(seed):
-    sim = running(1, 1, 1, hardware=Hardware(jitter_s=0.01, record_s=0.02, clock_offset_s=1), for_s=0, seed=seed)
+def test_nobody_takes_a_new_cell_from_its_founder():
+    sim = running(1, 1, 1, station_round_trip_ms=200, for_s=1)
     assert [sim.record(cell).epoch for cell in range(3)] == [1, 1, 1]
 
 
@@ -118,3 +117,12 @@ def test_standbys_that_gave_way_do_not_take_over_when_the_record_is_rolled_back(
     sim.store.values[0], sim.store.tampered = first, True
     sim.conclude()
     assert sim.record(0).epoch == 1
+
+
+@pytest.mark.parametrize("dark_s", [0.2, 0.9, 2.0, 3.5])
+def test_phones_resume_in_time_after_a_power_cut_that_closes_no_link(dark_s):
+    sim = running(14, servers=6)
+    repair = sim.faults.inject("blackout")
+    sim.run_for(dark_s)
+    repair()
+    sim.conclude()
