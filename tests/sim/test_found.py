@@ -126,3 +126,15 @@ def test_phones_resume_in_time_after_a_power_cut_that_closes_no_link(dark_s):
     sim.run_for(dark_s)
     repair()
     sim.conclude()
+
+
+def test_a_phone_that_missed_its_last_ack_keeps_its_share_through_two_epochs():
+    sim = running(servers=4)
+    probe = Probe(sim)
+    probe.ask(replace(LONG, max_tokens=3))
+    probe.finish()  # and never says so, as if the ack were lost
+    for for_s in (4, 1):
+        sim.faults.inject("kill")
+        sim.run_for(for_s)
+    assert sim.record(0).epoch == 3
+    assert "probe" in sim.stations[0].table.shares
