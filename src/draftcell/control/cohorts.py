@@ -6,7 +6,7 @@ from draftcell.control.base import Outcome, Room
 from draftcell.control.cost import VerifierCost
 from draftcell.control.crowd import FLOOR, Ints
 from draftcell.control.grouping import Timetabler, groupings
-from draftcell.control.policy import LONGEST_WAIT_S, NO_DRAFT, RESUMED_S, Policy
+from draftcell.control.policy import LONGEST_WAIT_S, NO_DRAFT, Policy
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
@@ -80,9 +80,9 @@ class Cohorts(Policy):
         self._closes_at[self._cohort[seat]] = now + window_s
         return self._order(seat, now, window_s, int(self._lengths[seat]))
 
-    def _first_order(self, seat: int, now: float) -> Order:
+    def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         """A new session joins its cohort's window, with what it can draft in the time left."""
-        if now - self.served_at[seat] > RESUMED_S:
+        if resumed:
             return self._order(seat, now, 0.0, 0)
         left_s = max(float(self._closes_at[self._cohort[seat]]) - now, 0.0)
         return self._order(

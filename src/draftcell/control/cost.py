@@ -17,6 +17,7 @@ class VerifierCost:
         self.fixed_s = GUESS_S
         self.per_sequence_s = 0.0
         self.per_token_s = 0.0
+        self.busy_s = 0.0  # in all its batches so far
         self._batches = 0
         self._largest = 0
         self._fresh: list[tuple[int, int, int, float]] = []
@@ -25,6 +26,7 @@ class VerifierCost:
     def observe(self, sequences: int, drafted: int, seconds: float) -> None:
         self._fresh.append((1, sequences, drafted, seconds))
         self._batches += 1
+        self.busy_s += seconds
         if len(self._fresh) >= REFIT_EVERY or self._batches < 4 * REFIT_EVERY or sequences > self._largest:
             self._largest = max(self._largest, sequences)
             self._refit()

@@ -46,7 +46,7 @@ class Fifo(Policy):
         self._offer(outcome.seat)
         return self._order
 
-    def _first_order(self, seat: int, now: float) -> Order:
+    def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         self._queue.pop(seat, None)
         self._offer(seat)
         return self._order

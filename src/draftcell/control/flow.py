@@ -17,7 +17,7 @@ from draftcell.control.crowd import FLOOR, Ints, fill_uplink
 from draftcell.control.market import Market
 from draftcell.control.options import Options
 from draftcell.control.plans import make_plans
-from draftcell.control.policy import RESUMED_S, Policy
+from draftcell.control.policy import Policy
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
 from draftcell.protocol.phone import Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
@@ -29,7 +29,6 @@ LEND_WITHIN_S = 0.9  # a longer wait could not absorb a failed loan
 MOVE_PRICE = 0.5  # tokens for moving a session to another verifier, whose cache is cold
 NO_VERIFIER = -1
 FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
-PRECIOUS_FILLERS = 0.85  # the slot price below which fillers are too few
 
 
 class Flow(Policy):
@@ -67,7 +66,7 @@ class Flow(Policy):
 
     def ready(self, now: float) -> int:
         count = int(np.count_nonzero(self.waiting))
-        if self.market.slot_price < PRECIOUS_FILLERS and count < np.count_nonzero(self.active):
+        if self.market.fillers_are_few and count < np.count_nonzero(self.active):
             # A batch that is queued early cannot hold the running one's fillers, and would cut drafts short instead.
             return min(count, self.cost.max_batch - 1)
         return count
@@ -101,9 +100,8 @@ class Flow(Policy):
             self._verifier[seats] = room.verifier
         return seats, np.minimum(self.held[seats], self._useful[seats])
 
-    def _first_order(self, seat: int, now: float) -> Order:
-        served_at = float(self.served_at[seat])
-        self._auction.latest_at[seat] = served_at + self.market.patience_s * (now - served_at < RESUMED_S)
+    def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
+        self._auction.latest_at[seat] = self.served_at[seat] + (0 if resumed else self.market.patience_s)
         self._verifier[seat] = NO_VERIFIER
         self.bidders[seat].started(now)
         return self._order(seat, now, 0, int(self.remaining[seat]))

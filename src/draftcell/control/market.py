@@ -16,6 +16,8 @@ QUEUE_BEATS = 0.3  # a draft's mean wait for a batch
 SLACK_S = 0.03  # between a draft's planned arrival and the last moment for its turn
 SHORTEST_WAIT_S, WAIT_ROUNDS = 0.6, 2.5
 LEAST_TOKEN_PRICE = 0.004  # for the phone's battery, on a verifier that checks tokens for nothing
+PRECIOUS_FILLERS = 0.85  # the slot price below which fillers are too few
+TOLERABLE_IDLE, MESSAGE_GAIN, DEAREST_MESSAGE = 0.03, 2.0, 0.5
 FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
 
 
@@ -26,6 +28,7 @@ class Market:
         self.slot_price = 1.0  # in tokens: the lowest bid that gets into a batch
         self.least_price = 0.0  # for a slot in a batch that has room, which it still makes longer
         self.token_price = LEAST_TOKEN_PRICE  # for checking a drafted token
+        self.message_price = 0.0  # for the primary's own work on a draft, when that is what holds the verifier back
         self.uplink_price = 100.0  # tokens a second for the whole uplink
         self.turn_s = cost.predict(cost.max_batch, 0)  # from being picked to the verdict
         self.beat_s = self.turn_s  # between this cell's batches at home
@@ -38,6 +41,7 @@ class Market:
         self._size = float(cost.max_batch)
         self._wait_s = LONGEST_WAIT_S
         self._padded = padded
+        self._busy_s = cost.busy_s
         self._hurry = 0.0  # the tokens a second that phones lose by sitting in batches
         self._last_at = self._settled_at = -np.inf
         self._cutoffs = 0.0
@@ -46,9 +50,12 @@ class Market:
 
     def terms(self) -> Terms:
         longest_s = max(self.patience_s - SLACK_S, self.beat_s) + self.turn_s
-        return Terms(
-            self.slot_price, self.token_price, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor_tokens_s
-        )
+        prices = self.slot_price, self.token_price, self.message_price
+        return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor_tokens_s)
+
+    @property
+    def fillers_are_few(self) -> bool:
+        return self.slot_price < PRECIOUS_FILLERS
 
     def picked(self, now: float, slots: int, cutoff: float, home: bool) -> None:
         self._cutoffs += min(cutoff, self.slot_price + LARGEST_RISE)
@@ -84,9 +91,20 @@ class Market:
         second_price = (self.slot_price * self._size + self._hurry * self.turn_s) / cost.predict(round(self._size), 0)
         self.token_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
         self.least_price = min(second_price * cost.per_sequence_s, self.slot_price)
+        self._price_messages(elapsed_s)
         self._cutoffs = 0.0
         self._batches = self._home_batches = self._slots = self._home_slots = 0
         self._derive()
+
+    def _price_messages(self, elapsed_s: float) -> None:
+        """A verifier that idles between full batches is waiting for this process. Fewer, longer drafts relieve it."""
+        cost = self._cost
+        idle = 1 - (cost.busy_s - self._busy_s) / elapsed_s
+        self._busy_s = cost.busy_s
+        if self.fillers_are_few or self._home_slots < self._home_batches * cost.max_batch:
+            idle = 0.0
+        step = MESSAGE_GAIN * elapsed_s * (min(idle, 0.2) - TOLERABLE_IDLE)
+        self.message_price = min(max(self.message_price + step, 0.0), DEAREST_MESSAGE)
 
     def price_uplink(self, wanted: Floats) -> None:
         floors = FLOOR * len(wanted)

@@ -18,6 +18,7 @@ MOST_SHARES = 12  # no phone gets more than this many equal shares, whatever it 
 class Terms:
     slot_price: float  # tokens for one turn
     token_price: float  # tokens for each drafted token checked
+    message_price: float  # tokens more for a turn that has a draft
     turn_s: float  # from being picked to the verdict
     queue_s: float  # from a draft's arrival to being picked
     longest_cycle_s: float
@@ -39,7 +40,7 @@ class Options:
         survives = np.exp((lengths + 1) * np.log(crowd.agreement))
         self._terms = terms
         self._tokens = (1 - survives) / (1 - crowd.agreement)
-        self._profit = self._tokens - terms.token_price * lengths - terms.slot_price
+        self._profit = self._tokens - terms.token_price * lengths - (terms.slot_price + terms.message_price)
         self._away_s = crowd.round_trip_s + terms.turn_s + terms.queue_s
         # A chain that survives its turn has gone on growing meanwhile, and loses only the verifier's own token.
         self._lost_s = self._away_s - survives * np.maximum(self._away_s - crowd.pace_s, 0)

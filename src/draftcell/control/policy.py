@@ -17,7 +17,7 @@ from draftcell.settings import CellSettings, ControlSettings
 NO_DRAFT = Order()
 EQUALISE_EVERY_S = 0.25
 LONGEST_WAIT_S = 1.3  # leaves room within the promised 2 s to replace a standby
-RESUMED_S = 0.3  # a session that starts after such a wait goes first
+FAILED_OVER_S, RESUMED_S = 0.02, 0.3  # after such a wait a session goes first, on a new seat and on an old one
 
 
 class Policy(ABC):
@@ -53,8 +53,9 @@ class Policy(ABC):
         self.held[seat] = 0
         self.remaining[seat] = remaining
         # The wait is the phone's word, so it cannot reach back beyond a turn that this server gave it.
+        new_here = self.served_at[seat] == -np.inf
         self.served_at[seat] = max(self.served_at[seat], now - waited_s)
-        return self._first_order(seat, now)
+        return self._first_order(seat, now, now - self.served_at[seat] > (FAILED_OVER_S if new_here else RESUMED_S))
 
     def stop(self, seat: int, now: float) -> None:
         self.active[seat] = self.waiting[seat] = False
@@ -108,7 +109,8 @@ class Policy(ABC):
         """For a seat that has just had a turn, and whose reply goes on."""
 
     @abstractmethod
-    def _first_order(self, seat: int, now: float) -> Order: ...
+    def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
+        """`resumed` is for a session that has been kept waiting."""
 
     def _tick(self, now: float) -> None:
         """Shares are equal unless a policy plans its own."""

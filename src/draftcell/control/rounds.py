@@ -87,7 +87,7 @@ class Rounds(Policy):
         self._owed[outcome.seat] = False
         return NO_DRAFT
 
-    def _first_order(self, seat: int, now: float) -> Order:
+    def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         """A session that starts while a round is drafting joins it, with what it can draft in the time left."""
         if not self._owed.any():
             return NO_DRAFT

@@ -19,5 +19,5 @@ class VerifierOnly(Policy):
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         return NO_DRAFT
 
-    def _first_order(self, seat: int, now: float) -> Order:
+    def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         return NO_DRAFT

@@ -1,0 +1,166 @@
+"""Whole cells in the simulator, with an eighth of the usual batch so that they are quick."""
+
+from collections import Counter
+from functools import cache
+from itertools import pairwise
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from draftcell.control.flow import Flow
+from draftcell.lab.scenario import draw_phones, fleet_for, load_scenario
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.run import simulate
+from draftcell.lab.sim.trial import Trial
+from draftcell.lab.yardstick import figures
+from draftcell.settings import ControlSettings
+
+SCALE = 8
+FLOW = ControlSettings(policy="flow")
+
+
+def small(name, seconds=25, verifier=(), uplink=(), **riders):
+    whole = load_scenario(name)
+    group = replace(whole.phones[0], **{"count": whole.phones[0].count // SCALE, "join_s": (0, 1), **riders})
+    spec = replace(whole.verifier, max_batch=whole.verifier.max_batch // SCALE)
+    spec = replace(spec, per_sequence_ms=spec.per_sequence_ms * SCALE, per_token_ms=spec.per_token_ms * SCALE)
+    air = replace(whole.uplink, **{"capacity_mbit_s": whole.uplink.capacity_mbit_s / SCALE, **dict(uplink)})
+    verifier = replace(spec, **dict(verifier))
+    return replace(whole, duration_s=seconds, warmup_s=8, verifier=verifier, uplink=air, phones=(group,))
+
+
+@cache
+def run(scenario, policy="flow", **settings):
+    return simulate(scenario, ControlSettings(policy=policy, **settings))
+
+
+def yardstick(scenario):
+    return figures(scenario, draw_phones(scenario))
+
+
+@pytest.mark.parametrize(("name", "part", "length"), [("rush-hour", 0.91, 6), ("token-cost", 0.89, 2)])
+def test_flow_comes_near_the_ceiling_and_beats_its_rivals(name, part, length):
+    scenario = small(name)
+    report = run(scenario)
+    assert report.held and report.longest_wait_s < 1.5 and report.slowest_5_percent_tokens_s >= 1.8
+    assert report.goodput_tokens_s > part * yardstick(scenario)["ceiling"]
+    assert report.goodput_tokens_s > run(scenario, "cohorts").goodput_tokens_s
+    assert report.goodput_tokens_s > run(scenario, "fifo", draft_length=length).goodput_tokens_s
+
+
+@pytest.mark.parametrize(("policy", "figure"), [("loose", "rounds_own_lengths"), ("lockstep", "rounds_one_length")])
+def test_rounds_really_draft_and_come_near_their_own_figures(policy, figure):
+    scenario = small("rush-hour")
+    report = run(scenario, policy)
+    assert report.held and report.verifiers[0].drafted_per_sequence > 0.9
+    assert report.goodput_tokens_s > 0.9 * yardstick(scenario)[figure]
+
+
+def test_choosing_shares_pays_when_drafts_are_heavy():
+    scenario = small("heavy-drafts")
+    assert run(scenario).goodput_tokens_s > 1.02 * run(scenario, equal_shares=True).goodput_tokens_s
+
+
+@pytest.mark.parametrize("policy", ["flow", "cohorts", "loose", "lockstep"])
+def test_a_heavy_draft_on_the_weakest_channel_costs_no_phone_its_seat(policy):
+    report = run(small("heavy-drafts", channel=((0, 0.05), (15, 0.05), (16, 0.8), (100, 1))), policy)
+    assert report.held and not report.refusals
+
+
+@pytest.mark.parametrize("policy", ["flow", "cohorts", "loose", "lockstep"])
+def test_a_slow_verifier_with_all_its_seats_taken_keeps_the_promises(policy):
+    slow = (("fixed_ms", 100), ("per_sequence_ms", 10), ("per_token_ms", 12))
+    report = run(small("rush-hour", 40, slow, count=40), policy)
+    assert report.held and report.refusals
+
+
+def test_a_higher_floor_lifts_the_slowest_phones():
+    scenario = small("token-cost")
+    assert run(scenario, floor_tokens_s=0).slowest_5_percent_tokens_s < 1.5
+    assert run(scenario, floor_tokens_s=3.5).slowest_5_percent_tokens_s > 3.1
+
+
+def test_in_a_quiet_cell_no_phone_is_slower_than_with_no_drafts_and_a_fast_one_gains():
+    scenario = small("rush-hour", count=6, reply_tokens=8000, draft_tokens_s=(20, 90), agreement=0.85)
+    rates = [[phone.tokens_s for phone in run(scenario, policy).phones] for policy in ("flow", "verifier-only")]
+    gains = np.divide(*rates)
+    assert gains.min() > 0.99 and gains.max() > 1.2
+
+
+def test_three_full_cells_on_one_verifier_keep_the_promises_and_get_equal_turns():
+    scenario = small("rush-hour", count=800 // SCALE, cells=3)
+    fleet = fleet_for(scenario, FLOW)
+    fleet = replace(fleet, cells=tuple(replace(cell, home="s0") for cell in fleet.cells))
+    trial = Trial(scenario, FLOW, Hardware(), 1, fleet)
+    trial.run_for(6)
+    checker = trial.conclude()
+    assert {row["server"] for row in trial.rows if row["event"] == "batch" and row["t"] > trial.start_s} == {0}
+    assert not checker.tally.refusals
+    turns = Counter(row["phone"] // 100 for row in trial.rows if row["event"] == "ack")
+    assert min(turns.values()) > 0.9 * max(turns.values())
+
+
+def test_after_a_crash_everyone_is_served_within_one_turn_each():
+    trial = Trial(small("rush-hour", count=1000 // SCALE, channel=1.0, reply_tokens=8000), FLOW, Hardware(), 1)
+    trial.run_for(8)
+    trial.faults.inject("kill", trial.primary())
+    killed_at = trial.world.now
+    trial.run_for(1.5)
+    served = [row["phone"] for row in trial.rows if row["event"] == "ack" and row["t"] > killed_at + 0.05]
+    phones = len(trial.riders)
+    assert len(set(served)) == phones
+    assert len(set(served[:phones])) > 0.85 * phones
+
+
+def test_lent_slots_raise_goodput_and_sessions_keep_to_one_verifier(monkeypatch):
+    alone = small("rush-hour", 14, count=900 // SCALE)
+    places, pick = {}, Flow.pick
+
+    def watched(flow, now, room):
+        picked = pick(flow, now, room)
+        for seat, _ in picked:
+            places.setdefault(seat, []).append(room.verifier)
+        return picked
+
+    monkeypatch.setattr(Flow, "pick", watched)
+    report = simulate(replace(alone, servers=4, lend=True), FLOW)
+    moves = Counter(before != after for seat in places.values() for before, after in pairwise(seat))
+    assert report.held and report.goodput_tokens_s > 1.6 * yardstick(alone)["ceiling"]
+    assert moves[True] < 0.1 * moves.total()
+
+
+LIES = {
+    "drafts at once": lambda draft: replace(draft, pace_us=0),
+    "drafts at once over a crawling link": lambda draft: replace(draft, pace_us=0, held_ms=0),
+    "has no round trip": lambda draft: replace(draft, stamp=draft.stamp + 30),
+    "has a far link": lambda draft: replace(draft, stamp=draft.stamp - 200),
+    "never finishes a token": lambda draft: replace(draft, pace_us=2**31 - 1),
+}
+
+
+@cache
+def honest_goodput(name, lie):
+    """Of nine phones in ten, when each tenth one changes its drafts by `lie`, or has no drafter if that is None."""
+    liars, seat_phone, drafted = set(), Flow.seat, Flow.drafted
+
+    def seating(flow, seat, phone, now):
+        (liars.add if int(phone) % 10 == 0 else liars.discard)(seat)
+        seat_phone(flow, seat, phone, now)
+
+    def lying(flow, seat, now, held, draft, size):
+        if lie or seat not in liars:
+            drafted(flow, seat, now, held, lie(draft) if seat in liars else draft, size)
+
+    with patch.multiple(Flow, seat=seating, drafted=lying):
+        report = simulate(small(name), FLOW)
+    assert report.held
+    return sum(phone.tokens_s for phone in report.phones if phone.phone % 10)
+
+
+@pytest.mark.parametrize("lie", LIES)
+@pytest.mark.parametrize("name", ["rush-hour", "heavy-drafts"])
+def test_a_phone_that_lies_takes_no_more_from_the_others_than_an_honest_one_could(name, lie):
+    """Where slots are left over, a phone that makes its drafts useless gets the same part as one with no drafter."""
+    assert honest_goodput(name, LIES[lie]) > 0.97 * min(honest_goodput(name, replace), honest_goodput(name, None))
