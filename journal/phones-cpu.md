@@ -1,0 +1,32 @@
+# The CPU of the simulated phones
+
+## The problem
+
+The phones cost more CPU than the primary that they load, and a late load generator makes a run measure itself. In a profile of
+`fast-verifier`, 43% of their time was inside the event loop, and a further 31% in its timers' callbacks. There is a timer for every drafted
+token, and `rush-hour` drafts seven tokens for each ack.
+
+## Method
+
+The machine was busy, and the same code varied by 20% from run to run. So the variants ran side by side in one run, each in its own
+process with an equal part of the phones. Figures are CPU seconds in a 25 s run, and only those in one row can be compared.
+
+| Scenario | Before | After | Change |
+| --- | --- | --- | --- |
+| `fast-verifier` | 8.0 and 8.4 | 6.9 and 7.2 | A timer wheel with 1 ms slots, and no decoding of repeated heartbeats: kept, 81681a6 |
+| `rush-hour` | 8.2 | 7.2 | The same |
+| `rush-hour` | 7.3 | 6.2 | Slots of 4 ms: not kept |
+| `fast-verifier` | 8.9 | 8.7 | Sleeping between slots, so that sockets are read in groups: not kept |
+| `rush-hour` | 8.5 | 8.2 | One timer for each message, with tokens handed over in groups: not kept, 96d53b9 |
+| `fast-verifier` | 11.2 | 11.2 | The same |
+
+Slots of 4 ms save 15%, but every draft would leave about 3 ms later, which makes the phones slower than the scenario says.
+
+I expected the last change to save a quarter. It took the timers from 372,000 to 101,000, and the simulator gave the same goodput
+to the last digit, so it was right. But once timers were cheap, setting them again at each order cost what it saved, and it needed
+a second drafter interface in the client.
+
+## What remains
+
+One process runs the 800 phones of `rush-hour` on 60% to 70% of a core. Of that, 19% is sending on sockets, two drafts for each
+ack, and about 24% is the stand-in's own hashing and bookkeeping. The interpreter was built without profile-guided optimisation.

@@ -1,0 +1,30 @@
+# The size of a phone's messages
+
+## The problem
+
+Only the uplink is scarce. Each message costs 52 bytes of packet overhead and 6 of WebSocket framing, and 22 more with TLS, so the
+question was how much the encoding can matter.
+
+| Message | JSON with names | MessagePack array (chosen) | On the air, plain: JSON | On the air, plain: chosen |
+| --- | --- | --- | --- | --- |
+| `Draft` of 1 token | 121 | 19 | 179 | 77 |
+| `Draft` of 4 tokens | 138 | 28 | 198 | 86 |
+| `Resume` | 113 | 23 | 171 | 81 |
+| `Hello` with a signed token | 168 | 108 | 228 | 166 |
+| `Alive` | 16 | 2 | 74 | 60 |
+
+The format was chosen by reasoning, and these sizes were measured afterwards.
+
+## Choices
+
+- **MessagePack arrays.** JSON would more than double what a draft costs. A hand-packed format could bring a draft of 4 tokens from
+  28 bytes to about 18, which is 12% on the air, and would need a parser in every client. It was not built.
+- **Few messages matter more than small ones.** A further token costs 3 bytes and a further message 77. That is why each ack says
+  when to send, and why a `Draft` that follows another carries only the new tokens.
+- **`stamp`, `held_ms` and `pace_us` ride on each draft.** They take about 8 bytes, where a message of their own would take 66.
+- **A `Resume` names the session by a 12-byte id** and does not repeat the prompt, which may be 16 kB: a minute of the weakest uplink.
+- **The token is in `Hello` and not in a header**, since a browser cannot set one.
+- **`Leave` waits 0.2 s after a whole reply.** A phone that asks again at once saves the message and keeps its share.
+
+`Hello` and `Resume` in one message would save 80 bytes of a cold TLS reconnect, 0.3 s for the weakest phone. But a phone does not
+know that a server is the primary until it has answered, so the protocol keeps them apart.
