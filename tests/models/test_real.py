@@ -110,14 +110,14 @@ def test_prompt_and_reply_must_fit_the_context(runner, tiny_model):
 def test_admission_follows_reading_speed(tiny):
     verifier = tiny.verifier
     verifier._reader.refresh()
-    verifier._reader.tokens_s = verifier._reader.best_tokens_s = 100  # 100 tokens of new prompts, and 300 to rebuild
+    verifier._reader.tokens_s = verifier._reader.best_tokens_s = 100  # 100 tokens of new prompts, and 250 to rebuild
     assert "reads only 140" in verifier.objection(Request("x" * 140, 0, 5))
     first, second, third = (Session(Request("x" * 49, n, 60)) for n in range(3))
     assert [verifier.reserve(s.id, s.request) for s in (first, second, third, first)] == [True, True, False, True]
     tiny.step(first), tiny.step(second)
     assert verifier.rebuild_s() == pytest.approx(2 * 51 / 100)
     assert not verifier.reserve(third.id, third.request)
-    assert verifier.reserve(b"brief", Request("x" * 49, 0, 10))
+    assert verifier.reserve(b"brief", Request("x" * 9, 0, 10))
     verifier.forget(b"brief")
     tiny.finish([first])
     assert verifier.reserve(third.id, third.request)
@@ -132,9 +132,16 @@ def test_a_speed_from_a_busy_start_is_measured_again_before_a_prompt_is_turned_a
     assert verifier.reserve(long.id, long.request)
 
 
+def test_a_new_primary_learns_its_speed_from_the_first_text_that_it_reads(tiny):
+    tiny.verifier._reader.tokens_s = 10
+    resumed = {Session(Request("x" * 50, n, 40), [5] * 20): [] for n in range(4)}
+    assert [sum(map(bool, tiny.batch(resumed))) for _ in range(2)] == [1, 4]
+
+
 def test_drafts_are_cut_so_that_a_batch_stays_short(tiny):
     request = Request("x", 0, 40)
     reply = tiny.alone(request).tokens
+    tiny.verifier._reader.refresh()
     tiny.verifier._reader.tokens_s = 40  # ten drafted tokens a batch
     assert tiny.batch({Session(request): reply[:30], Session(request): reply[:30]}) == [reply[:6]] * 2
 

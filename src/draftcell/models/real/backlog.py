@@ -6,7 +6,7 @@ from draftcell.protocol.limits import SEAT_KEPT_S
 
 LONE_PROMPT_S = 1.4  # of the 2 s before a first token
 PROMPTS_S = 1.0  # beside other sessions, since the batch ahead and their turns in between take time too
-REBUILD_S = 3.0  # of the 5 s to resume; the rest is the takeover, and the turns of those already rebuilt
+REBUILD_S = 2.5  # of the 5 s to resume; the rest is the takeover, and the turns of those already rebuilt
 CALM_S = 0.4
 SESSION_TOKENS = 20  # a second of reading buys a seat for each this many tokens, so that one batch serves all seats
 

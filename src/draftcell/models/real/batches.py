@@ -45,7 +45,10 @@ class Batches:
         for group in filter(None, (plain, *([job] for job in tied))):
             drafts = [self._usable_draft(job)[:longest_draft] for job in group]
             spans = [contexts[job.session].rest(draft) for job, draft in zip(group, drafts, strict=True)]
-            for job, draft, logits in zip(group, drafts, self._model.run(spans), strict=True):
+            start = time.perf_counter()
+            results = self._model.run(spans)
+            self.reader.saw_pass(sum(len(span.tokens) for span in spans), time.perf_counter() - start)
+            for job, draft, logits in zip(group, drafts, results, strict=True):
                 verdicts[job.session] = self._judge(job, draft, logits)
         self._evict(keep=len(contexts))
         return [verdicts[job.session] for job in jobs]

@@ -36,6 +36,11 @@ class Reader:
         if not self.fresh:
             self.read_chunk(self._trial(CHUNK_TOKENS))
 
+    def saw_pass(self, tokens: int, took_s: float) -> None:
+        """A chunk is no slower than this. It corrects a new primary, which may have timed none since it started."""
+        if not self.fresh:
+            self.tokens_s = max(self.tokens_s, min(tokens, CHUNK_TOKENS) / took_s)
+
     def read_chunk(self, context: Context) -> None:
         start = time.monotonic()
         self._model.run([context.next_chunk()])
