@@ -61,6 +61,7 @@ async def test_the_sdk_streams_exact_replies_through_a_failover_with_credentials
                 await stranger.ask(Request(PROMPT, 1, 5)).admission()
 
 
+@pytest.mark.filterwarnings("ignore:deprecated")
 @in_loop
 async def test_a_stop_string_spans_a_failover_and_a_cell_that_is_gone_is_an_error(tmp_path):
     options = "--port", "0", "--drafter", "none", "--patience-s", "4"
