@@ -60,7 +60,7 @@ def test_rounds_really_draft_and_come_near_their_own_figures(policy, figure):
 
 def test_choosing_shares_pays_when_drafts_are_heavy():
     scenario = small("heavy-drafts")
-    assert run(scenario).goodput_tokens_s > 1.02 * run(scenario, equal_shares=True).goodput_tokens_s
+    assert run(scenario).goodput_tokens_s > 1.03 * run(scenario, equal_shares=True).goodput_tokens_s
 
 
 @pytest.mark.parametrize("policy", ["flow", "cohorts", "loose", "lockstep"])

@@ -70,8 +70,8 @@ class Crowd:
         return (1 - self.agreement ** (length + 1)) / (1 - self.agreement)
 
 
-def fill_uplink(shares: Floats) -> Floats:
-    """Scale what lies above the floor, so that the shares add up to the whole uplink."""
-    spare = max(1 - FLOOR * len(shares), 0.0)
+def fill_uplink(shares: Floats, stretch: float = 1.0) -> Floats:
+    """Scale what lies above the floor, so that the shares add up to the whole uplink, or overbook it by `stretch`."""
+    spare = max(1 - FLOOR * len(shares), 0.0) * stretch
     extra = np.maximum(shares - FLOOR, 0.0) + 1e-12
     return FLOOR + extra * (spare / max(float(extra.sum()), 1e-12))

@@ -5,10 +5,11 @@ profit: the tokens a second that it earns above those prices. A phone's bid for 
 for a turn now, and be no worse off than with its best later turn. The lowest bid that wins moves the price.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 
+from draftcell.control.airing import Airing
 from draftcell.control.auction import Auction
 from draftcell.control.base import OWN_VERIFIER, Outcome, Room
 from draftcell.control.bidder import Bidder
@@ -22,7 +23,7 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
 from draftcell.protocol.phone import Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
 
-PLAN_EVERY_S = 0.25
+PLAN_EVERY_S, HURRIED_PLAN_EVERY_S = 0.25, 0.7
 SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
 LEND_WITHIN_S = 0.9  # a longer wait could not absorb a failed loan
@@ -37,6 +38,7 @@ class Flow(Policy):
         self.market = Market(cost, settings.floor_tokens_s, self.uplink.padded)
         self.bidders: dict[int, Bidder] = {}
         self._auction = Auction()
+        self._airing = Airing(self.uplink)
         self._planned_at = self._ticked_at = -np.inf
         self._planning: Iterator[None] = iter(())
         self._longest = 4 * SPARE_LENGTHS
@@ -55,8 +57,11 @@ class Flow(Policy):
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         super().drafted(seat, now, held, draft, size)
+        bidder = self.bidders[seat]
         if self.waiting[seat]:
-            self.bidders[seat].bid(now, held)
+            bidder.bid(now, held)
+        if self._airing.on and bidder.plan.slow and seat not in self.uploads.pending:
+            self._airing.sends_at[seat] = np.inf
 
     def returned(self, seats: list[int], now: float) -> None:
         super().returned(seats, now)
@@ -76,6 +81,13 @@ class Flow(Policy):
             picked_at, self._batch = self._picked[outcomes[0].seat].tolist()
             self.market.turned(now - picked_at)
         return super().verified(now, outcomes)
+
+    def shares(self, now: float) -> Mapping[int, float] | None:
+        planned = super().shares(now)
+        if not self._airing.on:
+            return planned
+        seats = np.flatnonzero(self.seated)
+        return dict(zip(seats.tolist(), self._airing.shares(now, seats, self.share[seats]).tolist(), strict=True))
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         market, auction, home = self.market, self._auction, room.verifier == OWN_VERIFIER
@@ -122,11 +134,15 @@ class Flow(Policy):
         )
         if slow:
             uploads.ordered(seat, bidder.wanted - held, now, bidder.plan.arrives_s)
+        if self._airing.on:
+            resting = now if seat in uploads.pending else np.inf
+            self._airing.sends_at[seat] = now + bidder.plan.starts_s if order.send_at else resting
         return order
 
     def _tick(self, now: float) -> None:
         self._ticked_at = now
-        if next(self._planning, True) and now >= self._planned_at + PLAN_EVERY_S:
+        every_s = HURRIED_PLAN_EVERY_S if self.market.hurried else PLAN_EVERY_S
+        if next(self._planning, True) and now >= self._planned_at + every_s:
             self._planned_at = now
             self._planning = self._plan(now)
 
@@ -146,8 +162,10 @@ class Flow(Policy):
             self._set_shares(now, seats, np.full(len(seats), FLOOR))
         else:
             wanted = np.where(self.uploads.unheard(now)[seats], FLOOR, options.demand(market.uplink_price))
-            market.price_uplink(wanted)
-            self._set_shares(now, seats, shares + SHARE_SMOOTHING * (fill_uplink(wanted) - shares))
+            self._airing.review(len(seats))
+            stretch = self._airing.stretch
+            market.price_uplink(wanted, stretch)
+            self._set_shares(now, seats, shares + SHARE_SMOOTHING * (fill_uplink(wanted, stretch) - shares), stretch)
         shares = self.share[seats]
         yield
         choice = options.choose(shares)

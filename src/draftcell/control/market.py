@@ -57,6 +57,11 @@ class Market:
     def fillers_are_few(self) -> bool:
         return self.slot_price < PRECIOUS_FILLERS
 
+    @property
+    def hurried(self) -> bool:
+        """The primary is short of time."""
+        return self.message_price > DEAREST_MESSAGE / 2
+
     def picked(self, now: float, slots: int, cutoff: float, home: bool) -> None:
         self._cutoffs += min(cutoff, self.slot_price + LARGEST_RISE)
         if now > self._last_at + LONGEST_WAIT_S:
@@ -106,9 +111,9 @@ class Market:
         step = MESSAGE_GAIN * elapsed_s * (min(idle, 0.2) - TOLERABLE_IDLE)
         self.message_price = min(max(self.message_price + step, 0.0), DEAREST_MESSAGE)
 
-    def price_uplink(self, wanted: Floats) -> None:
+    def price_uplink(self, wanted: Floats, stretch: float) -> None:
         floors = FLOOR * len(wanted)
-        excess = (float(wanted.sum()) - floors + 1e-4) / (1 - floors + 1e-4)
+        excess = (float(wanted.sum()) - floors + 1e-4) / ((1 - floors) * stretch + 1e-4)
         self.uplink_price = min(max(self.uplink_price * min(max(excess**0.3, 0.7), 1.4), 1e-3), 1e6)
 
     def planned(self, choice: Choice, active: Flags, filler: Flags) -> None:

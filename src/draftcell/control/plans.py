@@ -30,6 +30,7 @@ class Plan(Struct, gc=False):
     agreement: float = 0.5
     pace_s: float = 1.0
     token_s: float = 1.0  # between the arrivals of tokens, which the upload may slow
+    starts_s: float = 0.0  # from the ack until it begins to upload
     arrives_s: float = 0.0  # from the ack until the planned length is in hand
     slow: bool = False  # a stale upload would hold up the next
     probe: bool = False  # its draft is waited for, so that it can be timed
@@ -67,7 +68,8 @@ def make_plans(
     filler_orders = np.where(outruns, racing, orders * (~timed | ~slow & (step_s < beat_s)))
 
     arrives_s = crowd.round_trip_s + np.maximum(length * pace_s + piece_s, piece * pace_s + piece_s * length / piece)
-    columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, arrives_s, slow, probe
+    starts_s = crowd.round_trip_s / 2 + send_at * pace_s
+    columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, starts_s, arrives_s, slow, probe
     both = map(_order, *orders.tolist()), map(_order, *filler_orders.tolist())
     return list(map(Plan, *both, *(column.tolist() for column in columns)))
 

@@ -125,9 +125,10 @@ class Policy(ABC):
         self.estimates.refresh(now, seats)
         return seats
 
-    def _set_shares(self, now: float, seats: Ints, shares: Floats) -> None:
+    def _set_shares(self, now: float, seats: Ints, shares: Floats, stretch: float = 1.0) -> None:
         """Hand out the whole uplink in about these proportions."""
-        shares = fill_uplink(np.maximum(fill_uplink(shares), self.uploads.review(now, self.share, len(seats))[seats]))
+        least = self.uploads.review(now, self.share, len(seats))[seats]
+        shares = fill_uplink(np.maximum(fill_uplink(shares, stretch), least), stretch)
         if (self.share[seats] != shares).any():
             self.share[seats] = shares
             self.estimates.shared(now, self.share)
