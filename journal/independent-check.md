@@ -1,0 +1,72 @@
+# The independent check
+
+The project's own checker and simulator share their authors' reading of the promises. `tests/independent` was written from the
+documents alone, without reading the source: its own phone client, target, fault driver and two checkers. Each check is shown to fail on
+a planted violation.
+
+The target is a pure function, so a lost token is simply made again, and comparing tokens can never show the loss. The check
+therefore resumes from earlier positions, and demands that the first ack reach all that was acknowledged before the request was sent.
+That is what found the worst bug below; a client that always resumes from its newest position would not have met it.
+
+## Every run
+
+All ran on three cores (run 8 on five) of a 32-core Intel Xeon virtual machine, shared with other work, at a load average of 17 to 39.
+"Late" is the longest that the check's own phones were held up. The policy is `flow` unless one is named. "Chosen" faults were picked with `--only`.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | before a2dd21a | sqlite, `loose` | 1 | 2 | 1,072 | 30,530 | 0.3 s | Held |
+| 2 | a2dd21a | network | 627404 | 9 | 11,339 | 820,166 | 1.1 s | **45 lost and 2 slow resumes (A)**; 2 long waits (load) |
+| 3 | a2dd21a | sqlite | 70361 | 26 | 10,149 | 647,425 | 0.5 s | **9 waits over 2 s (B)** |
+| 4 | c0b4108 | etcd, chosen | 147725 | | | | | No verdict: the driver crashed on a subfolder while corrupting a data folder |
+| 5 | 7fda159 | etcd, chosen | 594664 | 20 | 7,753 | 491,314 | 0.3 s | **6 waits over 2 s (B); 7 limits (C, perhaps D)** |
+| 6 | d5748c7 | network | 292394 | 31 | 13,237 | 949,992 | 0.9 s | **1 close with no reason (D)** |
+| 7 | 23d3100 | sqlite | 270947 | 34 | 10,278 | 695,548 | 0.4 s | **1 close with no reason (D)** |
+| 8 | 9bcf2ec | secure | 493054 | 18 | 4,525 | 280,113 | 1.6 s | **42 waits over 2 s (F)** |
+| 9 | 9bcf2ec | expiry | 673682 | 20 | 6,197 | 391,423 | 0.8 s | **53 waits over 2 s (E)**; 4,334 sessions expired, none early |
+| 10 | 37cbdb0 | network, `cohorts`, chosen | 313430 | 24 | 8,109 | 517,358 | 1.4 s | Held |
+| 11 | baa8d4d | sqlite, `loose` | 899190 | 17 | 3,060 | 130,727 | 0.6 s | Held |
+| 12 | baa8d4d | etcd, `lockstep` | 770136 | 15 | 1,970 | 61,264 | 1.3 s | **231 slow resumes** (load) |
+| 13 | a9e3d83 | sqlite | 726700 | 17 | 5,335 | 318,267 | 0.7 s | Held |
+| 14 | a9e3d83 | network | 865758 | 15 | 5,760 | 377,309 | 0.9 s | Held |
+| 15 | a3f6443 | secure, chosen | 557034 | 18 | 4,310 | 267,967 | 2.7 s | **175 waits over 2 s (F)** |
+| 16 | 73ad24e | network | 761364 | 28 | 12,509 | 887,140 | 0.8 s | Held |
+| 17 | 73ad24e | sqlite, chosen | 564561 | 18 | 5,298 | 331,001 | 0.8 s | **3 phones briefly with no share (G)** |
+
+No run showed a wrong token, a gap, two primaries in an epoch, or an answer from a deposed primary.
+
+The second checker of `draftcell bench` agreed with the first on every verdict, and on goodput to 0.01 tokens/s.
+
+| Commit | Scenario | Seed | Sessions | Tokens/s | Longest wait | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 205ed66 | `faults`, `loose` | 8 | 2,449 | 2,408 | 5.26 s (power cut) | Held |
+| 205ed66 | `overload`, `loose` | 6 | 2,005 | 3,285 | 0.96 s | Held |
+| 205ed66 | `match-day`, `loose` | 9 | 2,377 | 5,732 | 1.01 s | Held |
+| 9bcf2ec | `faults` | 986010 | 4,843 | 5,634 | 5.93 s (power cut) | Held |
+| 9bcf2ec | `overload` | 404841 | 2,785 | 6,444 | 1.42 s | Held |
+| 9bcf2ec | `match-day` | 493633 | 2,678 | 6,701 | 1.82 s | Held |
+| a9e3d83 | `overload` | 582637 | 2,571 | 5,637 | 1.67 s | Held |
+| a9e3d83 | `match-day` | 673739 | 2,170 | 4,606 | 11.7 s | **432 waits over 2 s** (load) |
+| c7c7342 | `match-day` | 375266 | 2,153 | 5,093 | 1.91 s | Held |
+
+These goodput figures are bound by the three cores, and are not the product's.
+
+## Findings
+
+| | What happened | Outcome |
+| --- | --- | --- |
+| A | A rider who returned to an earlier cell, and resumed from a position that its stale copy reached, was served from that copy. Acknowledged positions were committed again, and a later resume failed. | Fixed in b0e38f3; not seen in 6,142 later moves |
+| B | A repeated `Resume` restarted the phone's 2 s clock | Fixed in 1762ae4; not seen since |
+| C | The protocol page said that a request beyond its limits closes the link, and that a wrong cell is `denied: `. Servers do neither. | The page was corrected. The check now expects `bad_request`, and a close with any reason. |
+| D | A link that sent too fast sometimes ended with no reason | Fixed in 352fdf6; not seen since |
+| E | After a handover with the shaper down, each resume waited 1 s for the shaper | Fixed in 9002b04; not seen since, though the timing that shows it is rare |
+| F | In a planned handover, `flow` had already left some phones waiting 1.3 s, and those with no spare link then had to dial | 9002b04 serves everyone first, and the promise is now 5 s for such phones. In run 15 all 175 had to dial with TLS, and the longest wait was 4.85 s. The check still demands 2 s, so `faults secure` can fail within the promise. |
+| G | After a takeover, three resumes were admitted 0.14 to 0.19 s before the shaper had their shares | Open at 73ad24e. It may come from the fix of E. |
+
+## Failures put down to load
+
+- Run 2: the two waits began as the phones' own process stalled for 1.06 s.
+- Run 12: after a power cut, a server took 4.1 s from launch to listening, against the usual 1 s. Tokens came 1.2 s after that,
+  0.2 s too late.
+- `match-day`, seed 673739: the packed cell's shaper ran up to 2.27 s late, and its primary was unlisted as other cells' standby every
+  few seconds. Two phones waited 8.1 s and 11.7 s, probably redialling through that shaper; that was not confirmed. The run was not repeated on idle cores.
