@@ -19,7 +19,7 @@ All ran on three cores (run 8 on five) of a 32-core Intel Xeon virtual machine, 
 | 2 | a2dd21a | network | 627404 | 9 | 11,339 | 820,166 | 1.1 s | **45 lost and 2 slow resumes (A)**; 2 long waits (load) |
 | 3 | a2dd21a | sqlite | 70361 | 26 | 10,149 | 647,425 | 0.5 s | **9 waits over 2 s (B)** |
 | 4 | c0b4108 | etcd, chosen | 147725 | | | | | No verdict: the driver crashed on a subfolder while corrupting a data folder |
-| 5 | 7fda159 | etcd, chosen | 594664 | 20 | 7,753 | 491,314 | 0.3 s | **6 waits over 2 s (B); 7 limits (C, perhaps D)** |
+| 5 | 7fda159 | etcd, chosen | 594664 | 20 | 7,753 | 491,314 | 0.3 s | **6 waits over 2 s (B); 7 limits (C, D)** |
 | 6 | d5748c7 | network | 292394 | 31 | 13,237 | 949,992 | 0.9 s | **1 close with no reason (D)** |
 | 7 | 23d3100 | sqlite | 270947 | 34 | 10,278 | 695,548 | 0.4 s | **1 close with no reason (D)** |
 | 8 | 9bcf2ec | secure | 493054 | 18 | 4,525 | 280,113 | 1.6 s | **42 waits over 2 s (F)** |
