@@ -7,6 +7,7 @@ from draftcell.protocol.limits import MAX_SEATS
 
 HEAVY_S = 0.2  # one token's upload on an equal share; shorter ones are over before shares could follow them
 AHEAD_S = 0.01
+SAFE_S = 2.0
 MOST_STRETCH = 2.0
 
 
@@ -22,8 +23,10 @@ class Airing:
         if not self.on:
             self.stretch = 1.0
 
-    def shares(self, now: float, seats: Ints, planned: Floats) -> Floats:
-        wanted = np.where(self.sends_at[seats] < now + AHEAD_S, planned, FLOOR)
+    def shares(self, now: float, seats: Ints, planned: Floats, channel: Floats) -> Floats:
+        # A phone that is wrongly thought to rest must still get its draft through before it loses its seat.
+        kept = (self._token_s / (channel * SAFE_S)).clip(FLOOR, planned)
+        wanted = np.where(self.sends_at[seats] < now + AHEAD_S, planned, kept)
         floors = FLOOR * len(seats)
         used = (float(wanted.sum()) - floors + 1e-6) / (float(planned.sum()) - floors + 1e-6)
         self.stretch += 0.02 * (1 / max(used, 1 / MOST_STRETCH) - self.stretch)

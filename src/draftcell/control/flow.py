@@ -87,7 +87,8 @@ class Flow(Policy):
         if not self._airing.on:
             return planned
         seats = np.flatnonzero(self.seated)
-        return dict(zip(seats.tolist(), self._airing.shares(now, seats, self.share[seats]).tolist(), strict=True))
+        shares = self._airing.shares(now, seats, self.share[seats], self.estimates.crowd.channel[seats])
+        return dict(zip(seats.tolist(), shares.tolist(), strict=True))
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         market, auction, home = self.market, self._auction, room.verifier == OWN_VERIFIER
@@ -134,9 +135,8 @@ class Flow(Policy):
         )
         if slow:
             uploads.ordered(seat, bidder.wanted - held, now, bidder.plan.arrives_s)
-        if self._airing.on:
-            resting = now if seat in uploads.pending else np.inf
-            self._airing.sends_at[seat] = now + bidder.plan.starts_s if order.send_at else resting
+        if self._airing.on and order.send_at:
+            self._airing.sends_at[seat] = min(self._airing.sends_at[seat], now + bidder.plan.starts_s)
         return order
 
     def _tick(self, now: float) -> None:
