@@ -134,6 +134,15 @@ def test_a_lost_standby_is_replaced_by_the_next_server(kind):
     sim.conclude()
 
 
+@pytest.mark.parametrize("kind", ["kill", "power_loss", "pause", "partition"])
+def test_both_standbys_are_lost_at_once_and_the_reserve_steps_in(kind):
+    sim = running(servers=5)
+    for standby in sim.members()[1:]:
+        sim.faults.inject(kind, standby)
+    assert sim.conclude().waits.longest_s[0] < 1.5
+    assert (sim.record(0).epoch, sim.record(0).names) == (1, ["s0", "s3", "s4"])
+
+
 def test_a_primary_that_wakes_after_its_successor_has_paused_acks_nothing():
     sim = running()
     first = sim.primary()

@@ -1,0 +1,74 @@
+"""A quick set of random fault schedules, and proof that the checks on them can fail."""
+
+import pytest
+from planted import caught, planted
+from simulated import running
+
+from draftcell.lab.sim.chaos import run_seed
+from draftcell.lab.sim.world import ViolationError
+
+FOUND_BUGS = (27, 110, 121, 128, 161, 202, 274, 521, 554, 640, 704, 908, 939, 1085, 1212, 1771, 2360, 3705)
+
+
+@pytest.mark.parametrize("seed", FOUND_BUGS)
+def test_a_seed(seed):
+    outcome = run_seed(seed)
+    assert outcome.failure == ""
+    assert outcome.faults and outcome.checks
+
+
+@pytest.mark.parametrize(
+    ("bug", "complaint"),
+    [
+        ("an ack before the standbys have it", "synced only on"),
+        ("an ack before the primary has synced", "synced"),
+        ("a confirmation before the standby has synced", "synced"),
+        ("no epoch check at all", "went from epoch"),
+        ("a takeover by a standby that was unlisted", "lacks tokens"),
+        ("a fold that leaves out running sessions", "synced"),
+    ],
+)
+def test_random_faults_catch_a_planted_bug(bug, complaint):
+    assert any(complaint in caught(bug, seed) for seed in range(100))
+
+
+def restart_a_wiped_standby_as_the_others_die():
+    sim = running()
+    primary, standby, other = sim.members()
+    sim.faults.wipe(standby)()
+    sim.faults.wipe(other)()
+    sim.faults.kill(primary)
+    sim.run_for(5)
+
+
+def let_a_swap_that_lists_a_standby_land_late():
+    sim = running()
+    store, standby, swaps = sim.store, sim.members()[1], []
+    wake = sim.faults.pause(standby)
+    sim.run_until(lambda: standby.name not in sim.record(0).names, 2, "the standby to be unlisted")
+    sim.run_for(0.1)
+
+    def time_out(cell, old, new, done, failed):
+        swaps.append((cell, old, new))
+        sim.faults.etcd_down()
+        sim.world.after(0.01, lambda: failed("timed out"))
+
+    sim.primary().node.cells[0].context.records.swap = time_out
+    wake()
+    sim.run_until(lambda: swaps, 5, "a swap to time out")
+    sim.faults.pause(standby)
+    sim.run_for(4)
+    assert store.swap(*swaps[0])
+
+
+@pytest.mark.parametrize(
+    ("bug", "script"),
+    [
+        ("a takeover by a standby that has restarted", restart_a_wiped_standby_as_the_others_die),
+        ("a swap that timed out is taken not to land", let_a_swap_that_lists_a_standby_land_late),
+    ],
+)
+def test_a_script_catches_a_planted_bug_that_few_seeds_reach(bug, script):
+    script()
+    with planted(bug), pytest.raises(ViolationError, match="lacks tokens"):
+        script()
