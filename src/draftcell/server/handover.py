@@ -13,6 +13,7 @@ RECENT_S = 0.5
 SETTLED_S = 3.0  # that the home server has stood by, and no crowd has come, before its cell goes back
 CROWD = 1.02  # the growth in linked phones that counts as one
 STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
+FIRST_LINK_S = 8.0
 LONGEST_REBUILD_S = 1.0  # of the verifier's caches, so that a planned move keeps every wait under 2 s
 DRAIN_PATIENCE_S = 15.0
 UNREACHED = "it hears neither the shaper nor any phone"
@@ -41,7 +42,8 @@ class Handover:
         out_of_patience = now - (self._draining_since or now) > DRAIN_PATIENCE_S
         for follower, condition in self._fit(now, home):
             # Phones that have a spare link to the successor resume in a round trip; the others must dial.
-            linked = condition.phones >= own.phones or now - self._linked[follower.name][1] > STRAGGLERS_S
+            quiet_s = now - self._linked[follower.name][1]
+            linked = condition.phones >= own.phones or quiet_s > (STRAGGLERS_S if condition.phones else FIRST_LINK_S)
             smooth = not condition.draining and ((linked and rebuild_s <= LONGEST_REBUILD_S) or out_of_patience)
             settled = now - max(follower.in_step_at, self._crowd[1]) >= SETTLED_S
             reason = "" if trouble == UNREACHED and not condition.phones else trouble

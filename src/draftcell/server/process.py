@@ -30,6 +30,7 @@ from draftcell.storage.records import open_records
 
 DIAL_WITHIN_S = 2.0
 DRAIN_WITHIN_S = 25.0
+PLACED_WITHIN_S = 3.0
 
 
 @dataclass(frozen=True)
@@ -70,8 +71,9 @@ async def run_server(launch: Launch) -> None:
         is_peer = partial(credentials.allows, "peer")
         try:
             stack.callback((await listen(host, server.peer_port, node.accept_peer, tls=tls, authorized=is_peer)).close)
-            stack.callback((await listen(host, server.port, node.accept_phone, tls=tls, most_bytes=most_bytes)).close)
             await stack.enter_async_context(admin_port(app, host, server.admin_port, tls))
+            await _until_placed(node)
+            stack.callback((await listen(host, server.port, node.accept_phone, tls=tls, most_bytes=most_bytes)).close)
         except OSError as error:
             raise UserError(f"cannot listen on {host}: {error}") from error
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
@@ -95,6 +97,15 @@ def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, stack: c
     verifier = load_verifier(fleet.model, clock)
     start = secrets.randbits(48) + 1
     return Node(launch.name, start, fleet, clock, network, disk, records, verifier, credentials, on_batch)
+
+
+async def _until_placed(node: Node) -> None:
+    """After a power cut a weak phone has time for one handshake, so let the primary be the first to take phones."""
+    restarted = [cell for cell in node.cells.values() if cell.context.copy.record is not None]
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(PLACED_WITHIN_S):
+            while "catching up" in (roles := {cell.status().role for cell in restarted}) and "primary" not in roles:
+                await asyncio.sleep(0.005)
 
 
 def _record_batch(history: History, server: int, start: float, end: float, sequences: int, drafted: int) -> None:

@@ -17,6 +17,7 @@ from draftcell.sessions.table import Session, Table
 REVIEW_EVERY_S = 0.1
 LINGER_S = 0.3  # after a leave, since the next ask often follows
 SHAPER_WITHIN_S = 1.0  # after that, a session starts although its share is not known to be in force
+KEPT_SHARE_WITHIN_S = 0.3  # for a phone that is expected back, since shares stay in force through a failover
 TOUCHED_WITHIN_S = 2
 LONGEST_CLAIMED_WAIT_S = 5.0
 
@@ -34,7 +35,7 @@ class Reception:
         self._visits = visits
         self._admission = Admission(most_seats)
         self._deferred: dict[Caller, Ask | Resume] = {}
-        self._unshared: dict[Seat, tuple[Session, float, float]] = {}  # waiting for the shaper, and since when
+        self._unshared: dict[Seat, tuple[Session, float, float]] = {}  # waiting for the shaper: since, and until
         self._inherited = False
         self._review_at = 0.0
 
@@ -90,10 +91,10 @@ class Reception:
 
     def start_shared(self, now: float) -> None:
         """Start the sessions whose shares are in force, so that no admitted phone is without one."""
-        for seat, (session, since, waited_s) in list(self._unshared.items()):
-            if seat.share_serial <= self._seats.table.applied or now - since > SHAPER_WITHIN_S:
+        for seat, (session, since, until) in list(self._unshared.items()):
+            if seat.share_serial <= self._seats.table.applied or now > until:
                 del self._unshared[seat]
-                self._desk.start(seat, session, now, waited_s + now - since)
+                self._desk.start(seat, session, now, now - since)
 
     def adopted(self, pieces: list[Piece], now: float) -> None:
         for session in filter(None, (self._table.sessions.get(piece.session) for piece in pieces)):
@@ -204,14 +205,14 @@ class Reception:
         self._vacate(seat, now)
         if seat.session is not session:
             self._forget(seat)
-        kept_share = seat.lost_at is not None and resume.position > 0  # shares stay in force through a failover
+        within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
         seat.caller, seat.session, seat.lost_at = caller, session, None
         seat.ticket, seat.sent, seat.until = resume.ticket, resume.position, seats.served_s + SEAT_KEPT_S
-        if kept_share or seat.share_serial <= seats.table.applied:
+        if seat.share_serial <= seats.table.applied:
             self._desk.start(seat, session, now, waited_s)
         else:
             self._desk.touch(session)
-            self._unshared[seat] = (session, now, waited_s)
+            self._unshared[seat] = (session, now - waited_s, now + within_s)
 
     def _refuse(self, caller: Caller, ticket: int, refusal: Refusal, now: float) -> None:
         self._admission.refused(caller.phone, refusal[0], now)
