@@ -10,8 +10,9 @@ CREDIT_S = DEBT_S = 2.0  # the floor is a mean over about this long
 DEEP_DEBT_S = 0.4  # a phone this far behind the floor catches up before it is given another slow upload
 LATE_S = 0.15  # a draft is waited for this long past its time, even by a phone that is due
 SPARE_BATCHES, SPARE_FADE = 1.5, 0.7  # a filler that is passed over about this often goes back to drafting
-IDLE_GROWTH = 0.3
-PROBE_S = 0.3
+IDLE_GROWTH = 0.3  # the part of its profit by which the bid of a phone that is not drafting grows
+TIE_BREAK = 0.01  # so that phones with no profit take turns
+PROBE_S = 0.3  # long enough for a slow phone to draft one token
 
 
 class Bidder:
@@ -37,8 +38,8 @@ class Bidder:
         self.filler = False  # it takes the slots that are left over, as often as it can
         self._paid_until = now  # each token pays for a stretch of the floor rate
         self._seat = seat
-        self._batch = 0
-        self._spare = 0.0
+        self._batch = 0  # the last one picked before its ack
+        self._spare = 0.0  # how often it has lately been passed over
         self._market = market
         self._auction = auction
 
@@ -47,6 +48,7 @@ class Bidder:
         self._batch = self._market.batches
 
     def served(self, now: float, batch: float, checked: int, gained: int) -> None:
+        """It has had a turn in this batch. One that was served at the first chance, with no draft, is a filler."""
         market, paid_until = self._market, self._paid_until
         passed_over, self._batch = batch - self._batch - 1, market.batches
         if self.filler:
@@ -72,12 +74,11 @@ class Bidder:
         wanted = plan.length if order.send_at else 0
         if remaining <= order.draft_max:
             most = remaining - 1
-            order, wanted = (
-                Order(min(order.send_at, most), order.step, min(order.send_max, most), most),
-                min(wanted, most),
-            )
+            order = Order(min(order.send_at, most), order.step, min(order.send_max, most), most)
+            wanted = min(wanted, most)
         self.order, self.ordered_at, self.wanted = order, now, wanted
         if remaining == 1 and plan.profit:
+            # The last token needs no draft, and until it comes the phone cannot start on its next reply.
             self._auction.bid(self._seat, now, self._whole_bid(now, 0, 0.0), plan.profit, self._paid_until)
         elif plan.probe and wanted and not held:
             self._auction.set_aside(self._seat, now + PROBE_S)
@@ -92,7 +93,7 @@ class Bidder:
             due_at = self._paid_until
         if not held and not wanted:
             # It has no draft to lose. The longer it is left, the more it needs the ack that sets it drafting again.
-            self._auction.bid(self._seat, now, 1 - profit * market.turn_s, IDLE_GROWTH * profit + 0.01, due_at)
+            self._auction.bid(self._seat, now, 1 - profit * market.turn_s, IDLE_GROWTH * profit + TIE_BREAK, due_at)
             return
         if held > plan.useful:
             held = plan.useful

@@ -9,7 +9,7 @@ from draftcell.control.policy import LONGEST_WAIT_S
 
 PRICE_MEMORY_S = 1.0
 SUPPLY_MEMORY_S = 0.8
-LARGEST_RISE = 1.5
+LARGEST_RISE = 1.5  # what a batch of overdue phones counts for, above the price
 DEAREST_SLOT = 20.0
 SMOOTHING = 0.3
 QUEUE_BEATS = 0.3  # a draft's mean wait for a batch
@@ -17,7 +17,9 @@ SLACK_S = 0.03  # between a draft's planned arrival and the last moment for its 
 SHORTEST_WAIT_S, WAIT_ROUNDS = 0.6, 2.5
 LEAST_TOKEN_PRICE = 0.004  # for the phone's battery, on a verifier that checks tokens for nothing
 PRECIOUS_FILLERS = 0.85  # the slot price below which fillers are too few
-TOLERABLE_IDLE, MESSAGE_GAIN, DEAREST_MESSAGE = 0.03, 2.0, 0.5
+TOLERABLE_IDLE = 0.03
+MESSAGE_GAIN = 2.0  # tokens for each second that the verifier idles
+DEAREST_MESSAGE = 0.5
 FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
 
 
@@ -55,7 +57,7 @@ class Market:
 
     @property
     def fillers_are_few(self) -> bool:
-        return self.slot_price < PRECIOUS_FILLERS
+        return self.slot_price < PRECIOUS_FILLERS and not self.lending
 
     @property
     def hurried(self) -> bool:

@@ -59,6 +59,7 @@ class Options:
         for drafting_s, airtime_s in zip(self._drafting_s, self._airtime_s, strict=True):
             best.append((np.sqrt(profit * airtime_s) - airtime_s) / (drafting_s + self._lost_s))
             least.append(airtime_s / np.maximum(time_s - drafting_s, 1e-6))
+        # Which of the two governs depends on whether the share uploads a piece as fast as the next is drafted.
         keeps_up = self._airtime_s[0] / self._drafting_s[1]
         shares = np.maximum(np.where(best[1] < keeps_up, best[1], np.maximum(best[0], keeps_up)), np.maximum(*least))
         shares = shares.clip(FLOOR, max(MOST_SHARES / len(self._phones), FLOOR))

@@ -14,9 +14,8 @@ from draftcell.protocol.phone import Order
 
 TOP_UP_BEATS = 1.0  # how long a phone goes on sending while it waits for a batch
 LEAST_GAP_S = 0.012  # between a phone's messages
-PROBE_ABOVE_PRICE = (
-    0.3  # where slots are cheaper, a phone that is too slow to be timed between turns is too slow to draft
-)
+# Where slots are cheaper, a phone that is too slow to be timed between its turns is too slow to draft.
+PROBE_ABOVE_PRICE = 0.3
 
 _order = lru_cache(maxsize=8192)(Order)
 

@@ -1,0 +1,23 @@
+# Lent slots: keeping a session on one verifier
+
+A real verifier must rebuild its cache for a session that moves. The stand-in charges nothing for that, so the bench would reward moving
+freely. `flow` takes a price off a phone's bid for any verifier but its last.
+
+The packed cell of `match-day`, in the simulator, against the ceiling of one verifier:
+
+| Price of a move, in tokens | Goodput | Turns that moved |
+| --- | --- | --- |
+| 0 | 1.85x | 60% |
+| 0.3 | 1.81x | 11% |
+| 0.6 | 1.79x | 3.8% |
+| 1.5 | 1.79x | 2.0% |
+
+I took 0.5: moves fall to about one turn in 22 for 2 to 3% of the goodput. The planner needed nothing else, since it already counts the slots
+that it gets. With 10 ms between stations the figure was 1.74x, and with 30 ms 1.56x.
+
+Twice the ceiling is out of reach with three lenders. They raise the supply to about 7,800 slots a second, at which a slot is worth one token,
+so each further slot adds only that one token. The drafts add about 6,500 more, and are limited by the phones' own time.
+
+**A wrong guess.** At 30 ms a lent turn takes twice as long, so I marked down the best drafters' bids for far verifiers by the profit of that
+time. Goodput fell from 1.56x to 1.44x, and to 1.40x at four times the weight. I did not find out why; a likely cause is that a good drafter then
+waits for a home batch for longer than the detour takes. It was three lines, and was not committed.

@@ -1,0 +1,41 @@
+# Making the rivals as good as they can be
+
+A ratio over a weak baseline says nothing, so each rival was tuned. Figures are percent of the ceiling, from the toy cell
+(`tests/control/toycell.py` at 2ffe5b9) unless they say otherwise.
+
+## `fifo`
+
+| Length | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `rush-hour` | 31.6 | 51.8 | 65.9 | 75.9 | 83.2 | 88.3 | **90.9** | 79.0 |
+| `token-cost` | 57.4 | 75.9 | **80.4** | 79.6 | 76.4 | 72.5 | 68.3 | 61.5 |
+| `heavy-drafts` | **74.1** | 41.5 | 27.6 | 21.7 | 18.1 | 15.4 | 13.5 | 11.1 |
+| `fast-verifier` | 49.0 | **70.8** | 65.7 | 59.1 | 53.1 | 48.1 | 43.9 | 37.4 |
+
+On `rush-hour` it is the real rival: at length 6 the phones happen to draft just about as many batches as the verifier can run.
+
+## `cohorts`
+
+Its planner prices the verifier and the uplink over tables of lengths and windows, and tries five groupings.
+
+| Change | Effect |
+| --- | --- |
+| Round the plan towards too much work, not too little | `fast-verifier` from 32.7 to 64.6. A cohort with no drafts fills any gap, so the plan just short of full left the verifier idle. |
+| Top a batch up with phones that are not drafting | `heavy-drafts` from 79.6 to 86.5 (with the row above) |
+| Plan for 1, 1.15 or 1.4 times the verifier | `rush-hour` 76.7, 78.7, 74.1. Kept 1.15. |
+| Regroup for a gain of 1%, 3% or 10% | No difference |
+| The true agreements; no floor | No gain |
+| Close the window 10 ms early, or 20 ms late | 75.8 and 78.9, against 80.6 |
+| Serve late phones one by one | Needed on a slow verifier, where a regrouping gave a wait of 2.2 s, but took `heavy-drafts` from 86 to 75 in the simulator. Now done only when a round is slow. |
+
+I expected `cohorts` to beat `fifo` on `rush-hour`, and it is ten points behind. Ten cohorts either queue for the verifier or leave it idle, each
+waits for its weakest channel, and one surviving chain gains nothing while the other 63 start again.
+
+## `loose` and `lockstep`
+
+Their optimisers are checked against brute force, and the yardstick's figures for rounds come from the same code and agree with a separate
+implementation within 0.2%. On `heavy-drafts` the best round for `loose` has no drafts at all. It then beats its yardstick figure, which assumes
+that every round waits for the farthest phone.
+
+A round after a failover is shortened by the time that phones have already waited. That first used the longest wait, and two phones that kept
+claiming a long one cost a hundred others a third of their goodput. It now uses the 90th percentile.
