@@ -38,6 +38,7 @@ COMMANDS = {
         "simulate": "Run a scenario in virtual time.",
         "chaos": "Check the promises under seeded random faults.",
         "scale": "Show how costs grow with the number of cells.",
+        "study": "Sweep the policies over many cells, and write a report with plots.",
     },
 }
 

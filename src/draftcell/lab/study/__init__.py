@@ -1,0 +1,1 @@
+"""Sweeps in the simulator, and the report that answers five questions from them."""

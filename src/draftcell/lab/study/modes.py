@@ -1,0 +1,74 @@
+"""What lockstep recovers when it goes by cohorts, and which mode suits which cell."""
+
+import numpy as np
+from matplotlib.figure import Figure
+
+from draftcell.lab.scenario import Scenario
+from draftcell.lab.study.answers import Question, Table, across, goodput_row, ratio, shown
+from draftcell.lab.study.cells import HEAVY_DRAFTS, MODES, MODES_AND_CEILING, PACKED, RUSH_HOUR, vary
+from draftcell.lab.study.plots import COLOURS, LABELS, legend, panels
+from draftcell.lab.study.runs import Ceiling
+from draftcell.lab.study.sweep import Results
+
+CELLS = PACKED | {
+    "20 phones": vary(RUSH_HOUR, count=20),
+    "20 phones, 4 kB": vary(HEAVY_DRAFTS, count=20),
+    "150 phones": vary(RUSH_HOUR, count=150),
+    "1,000 phones": vary(RUSH_HOUR, count=1000),
+    "300 ms round trip": vary(RUSH_HOUR, round_trip_ms=300.0),
+}
+BAR = 0.8 / len(MODES)
+
+
+def plot(results: Results) -> Figure:
+    figure, (top, bottom) = panels(2, 1, 6.0)
+    places = np.arange(len(CELLS))
+    ceilings = np.array([results[cell, Ceiling()].goodput for cell in CELLS.values()])
+    for index, (name, arm) in enumerate(MODES.items()):
+        samples = [results[cell, arm] for cell in CELLS.values()]
+        at = places + BAR * (index - (len(MODES) - 1) / 2)
+        goodputs = 100 * np.array([sample.goodput for sample in samples]) / ceilings
+        bars = top.bar(at, goodputs, BAR, color=COLOURS[name], label=LABELS.get(name, name))
+        top.bar_label(bars, fmt="%.0f", fontsize=7)
+        bars = bottom.bar(at, [sample.slowest for sample in samples], BAR, color=COLOURS[name])
+        bottom.bar_label(bars, fmt="{:.2g}", fontsize=7)
+    top.set(ylabel="Goodput, % of the ceiling", ylim=(0, 105))
+    bottom.set(ylabel="Slowest 5% of phones, tokens/s")
+    for axes in (top, bottom):
+        axes.set_xticks(places, list(CELLS))
+        axes.grid(False, axis="x")
+    legend(figure, top)
+    return figure
+
+
+def tables(results: Results) -> list[Table]:
+    def recovered(cell: Scenario) -> str:
+        lockstep, cohorts, flow = (results[cell, MODES[name]].goodput for name in ("lockstep", "cohorts", "flow"))
+        return shown(ratio(cohorts - lockstep, flow - lockstep), ".0%")
+
+    def tails(cell: Scenario) -> list[str]:
+        samples = (results[cell, arm] for arm in MODES.values())
+        return [f"{sample.slowest:.1f}; {sample.longest_wait_s:.1f} s" for sample in samples]
+
+    return [
+        Table(
+            "Goodput, and how much of the way from lockstep to flow cohorts goes",
+            ["", *MODES_AND_CEILING, "recovered"],
+            [[name, *goodput_row(results, cell, MODES_AND_CEILING), recovered(cell)] for name, cell in CELLS.items()],
+        ),
+        Table(
+            "Tokens/s for the slowest 5% of phones; the longest wait in any run",
+            ["", *MODES],
+            [[name, *tails(cell)] for name, cell in CELLS.items()],
+        ),
+    ]
+
+
+QUESTION = Question(
+    "How much does lockstep recover in cohorts, and which mode suits which cell?",
+    "Cohorts keeps one length and a barrier for each group of similar phones, and the groups take turns at the "
+    "verifier. The cells after the first three are rush-hour with the change that is named.",
+    across(CELLS.values(), MODES_AND_CEILING),
+    plot,
+    tables,
+)

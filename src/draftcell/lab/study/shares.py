@@ -1,0 +1,76 @@
+"""Who gets the uplink: the two findings of Multi-SPIN, tested against the shares that the shaper applied."""
+
+from math import nan
+
+import numpy as np
+from matplotlib.figure import Figure
+from scipy.stats import spearmanr
+
+from draftcell.control.crowd import Floats
+from draftcell.lab.scenario import draw_phones
+from draftcell.lab.study.answers import Question, Table, across, goodput_text, ratio, shown
+from draftcell.lab.study.cells import HEAVY_DRAFTS, MODES, RUSH_HOUR, policy, vary
+from draftcell.lab.study.plots import COLOURS, panels
+from draftcell.lab.study.sweep import Results, Sample
+
+CELLS = {
+    "20 phones, 4 kB": vary(HEAVY_DRAFTS, count=20),
+    "600 phones, 4 kB": HEAVY_DRAFTS,
+    "600 phones, ids": RUSH_HOUR,
+}
+PLANNED = {name: MODES[name] for name in ("lockstep", "loose", "flow")}
+EQUAL = {name: policy(arm.control.policy, equal_shares=True) for name, arm in PLANNED.items()}
+TRAITS = {"channel": "Channel", "draft_tokens_s": "Drafting speed", "agreement": "Agreement"}
+PLOTTED = ("lockstep", "channel"), ("lockstep", "draft_tokens_s"), ("loose", "agreement"), ("loose", "channel")
+
+
+def trait(sample: Sample, name: str) -> Floats:
+    """The true value for each phone of each run."""
+    return np.array([getattr(phone, name) for scenario in sample.scenarios for phone in draw_phones(scenario)])
+
+
+def shares(sample: Sample) -> Floats:
+    """As multiples of an equal share."""
+    return np.concatenate([np.array(run.shares) * len(run.shares) for run in sample.runs])
+
+
+def correlation(sample: Sample, name: str) -> float:
+    return float(spearmanr(trait(sample, name), shares(sample)).statistic) if np.ptp(shares(sample)) else nan
+
+
+def plot(results: Results) -> Figure:
+    figure, every = panels(len(CELLS), len(PLOTTED), 7.5)
+    places = [(title, cell, mode, name) for title, cell in CELLS.items() for mode, name in PLOTTED]
+    for axes, (title, cell, mode, name) in zip(every, places, strict=True):
+        sample = results[cell, PLANNED[mode]]
+        values = trait(sample, name)
+        axes.scatter(values, shares(sample), s=2 + 700 / (len(values) + 10), color=COLOURS[mode], linewidths=0)
+        axes.axhline(1, color="black", linewidth=0.6)
+        axes.set_title(f"{mode}: rank correlation {shown(correlation(sample, name), '+.2f')}", fontsize=9)
+        axes.set(xlabel=TRAITS[name], ylabel=title if (mode, name) == PLOTTED[0] else "")
+        axes.set_ylim(bottom=0)
+    figure.supylabel("Each phone's mean share, as a multiple of an equal one", fontsize="medium")
+    return figure
+
+
+def tables(results: Results) -> list[Table]:
+    rows = []
+    for title, cell in CELLS.items():
+        for mode, arm in PLANNED.items():
+            planned, equal = results[cell, arm], results[cell, EQUAL[mode]]
+            ranks = [shown(correlation(planned, name), "+.2f") for name in TRAITS]
+            gain = shown(ratio(planned.goodput, equal.goodput) - 1, "+.0%")
+            rows.append([title, mode, *ranks, goodput_text(planned, arm), goodput_text(equal, arm), gain])
+    caption = "The rank correlation of a phone's share with its true parameters, and what planning shares gains"
+    return [Table(caption, ["", "mode", *TRAITS.values(), "Goodput", "With equal shares", "Gain"], rows)]
+
+
+QUESTION = Question(
+    "Do the paper's two findings hold here?",
+    "Multi-SPIN finds that with one length the best shares favour weak phones, and that with a length for each "
+    "phone they favour those that agree more. Each dot is one phone of one run. The controller sees only its own "
+    "estimates; the plots use the true parameters.",
+    across(CELLS.values(), PLANNED) + across(CELLS.values(), EQUAL),
+    plot,
+    tables,
+)

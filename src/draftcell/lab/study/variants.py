@@ -1,0 +1,47 @@
+"""Naive rounds with one cure at a time. They exist only to be measured, and no server can be set to use them."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from draftcell.control.crowd import Ints
+from draftcell.control.policy import Policy
+from draftcell.control.rounds import NAIVE_LENGTH, Loose, Naive, Planned
+from draftcell.control.windows import Plan, Round, _shortest_window
+from draftcell.protocol.limits import SEAT_KEPT_S
+
+DEADLINES_S = np.geomspace(0.05, SEAT_KEPT_S, 80)
+
+
+class Patient(Planned):
+    """Waits for every draft that it ordered, as naive rounds do."""
+
+    def _plan(self, now: float, seats: Ints, problem: Round) -> Plan:
+        return replace(super()._plan(now, seats, problem), window_s=SEAT_KEPT_S)
+
+
+class WithShares(Patient):
+    """The naive length, with the shares that make all uploads finish together."""
+
+    def _solve(self, problem: Round) -> Plan:
+        return _shortest_window(replace(problem, longest_s=SEAT_KEPT_S), np.full(len(problem.crowd), NAIVE_LENGTH))
+
+
+class WithLengths(Patient, Loose):
+    """Each phone's own length, and its own share too unless shares are set to be equal."""
+
+
+class WithDeadline(Naive):
+    """Orders the naive length from everyone, but waits only as long as is best for goodput."""
+
+    def _plan(self, now: float, seats: Ints, problem: Round) -> Plan:
+        plan = super()._plan(now, seats, problem)
+
+        def goodput(window_s: float) -> float:
+            in_time = problem.needed(plan.lengths, window_s) <= plan.shares
+            return problem.goodput(Plan(window_s, plan.lengths * in_time, plan.shares))
+
+        return replace(plan, window_s=max(DEADLINES_S.tolist(), key=goodput))
+
+
+VARIANTS: dict[str, type[Policy]] = {"shares": WithShares, "lengths": WithLengths, "deadline": WithDeadline}
