@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from matplotlib.artist import Artist
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
@@ -50,10 +51,15 @@ def curves(axes: Axes, steps: Sequence[float], lines: Mapping[str, Sequence[Samp
     axes.yaxis.set_major_formatter("{x:,.0f}")
 
 
-def legend(figure: Figure, axes: Axes, hollow: bool = False) -> None:
-    """One legend above all panels, of what this one shows."""
+def key(axes: Axes, hollow: bool) -> tuple[list[Artist], list[str]]:
     handles, labels = axes.get_legend_handles_labels()
     if hollow:
         handles.append(Line2D([], [], color="black", marker="o", markerfacecolor="white", linestyle=""))
-        labels.append("broke a promise or refused a phone")
+        labels.append("broke a promise or refused")
+    return handles, labels
+
+
+def legend(figure: Figure, axes: Axes, hollow: bool = False) -> None:
+    """One legend above all panels, of what this one shows."""
+    handles, labels = key(axes, hollow)
     figure.legend(handles, labels, loc="outside upper center", ncols=4 if hollow else len(labels), frameon=False)

@@ -1,6 +1,7 @@
 """Who gets the uplink: the two findings of Multi-SPIN, tested against the shares that the shaper applied."""
 
 from math import nan
+from statistics import fmean
 
 import numpy as np
 from matplotlib.figure import Figure
@@ -14,14 +15,15 @@ from draftcell.lab.study.plots import COLOURS, panels
 from draftcell.lab.study.sweep import Results, Sample
 
 CELLS = {
-    "20 phones, 4 kB": vary(HEAVY_DRAFTS, count=20),
-    "600 phones, 4 kB": HEAVY_DRAFTS,
+    "20 phones, 4 kB, 200 ms": vary(HEAVY_DRAFTS, count=20, fixed_ms=200.0),  # on a faster verifier, few would draft
     "600 phones, ids": RUSH_HOUR,
+    "600 phones, 250 B": vary(RUSH_HOUR, bytes_per_draft_token=250),
+    "600 phones, 4 kB": HEAVY_DRAFTS,
 }
 PLANNED = {name: MODES[name] for name in ("lockstep", "loose", "flow")}
 EQUAL = {name: policy(arm.control.policy, equal_shares=True) for name, arm in PLANNED.items()}
 TRAITS = {"channel": "Channel", "draft_tokens_s": "Drafting speed", "agreement": "Agreement"}
-PLOTTED = ("lockstep", "channel"), ("lockstep", "draft_tokens_s"), ("loose", "agreement"), ("loose", "channel")
+PLOTTED = ("lockstep", "channel"), ("lockstep", "draft_tokens_s"), ("loose", "agreement"), ("flow", "agreement")
 
 
 def trait(sample: Sample, name: str) -> Floats:
@@ -39,7 +41,7 @@ def correlation(sample: Sample, name: str) -> float:
 
 
 def plot(results: Results) -> Figure:
-    figure, every = panels(len(CELLS), len(PLOTTED), 7.5)
+    figure, every = panels(len(CELLS), len(PLOTTED), 8.4)
     places = [(title, cell, mode, name) for title, cell in CELLS.items() for mode, name in PLOTTED]
     for axes, (title, cell, mode, name) in zip(every, places, strict=True):
         sample = results[cell, PLANNED[mode]]
@@ -48,7 +50,9 @@ def plot(results: Results) -> Figure:
         axes.axhline(1, color="black", linewidth=0.6)
         axes.set_title(f"{mode}: rank correlation {shown(correlation(sample, name), '+.2f')}", fontsize=9)
         axes.set(xlabel=TRAITS[name], ylabel=title if (mode, name) == PLOTTED[0] else "")
-        axes.set_ylim(bottom=0)
+        axes.set_yscale("log", base=2)
+        axes.yaxis.set_major_formatter("{x:.3g}")
+        axes.update_datalim([(values[0], 0.5), (values[0], 2)])
     figure.supylabel("Each phone's mean share, as a multiple of an equal one", fontsize="medium")
     return figure
 
@@ -60,9 +64,12 @@ def tables(results: Results) -> list[Table]:
             planned, equal = results[cell, arm], results[cell, EQUAL[mode]]
             ranks = [shown(correlation(planned, name), "+.2f") for name in TRAITS]
             gain = shown(ratio(planned.goodput, equal.goodput) - 1, "+.0%")
-            rows.append([title, mode, *ranks, goodput_text(planned, arm), goodput_text(equal, arm), gain])
+            drafted = f"{fmean(run.drafted_per_sequence for run in planned.runs):.1f}"
+            rows.append([title, mode, drafted, *ranks, goodput_text(planned, arm), goodput_text(equal, arm), gain])
     caption = "The rank correlation of a phone's share with its true parameters, and what planning shares gains"
-    return [Table(caption, ["", "mode", *TRAITS.values(), "Goodput", "With equal shares", "Gain"], rows)]
+    return [
+        Table(caption, ["", "Mode", "Drafted a turn", *TRAITS.values(), "Goodput", "With equal shares", "Gain"], rows)
+    ]
 
 
 QUESTION = Question(

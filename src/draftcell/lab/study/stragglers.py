@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from draftcell.lab.scenario import Scenario, Spread
 from draftcell.lab.study.answers import Question, Table, across, goodput_row, goodput_text
 from draftcell.lab.study.cells import MODES, MODES_AND_CEILING, RUSH_HOUR, policy, vary
-from draftcell.lab.study.plots import COLOURS, curves, legend, panels
+from draftcell.lab.study.plots import COLOURS, curves, key, panels
 from draftcell.lab.study.runs import Arm, Ceiling
 from draftcell.lab.study.sweep import Results
 
@@ -23,7 +23,7 @@ def tail(median: float, slower: float) -> Spread:
 
 TAILS = {
     "Slow drafters": [vary(EVEN, draft_tokens_s=tail(MEDIAN_TOKENS_S, slower)) for slower in SLOWER],
-    f"Slow uplinks, {PAYLOAD_BYTES} B a token": [
+    "Slow uplinks": [
         vary(EVEN, channel=tail(MEDIAN_CHANNEL, slower), bytes_per_draft_token=PAYLOAD_BYTES) for slower in SLOWER
     ],
 }
@@ -54,8 +54,8 @@ def plot(results: Results) -> Figure:
         curves(axes, SLOWER, {name: [results[cell, arm] for cell in cells] for name, arm in LINES.items()})
         axes.set(title=title, xlabel="Times slower than the median, at p99")
     every[0].set_ylabel("Goodput, tokens/s")
-    every[2].remove()
-    legend(figure, every[0], hollow=True)
+    every[2].set_axis_off()
+    every[2].legend(*key(every[0], hollow=True), loc="center left", frameon=False)
     colours = [COLOURS[arm.control.policy] for arm in CURES.values()]
     for axes, (title, cell) in zip(every[3:], WORST.items(), strict=True):
         goodputs = [results[cell, arm].goodput for arm in CURES.values()]
@@ -85,7 +85,8 @@ QUESTION = Question(
     "What do slow phones cost naive rounds, and what brings it back?",
     "95% of the phones have rush-hour's median speed and channel. The slowest 1% draft, or upload, up to ten times "
     "more slowly, and the other 4% are between. Naive rounds order four tokens from everyone, on equal shares, and "
-    "wait for all. A row that starts with + adds that one cure alone.",
+    "wait for all. A row that starts with + adds that one cure alone. Where uplinks are slow, "
+    f"a drafted token carries {PAYLOAD_BYTES} bytes.",
     across((cell for cells in TAILS.values() for cell in cells), LINES) + across(WORST.values(), CURES),
     plot,
     tables,

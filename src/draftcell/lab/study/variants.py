@@ -6,7 +6,7 @@ import numpy as np
 
 from draftcell.control.crowd import Ints
 from draftcell.control.policy import Policy
-from draftcell.control.rounds import NAIVE_LENGTH, Loose, Naive, Planned
+from draftcell.control.rounds import LONGEST_ROUND_S, NAIVE_LENGTH, Loose, Naive, Planned
 from draftcell.control.windows import Plan, Round, _shortest_window
 from draftcell.protocol.limits import SEAT_KEPT_S
 
@@ -17,6 +17,8 @@ class Patient(Planned):
     """Waits for every draft that it ordered, as naive rounds do."""
 
     def _plan(self, now: float, seats: Ints, problem: Round) -> Plan:
+        # Its own long waits must not be taken for a failover, after which a round is cut short.
+        problem = replace(problem, longest_s=LONGEST_ROUND_S)
         return replace(super()._plan(now, seats, problem), window_s=SEAT_KEPT_S)
 
 
