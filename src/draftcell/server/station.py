@@ -58,7 +58,7 @@ class Station:
         """Fill a batch. Behind a running one it is queued only if it fills without that one's sessions."""
         room = self._verifier.max_batch
         ready = [(desk, count) for desk in self.desks if (count := desk.ready(now))]
-        if self.batches and not ready:
+        if self.batches and sum(count for _, count in ready) < room:
             return
         shares: list[tuple[Desk, list[Turn]]] = []
         # Cells that share the verifier get turns in proportion to their sessions.
