@@ -64,7 +64,9 @@ class Lender:
         self._offers += 1
         (server, cell), borrower = list(self._borrowers.items())[self._offers % len(self._borrowers)]
         batch_s = cost.predict(own + slots, min(drafted, 2 * slots))
-        when = now
+        when = planned_at - borrower.round_trip_s - MARGIN_S
+        if when < now:
+            when = now + (when - now) % batch_s if planned_at > now else now
         within_s = borrower.round_trip_s + 2 * batch_s
         self._clock.call_at(when, partial(self._send_offer, server, cell, slots, drafted, within_s))
 
