@@ -1,0 +1,43 @@
+# Who takes over, and when
+
+## The problem
+
+A cell must resume within 1.5 s of a crash and 2.5 s of silence, and a wrong guess must cost only time. Agreement is borrowed: one record
+for each cell, changed by compare-and-swap. What was left to decide is who tries, and on what evidence.
+
+## Decisions
+
+**Lateness is relative.** A standby is unlisted when it is 0.3 s behind another that is confirming, and never because 0.3 s have passed.
+By the clock, a primary that was paused or cut off would evict the healthy side when it woke. Silence is counted in ticks of the server's
+own loop for the same reason.
+
+**A handover is a request.** The primary asks a standby to claim the next epoch, and serves until it has. Stepping down first would leave
+the cell with nobody whenever the request is lost or the record store is down. One mechanism then covers a hung verifier, a stalled disk,
+a drain and the return home.
+
+**A primary that hears nobody says so.** In a one-way partition its heartbeats still arrive, and they would keep the standbys content for
+ever. Its writes carry a `deaf` flag, which the standbys count as silence.
+
+**A live primary rewrites a lost record.** The starting design stops the cell for an operator. But a primary whose listed standbys are all
+confirming it knows that no later epoch exists, so it can write the record again, and losing etcd's data costs nothing. Our first
+version asked for only one confirming standby; [the simulator](simulator-bugs.md) showed that it must be all.
+
+**A quiet link is poked.** A machine that loses power closes nothing, and once it is back it resets a link only when it is sent something.
+A standby sent nothing while its primary was silent, so it waited out the 0.8 s. It now sends one byte after 0.2 s. On separate machines,
+the slowest resume after the primary's power loss was 1.41 and 1.56 s before, and 1.03 and 1.07 s after. The second run had larger machines
+too; in the logs, the takeover came about 0.35 s sooner.
+
+## Planned handovers were the hard part
+
+They earn no extra time, and we expected them to be free. They broke the 2 s in four ways:
+
+| Seen by | What happened | Change |
+| --- | --- | --- |
+| `hard-faults` | The cell went home while phones were still reconnecting after a shaper's restart. Three waited 2.5 to 3.3 s. | Wait for 3 s with no crowd arriving, and until the successor has every phone's spare link (9bcf2ec) |
+| The independent check | A phone that `flow` had left for 1.3 s then had 0.7 s to find the new primary. Waits reached 2.3 s. | Serve everyone once, oldest first, just before asking (9002b04) |
+| The independent check | With the shaper down, the new primary held every resume for 1 s to see its share applied. | 0.3 s for a phone that is expected back (44fa82c). No wait at all (9002b04) admitted three phones before they had a share. |
+| 40 machines | Two phones waited 2.03 and 2.06 s in 37 drains. | The same sweep |
+
+Waiting for every spare link cannot be absolute, since a client need not keep any. A fixed patience of 20 s made a drain take 19 s, so the
+primary now goes on when no further phone has linked up for 3 s. A phone with no spare link can still pass 2 s in a planned handover: the
+worst seen was 4.85 s, with TLS. We narrowed the promise there to 5 s, because no server can shorten that phone's handshake.
