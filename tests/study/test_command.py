@@ -19,7 +19,7 @@ def in_process(monkeypatch):
     monkeypatch.setattr(command, "interruptible", lambda: None)
 
 
-def made_up(broken):
+def made_up(**broken):
     def measure(scenario, arm):
         if isinstance(arm, Ceiling):
             return Run(goodput_tokens_s=None if arm.floor_tokens_s == 5 else 9000)
@@ -27,7 +27,7 @@ def made_up(broken):
         return Run(
             goodput_tokens_s=5000 - 100 * control.floor_tokens_s - abs(control.draft_length - 6),
             draft_length=control.draft_length,
-            broken=broken if control.policy in ("fifo", "flow") else [],
+            broken=broken.get(control.policy, []),
             shares=[1 / (phone + 2) for phone in range(count)],
         )
 
@@ -35,21 +35,23 @@ def made_up(broken):
 
 
 def test_the_report_answers_every_question_and_loads_nothing(tmp_path, monkeypatch):
-    monkeypatch.setattr(cache, "measure", made_up(["fair"]))
+    monkeypatch.setattr(cache, "measure", made_up(fifo=["fair"]))
     command.study(quick=True, out=tmp_path, jobs=1)
     page = (tmp_path / "report.html").read_text()
     pictures = re.findall(r'src="data:image/png;base64,([^"]+)"', page)
     assert list(map(b64decode, pictures)) == [(tmp_path / f"{name}.png").read_bytes() for name in QUESTIONS]
     assert not re.search(r'(src|href)="(?!data:|#)', page)
     assert "<td>4,800* (6)</td>" in page  # fifo's best length, with its broken promise
-    assert "<td>5</td><td>4,498*</td><td>10.0%</td><td>0.00</td><td>none</td>" in page
+    assert "<td>5</td><td>4,498</td><td>10.0%</td><td>0.00</td><td>none</td>" in page
     assert "1/64 of what the labels say" in page
 
 
-def test_a_wrong_token_fails_the_study(tmp_path, monkeypatch):
-    monkeypatch.setattr(cache, "measure", made_up(["exact", "fair"]))
-    with pytest.raises(SystemExit, match=r"these promises: exact$"):
-        command.study("floor", quick=True, out=tmp_path, jobs=1)
+def test_a_broken_promise_fails_the_study_unless_it_is_a_baselines_wait(tmp_path, monkeypatch):
+    monkeypatch.setattr(cache, "measure", made_up(fifo=["exact", "fair"], flow=["fair"]))
+    said = "draftcell: fifo broke the promise exact in 8 of its runs; flow broke the promise fair in 8 of its runs. "
+    with pytest.raises(SystemExit, match=said):
+        command.study("modes", quick=True, out=tmp_path, jobs=1)
+    assert (tmp_path / "report.html").exists()
 
 
 def test_a_second_study_makes_only_the_missing_runs_and_gives_the_same_report(tmp_path):

@@ -15,7 +15,7 @@ from draftcell.lab.processes import interruptible
 from draftcell.lab.sim.world import ViolationError
 from draftcell.lab.study.cache import Cache
 from draftcell.lab.study.cells import FULL, QUICK
-from draftcell.lab.study.sweep import sweep
+from draftcell.lab.study.sweep import breaches, sweep
 
 T = TypeVar("T")
 LOGGED_STEPS = 20
@@ -25,7 +25,7 @@ def study(*questions: str, quick: bool = False, out: Path = Path("study"), jobs:
     """Sweep the policies over many cells in the simulator, and write one HTML report with plots.
 
     All of it takes about four core-hours. Each run is kept, so the same command carries on after an interruption.
-    Exits with 1 if any run gave a wrong token or lost one.
+    Exits with 1 if any run broke a promise, other than a baseline by its waits.
 
     Examples: `draftcell study --quick`, `draftcell study floor shares --out results`
 
@@ -65,9 +65,8 @@ def study(*questions: str, quick: bool = False, out: Path = Path("study"), jobs:
     except KeyboardInterrupt:
         print("Stopped. The finished runs are kept, and the same command carries on from them.", file=sys.stderr)
         raise
-    # Baselines and starved uplinks are expected to miss the 2 s, and the report marks those. Nothing else may break.
-    if broken := {name for sample in results.values() for run in sample.runs for name in run.broken} - {"fair"}:
-        sys.exit(f"draftcell: some runs broke these promises: {', '.join(sorted(broken))}")
+    if broken := breaches(results):
+        sys.exit(f"draftcell: {'; '.join(broken)}. The report marks where.")
 
 
 def _progress(steps: Iterator[T], total: int) -> Iterator[T]:

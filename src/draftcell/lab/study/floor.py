@@ -27,10 +27,11 @@ def plot(results: Results) -> Figure:
         top.set(title=title)
         top.sharey(every[0])
         bottom.plot(FLOORS, [results[cell, arm].slowest for arm in FLOWS], "o-", color=COLOURS["flow"])
-        bottom.plot(FLOORS, FLOORS, ":", color="black")
+        bottom.plot(FLOORS, FLOORS, ":", color="black", label="the floor")
         bottom.set(xlabel="Floor, tokens/s")
     every[0].set_ylabel("Goodput lost, %")
     every[len(PACKED)].set_ylabel("Slowest 5% of phones, tokens/s")
+    every[len(PACKED)].legend(frameon=False)
     legend(figure, every[0])
     return figure
 

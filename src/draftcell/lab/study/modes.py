@@ -5,16 +5,16 @@ from matplotlib.figure import Figure
 
 from draftcell.lab.scenario import Scenario
 from draftcell.lab.study.answers import Question, Table, across, goodput_row, ratio, shown
-from draftcell.lab.study.cells import HEAVY_DRAFTS, MODES, MODES_AND_CEILING, PACKED, RUSH_HOUR, vary
+from draftcell.lab.study.cells import MODES, MODES_AND_CEILING, PACKED, RUSH_HOUR, vary
 from draftcell.lab.study.plots import COLOURS, LABELS, legend, panels
 from draftcell.lab.study.runs import Ceiling
 from draftcell.lab.study.sweep import Results
 
 CELLS = PACKED | {
     "20 phones": vary(RUSH_HOUR, count=20),
-    "20 phones, 4 kB": vary(HEAVY_DRAFTS, count=20),
     "150 phones": vary(RUSH_HOUR, count=150),
     "1,000 phones": vary(RUSH_HOUR, count=1000),
+    "1 kB a token": vary(RUSH_HOUR, bytes_per_draft_token=1000),
     "300 ms round trip": vary(RUSH_HOUR, round_trip_ms=300.0),
 }
 BAR = 0.8 / len(MODES)
@@ -31,9 +31,11 @@ def plot(results: Results) -> Figure:
         bars = top.bar(at, goodputs, BAR, color=COLOURS[name], label=LABELS.get(name, name))
         top.bar_label(bars, fmt="%.0f", fontsize=7)
         bars = bottom.bar(at, [sample.slowest for sample in samples], BAR, color=COLOURS[name])
-        bottom.bar_label(bars, fmt="{:.2g}", fontsize=7)
+        bottom.bar_label(bars, fmt=lambda rate: f"{rate:.{int(rate < 10)}f}", fontsize=7)
     top.set(ylabel="Goodput, % of the ceiling", ylim=(0, 105))
     bottom.set(ylabel="Slowest 5% of phones, tokens/s")
+    bottom.set_yscale("symlog", linthresh=1, linscale=0.3)
+    bottom.yaxis.set_major_formatter("{x:g}")
     for axes in (top, bottom):
         axes.set_xticks(places, list(CELLS))
         axes.grid(False, axis="x")

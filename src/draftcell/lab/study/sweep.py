@@ -1,6 +1,7 @@
 """Runs every cell under every arm that the questions ask for, on all cores."""
 
 import signal
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cache, partial
@@ -10,6 +11,7 @@ from statistics import fmean
 
 from msgspec.structs import replace
 
+from draftcell.lab.checker import BASELINES
 from draftcell.lab.scenario import Scenario
 from draftcell.lab.study.cache import Cache
 from draftcell.lab.study.cells import Effort
@@ -56,6 +58,20 @@ def sweep(jobs: Iterable[Job], effort: Effort, runs: Cache, processes: int) -> I
     """The slowest jobs start first, so that no core is left with one at the end."""
     with Pool(processes, _leave_signals_to_parent) as pool:
         yield from pool.imap_unordered(partial(_sample, effort, runs), sorted(jobs, key=_work, reverse=True))
+
+
+def breaches(results: Results) -> list[str]:
+    """The broken promises. A baseline may starve its phones, but may do nothing worse."""
+    counts = Counter(
+        (arm.control.policy, promise)
+        for (_, arm), sample in results.items()
+        for run in sample.runs
+        for promise in run.broken
+        if isinstance(arm, Arm) and (promise != "fair" or arm.control.policy not in BASELINES)
+    )
+    return [
+        f"{name} broke the promise {promise} in {runs} of its runs" for (name, promise), runs in sorted(counts.items())
+    ]
 
 
 def climb(goodput: Callable[[int], float], start: int) -> int:
