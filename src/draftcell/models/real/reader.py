@@ -33,8 +33,7 @@ class Reader:
         return time.monotonic() < self._fresh_until
 
     def refresh(self) -> None:
-        if not self.fresh:
-            self.read_chunk(self._trial(CHUNK_TOKENS))
+        self.read_chunk(self._trial(CHUNK_TOKENS))
 
     def saw_pass(self, tokens: int, took_s: float) -> None:
         """A chunk is no slower than this. It corrects a new primary, which may have timed none since it started."""

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from concurrent.futures import Future
 from functools import lru_cache, partial
 
 from draftcell.models.base import Job, Verified
@@ -36,6 +37,7 @@ class RealVerifier:
             f"weights {model.digest[:12]}, tokenizer {model.text.digest[:12]}, ends {sorted(model.end_tokens)}, "
             f"context {self._context_tokens}, threads {model.threads}, arithmetic {self._reader.arithmetic[:12]}"
         )
+        self._timing: Future[None] | None = None
         self._warned = False
 
     def objection(self, request: Request) -> str:
@@ -49,11 +51,13 @@ class RealVerifier:
     def reserve(self, session: bytes, request: Request) -> bool:
         if session in self._backlog:
             return True
+        if self._timing is not None and not self._timing.done():
+            return False  # it would wait behind the timing
         (prompt, longest), now, tokens_s = self._claim(request), self._clock.time(), self._reader.tokens_s
         if not self._backlog.fits(prompt, longest, tokens_s, now):
             # Short prompts hold no whole chunk to time, so a refusal may rest on an old speed.
-            if self._backlog.calm(now):
-                self._model.thread.submit(self._reader.refresh)
+            if not self._reader.fresh and self._backlog.calm(now):
+                self._timing = self._model.thread.submit(self._reader.refresh)
             return False
         self._backlog.add(session, prompt, longest, now)
         if longest > REBUILD_S * tokens_s and self._reader.fresh and not self._warned:

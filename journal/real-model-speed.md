@@ -1,0 +1,77 @@
+# A real verifier's speed, and what it may admit
+
+All figures are for SmolLM2-360M in fp32 on 4 cores of a busy 32-core virtual machine. The same pass took from 94 to 187 ms
+at different times, so only large differences mean anything.
+
+## The profile
+
+One token took 94 ms, of which 64 were in the linear layers, fetching weights at about 20 GB/s. For 16 sessions it was 178 ms,
+with 28 in attention. So the options were about the linear layers. Milliseconds for all 32 blocks' matrices, on 4 threads:
+
+| Rows | 1 | 4 | 16 | 64 | |
+| --- | --- | --- | --- | --- | --- |
+| Torch's plain linear | 51 | 88 | 115 | 186 | |
+| Weights laid out for oneDNN | 59 | 68 | 81 | 159 | kept |
+| The same, with neighbouring matrices fused | 67 | 69 | 96 | 193 | no gain |
+| The same, on huge pages | 61 | 65 | 86 | 166 | no gain |
+| fp16 weights, fp32 sums | 43 | 56 | 89 | 183 | rounds small weights, so it is another model |
+| bf16 | 28 | 29 | 31 | 47 | not exact; the drafter uses it |
+
+These were throwaway timings of bare matrices. I expected the worst gap to be here. It was not: it appeared only on a whole cell.
+
+## The worst gap: threads that spin
+
+Three servers on the same 4 cores were not ready after 90 s. Torch's threads spin while they wait for each other, and one that
+has lost its core keeps the rest spinning. `benchmarks/model_passes.py --quick`, in ms for one token:
+
+| `GOMP_SPINCOUNT` | Alone | Two processes on the same cores |
+| --- | --- | --- |
+| 300,000 (the usual) | 97 to 162 | 2,070 |
+| 40,000 | 105 to 162 | 490 |
+| **10,000** | 123 to 187 | 310 |
+| No spinning | 150 to 177 | 250 |
+
+10,000 may cost a fifth on cores of its own. In return a laptop can run a cell and a drafter at all.
+
+The model has its own thread, and torch releases the interpreter's lock, so the event loop stays free. In runs without pauses
+the slowest answer to a status call was 49 ms, against the 800 ms of silence that replaces a primary. One run with pauses had a call
+time out at 500 ms, probably because the pause fell on it.
+
+## Admission
+
+Reading is the scarce thing. A new primary must read every live session within the 5 s, so seats are counted in tokens, at each
+session's greatest possible length. Counting present lengths would seat more, and break the promise once replies had grown.
+Standbys that keep warm caches would lift the limit, but in a fleet their verifiers have cells of their own. Sharing the chunks
+of a common system prompt would help long prompts most. Neither was built.
+
+What went wrong on the way, each seen with `benchmarks/model_goodput.py`:
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| 43-token prompts were bad requests, for good | The speed was timed while three servers started, at 32 tokens/s. Short prompts hold no whole chunk, so it was never timed again. | A refusal times a chunk. A speed from the start rejects nothing. |
+| A first token after 2.56 s | The median of recent timings was too hopeful, and others' turns between chunks were not counted. | Admit by the slowest timing, and allow 1 s of prompts beside other sessions. |
+| Waits of 2.17 s and 2.05 s | A trace of a like wait showed a timing just ahead of new prompts. | Time only in a calm, and admit nobody meanwhile. Overdue sessions go before reading. |
+| A resume after 4.79 s | Probably the standby's speed from its start, which lets it read only one session a batch. | Any pass can raise a stale speed, and the rebuild gets 2.5 s instead of 3. |
+
+Chunks were 64 tokens until f24c4d3. In one run, chunks of 64, 128 and 256 read 177, 260 and 295 tokens a second. One of 256 holds
+everyone up for 0.9 s, so 128 was kept.
+
+Batches that read are left out of the cost that the controller learns, since their size does not show their time.
+
+## Still open
+
+After all these changes, with a load average of up to 40 on the 32 cores, there were three misses: a wait of 2.33 s with no fault, a
+resume of 5.13 s, and a wait of 4.07 s between pauses. None was traced. The last may be the cell going home, since that run had five
+changes of primary for three pauses. The shorter rebuild budget did not visibly help: 4.79 s before it, and 5.13 s after. The next
+step is to repeat the runs on idle cores with the batch history on.
+
+The noise shows in goodput too. At 5d170ff, with the 3 s budget, 32 phones with short prompts got 27.9 tokens/s under `flow` and 15.7
+under `verifier-only`, and with long prompts 6.7 and 6.8. The final code gave 14.2 and 13.1, and 8.5 and 7.0. One phone gained
+1.5 to 1.8 times both then and later.
+
+## What admission cannot do
+
+By mistake I once ran two busy cells on the same 4 cores. Replies stayed exact, but waits reached 6.5 s. With pauses of the primary
+on top, the cell changed servers 14 times in a minute, and one resume took 26 s. An overdue batch counts as a hang, and a failover
+to a server on the same cores only adds reading. Admission can follow a slow verifier, but not one that slows severalfold
+under the sessions that it has.
