@@ -39,7 +39,9 @@ def main(run, picture):
     stayers = np.flatnonzero(np.isfinite(shares[t > 10]).mean(axis=0) > 0.97)
     stayers = stayers[np.nanmean(shares[:, stayers], axis=0).argsort()]
     figure, (top, middle, bottom) = plt.subplots(3, sharex=True, figsize=(8, 6.5), height_ratios=[3, 1, 1])
-    top.plot(t, shares[:, stayers[np.linspace(0, len(stayers) - 1, SHOWN).astype(int)]], linewidth=1)
+    shown = shares[:, stayers[np.linspace(0, len(stayers) - 1, SHOWN).astype(int)]]
+    top.plot(t, shown, linewidth=1)
+    top.set_ylim(0, 1.15 * np.nanmax(shown[t > 10]))
     top.set(ylabel="share of the uplink, %", title=f"{SHOWN} phones, from the smallest mean share to the largest")
     middle.plot(t, np.isfinite(shares).sum(axis=1))
     middle.set(ylabel="seats", ylim=0)

@@ -32,9 +32,14 @@ class Rounds(Policy):
         self._awaited: set[int] = set()
         self._lengths = np.zeros(MAX_SEATS, dtype=np.int64)
         self._deadline = -np.inf
+        self._next_window_s: float | None = None
         self._verifying_since: float | None = None
         self._predicted_s = 0.0
         self._stretch = 1.0  # verifying takes longer than predicted on a shared verifier, and less with lenders
+
+    def seat(self, seat: int, phone: str, now: float) -> None:
+        super().seat(seat, phone, now)
+        self._lengths[seat] = 0
 
     def stop(self, seat: int, now: float) -> None:
         super().stop(seat, now)
@@ -50,18 +55,21 @@ class Rounds(Policy):
         return 0 if self._drafting(now) else int(np.count_nonzero(self._owed & self.waiting))
 
     def orders(self, now: float) -> list[tuple[int, Order]]:
+        # The next round is planned while the last batch of this one runs.
+        if self._next_window_s is None and self.active.any() and not (self._owed & self.waiting).any():
+            seats = self._refresh(now)
+            plan = self._plan(now, seats, self._problem(now, seats))
+            self._lengths[seats], self._next_window_s = plan.lengths, plan.window_s
         if self._owed.any():
             return []
         if self._verifying_since is not None:
             self._stretch = (self._stretch + (now - self._verifying_since) / self._predicted_s) / 2
             self._verifying_since = None
-        if not self.active.any():
+        window_s, self._next_window_s = self._next_window_s, None
+        if window_s is None or not self.active.any():
             return []
-        seats = self._refresh(now)
-        plan = self._plan(now, seats, self._problem(now, seats))
-        self._lengths[seats] = plan.lengths
         self._owed[:] = self.active
-        self._deadline = now + plan.window_s + GRACE_S
+        self._deadline = now + window_s + GRACE_S
         members = np.flatnonzero(self.active)
         self._predicted_s = self._verify_s(len(members)) + self.cost.per_token_s * int(self._lengths[members].sum())
         # The orders that have furthest to go leave first.
