@@ -1,0 +1,54 @@
+# The simulator
+
+## The problem
+
+The failover rules had been tried only in small models, with atomic messages and one session. The real code has a catch-up of six
+message kinds, a log that folds, expiry, handovers and phones that redial. Real runs take a minute each and never repeat.
+
+## Choices
+
+**Run the real core behind its ports.** The core takes a clock, a network, a disk and a record store, and nothing else. The other
+options were a model of the protocol, and asyncio on a virtual-time loop. Neither was built. A model would have missed most of
+[the bugs found](simulator-bugs.md), which lay in details such as where a clock starts and which buffer is dropped at a role change.
+
+**Check the disks, and not only the history.** The history shows a lost token only if the one copy that had it is then destroyed too.
+The watch decodes every synced entry and every message to a phone, and fails as soon as a listed process lacks something shown.
+Three of the bugs were found that way, before any phone could have noticed.
+
+**Small fleets, few kinds of fault in each.** A seed has up to 22 phones and takes about half a second. Each storm picks 2 to 9
+kinds, and 40% of strikes wait for the record to change and land just after it. This was chosen by reasoning; a uniform mix was not
+measured. Half of the storms shrink the catch-up chunk and the fold limits, since a dozen phones never reach the real ones.
+
+**Keep finds as scripts.** A seed is a path through one random stream, so any change to the code or the faults sends it elsewhere.
+The seeds that failed still run in the tests, but the protection comes from `tests/sim/test_found.py`. Those scripts were run against
+the replication code of ceb75ad. Two of them passed there at first, and were rewritten until they failed. The case of a lost `Compare` passes there too.
+
+**Computing takes no time.** Charging CPU time would tie the results to the host. The price is that the simulator flatters a cell
+whose primary is short of CPU, as on `fast-verifier`.
+
+## What went wrong in the simulator itself
+
+The first 500 seeds had 32 failures. Most came from the network model: a dial or a message to a host without power vanished, where TCP
+would try again and be reset. With retries that back off, and the drain fixes, 3 seeds in 1,000 failed. The same change made cuts
+harsher, since a healed path used to deliver within 0.2 s however long it had been down.
+
+Four other false alarms were corrected:
+
+- A phone that a storm kept away for the whole retention time is rightly told that its session has expired. That error is now allowed
+  after an absence of the retention time less 3 s, and its wait is still judged.
+- When every rider moved out of a cell, the checker complained that the cell had served nobody. Each cell's first rider now stays.
+- A drain that no two other servers could take over ran to its deadline, and then acted as a crash long after the storm. The operator now
+  undoes such a drain.
+- A jump of the primary's clock ends the cell's current second early. The check on the cell's clock allows 1.1 s for each jump.
+
+## What the reserve costs
+
+Streaming to one reserve (4ccba17) took each server from 148 to 223 messages a second and from 9 to 13 links, at 40 and at 400 cells.
+The loss of one server now takes 8 record writes, where it took 10.
+
+## Planted bugs that stayed hidden
+
+The expectation was that a standby with no epoch check would be caught at once. It never was. A deposed primary awaits its own successor,
+which declines it, so the standbys' fence is a second line of defence. The same went for a recovery that does not wait for every
+disk (0 of 60 seeds), since it must still catch one standby up, and that merge works both ways. Looking for faults that would expose these
+added two to the storms: a split of the fleet in two, and a power cut together with a loss of state.
