@@ -27,6 +27,18 @@ One machine cannot drop unsynced writes, so `power_cut` there is only a kill of 
   servers' doing could not be told. The summary now says when the phones or the shaper were short of CPU.
 - **Going home too soon.** After a shaper restart, the cell went back to its home server while phones were still reconnecting.
   Three of 800 had no link to the home yet, and waited up to 3.3 s.
+- **A power cut with TLS took 5.8 s in one run**, and 3.3 s in the one before. The servers needed 2.2 s to start, and the primary
+  then took only 250 handshakes a second. Three changes followed together: failed dials became cheap for the simulated phones,
+  the server accepts more for each turn, and it opens its phone port only once it knows its role. The next run took 3.4 s; one
+  run cannot say which change mattered.
+
+## The soak
+
+With the default retention, 25 minutes leave only nine in which memory and disk could be level, and faults blur those: a caught-up
+copy keeps its snapshot, and a corrupt folder is set aside and not deleted. So it is also run with a retention of 180 s. Three runs
+lost nothing, and all three broke Fair. Two with the default retention stalled at the same moment, when an emptied standby had
+fetched 38 MB. I first blamed a starved machine, which its coming back rules out. Nobody was unlisted, so either every disk
+sync stalled behind that write, or the phones' processes did while they all dialled the new standby. That is not settled.
 
 ## A fault that tested nothing
 
