@@ -138,7 +138,7 @@ class Reception:
         recent = [session for session in self._table.sessions.values() if session.touched >= clock - SEAT_KEPT_S]
         for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
             if session.head.phone not in seats.by_phone and len(seats) < MAX_SEATS:
-                seat = seats.reserve(session.head.phone, now, SEAT_KEPT_S / 2 if session.finish else SEAT_KEPT_S)
+                seat = seats.reserve(session.head.phone, now, SEAT_KEPT_S)
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
         seats.review(now)
 
