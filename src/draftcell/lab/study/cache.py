@@ -29,7 +29,7 @@ class Cache:
         self._folder.mkdir(parents=True, exist_ok=True)
 
     def run(self, scenario: Scenario, arm: Arm | Ceiling) -> Run:
-        path = self._folder / f"{sha256(msgspec.json.encode((scenario, arm))).hexdigest()[:24]}.json"
+        path = self._folder / f"{sha256(repr((scenario, arm)).encode()).hexdigest()[:24]}.json"
         with suppress(FileNotFoundError, msgspec.DecodeError):
             return msgspec.json.decode(path.read_bytes(), type=Run)
         run = measure(scenario, arm)

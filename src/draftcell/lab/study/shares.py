@@ -51,8 +51,9 @@ def plot(results: Results) -> Figure:
         axes.set_title(f"{mode}: rank correlation {shown(correlation(sample, name), '+.2f')}", fontsize=9)
         axes.set(xlabel=TRAITS[name], ylabel=title if (mode, name) == PLOTTED[0] else "")
         axes.set_yscale("log", base=2)
-        axes.yaxis.set_major_formatter("{x:.3g}")
-        axes.update_datalim([(values[0], 0.5), (values[0], 2)])
+        axes.yaxis.set_major_formatter(lambda times, _: f"{times:g}" if times >= 1 else f"1/{1 / times:g}")
+        low, high = axes.get_ylim()
+        axes.set_ylim(min(low, 0.45), max(high, 2.2))
     figure.supylabel("Each phone's mean share, as a multiple of an equal one", fontsize="medium")
     return figure
 
