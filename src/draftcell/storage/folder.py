@@ -22,6 +22,7 @@ log = logging.getLogger(__name__)
 FILE_NAME = "entries.sqlite"
 RETRY_EVERY_S = 0.25
 CLOSE_WITHIN_S = 5.0
+SLOW_S, WARN_EVERY_S = 0.3, 10.0
 MOST_QUEUED_BYTES = 256 << 20
 WRITE_OVERHEAD_BYTES = 256
 
@@ -46,6 +47,7 @@ class DataFolder:
         self._ids = itertools.count(self._loaded[-1].id + 1 if self._loaded else 1)
         self._queue: SimpleQueue[Write | None] = SimpleQueue()
         self._queued_bytes = 0
+        self._warn_at = 0.0
         self._closing = threading.Event()
         self._writer = threading.Thread(target=self._run, name="data folder", daemon=True)
         self._writer.start()
@@ -116,6 +118,7 @@ class DataFolder:
 
     def _commit(self, group: list[Write]) -> bool:
         while True:
+            began = time.monotonic()
             try:
                 self._file.write([write.values for write in group])
             except sqlite3.Error as error:
@@ -125,6 +128,9 @@ class DataFolder:
                 if self._closing.wait(RETRY_EVERY_S):
                     return False
             else:
+                if (took_s := time.monotonic() - began) > SLOW_S and began >= self._warn_at:
+                    self._warn_at = began + WARN_EVERY_S
+                    log.warning("a write to %s took %.2f s", self.path, took_s)
                 if self.problem:
                     log.warning("writing to %s works again", self.path)
                     self.problem = ""
