@@ -7,10 +7,9 @@ import asyncio
 import itertools
 import json
 import statistics
-import subprocess
 import sys
 import time
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -20,7 +19,7 @@ import uvloop
 from draftcell.cli.connection import Connection, Phones
 from draftcell.client import ChatMessage, Request, load_text
 from draftcell.lab.cluster import FLEET_FILE, cluster_for
-from draftcell.lab.processes import DRAFTCELL
+from draftcell.lab.processes import running
 from draftcell.lab.scenario import load_scenario
 from draftcell.models.hashed import END_TOKEN, advance, first_state, next_token
 from draftcell.net.process import prepare
@@ -48,17 +47,6 @@ def expected(request):
     return data.decode(errors="replace")
 
 
-@asynccontextmanager
-async def running(fleet, *arguments):
-    process = await asyncio.create_subprocess_exec(*DRAFTCELL, *arguments, f"--fleet={fleet}", stdout=subprocess.PIPE)
-    try:
-        yield process
-    finally:
-        if process.returncode is None:
-            process.terminate()
-        await process.communicate()
-
-
 class Interfaces:
     """Each gives one client's reply in pieces, as they come."""
 
@@ -71,7 +59,7 @@ class Interfaces:
 
     async def chat(self, number, question, request):
         options = f"--seed={request.seed}", f"--max-tokens={request.max_tokens}"
-        async with running(self.fleet, "chat", question, *options) as chat:
+        async with running("chat", question, *options, "--fleet", self.fleet) as chat:
             while data := await chat.stdout.read(65_536):
                 yield data.removesuffix(b"\n")
             await chat.wait()
@@ -122,7 +110,7 @@ async def main(folder):
     async with AsyncExitStack() as stack:
         enter, fleet = stack.enter_async_context, folder / FLEET_FILE
         await enter(cluster_for(SCENARIO, ControlSettings(), folder, folder / "logs", etcd=False, secure=False))
-        gateway = await enter(running(fleet, "gateway", "--port=0"))
+        gateway = await enter(running("gateway", "--port=0", "--fleet", fleet))
         url = next(word for word in (await gateway.stdout.readline()).decode().split() if "://" in word).rstrip(",")
         http = await enter(aiohttp.ClientSession(url + "/", connector=aiohttp.TCPConnector(limit=0)))
         source = Phones(Connection(fleet=fleet))

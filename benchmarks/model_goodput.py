@@ -1,6 +1,6 @@
 """Goodput and waits of a real cell that runs a real model. Every reply is compared with the library's `generate`.
 
-    python benchmarks/model_goodput.py [--phones 1 --phones 16] [--policy flow] [--pause]
+    python benchmarks/model_goodput.py [--phones 1 --phones 16] [--policy flow] [--pause | --kill]
 
 A phone drafts on its own processor, and one machine cannot lend a processor to each. So the drafter's guesses are
 recorded once and replayed at `--draft-tokens-s`. `--live` runs the drafter itself, which suits one phone.
@@ -162,6 +162,21 @@ async def pause_primaries(cluster: Cluster, tally: Tally) -> None:
                 cluster.paused.clear()
 
 
+async def kill_primaries(cluster: Cluster, tally: Tally) -> None:
+    """The killed server starts again, and the next kill waits until the cell has gone home to it."""
+    while True:
+        await asyncio.sleep(PAUSE_EVERY_S - PAUSE_S)
+        for cell, lead in (await cluster.look()).items():
+            server = cluster.servers[lead.server]
+            tally.faults.append(time.monotonic())
+            server.kill()
+            await asyncio.sleep(PAUSE_S)
+            server.reap()
+            server.start()
+            while (now := (await cluster.look()).get(cell)) is None or now.server != lead.server:
+                await asyncio.sleep(0.5)
+
+
 def summary(tally: Tally, start: float, end: float) -> str:
     goodput = sum(count for at, count in tally.tokens if at >= start) / (end - start)
     resumes = [last - fault for first, last in tally.waits for fault in tally.faults if first - 0.1 < fault < last]
@@ -170,6 +185,7 @@ def summary(tally: Tally, start: float, end: float) -> str:
         f"{goodput:5.1f} tokens/s, {np.mean(tally.seated):4.1f} seated, "
         f"first token {np.median(tally.first_s or 0):.2f} s, longest wait {max(calm, default=0):.2f} s, "
         f"slowest status {max(tally.answer_s) * 1000:.0f} ms, {len(tally.epochs) - 1} changes of primary"
+        + (f" for {len(tally.faults)} faults" if tally.faults else "")
         + (f", slowest resume {max(resumes):.2f} s" if resumes else "")
         + "".join(f"; {error}" for error in sorted(tally.errors)[:1])
     )
@@ -184,6 +200,7 @@ def main(
     draft_tokens_s: float = 30,
     live: bool = False,
     pause: bool = False,
+    kill: bool = False,
     cell_cores: tuple[int, ...] = (),
     recorded: Path = RECORDED,
 ) -> None:
@@ -201,6 +218,8 @@ def main(
                 tasks.append(group.create_task(ride(client, requests, tally)))
             if pause:
                 tasks.append(group.create_task(pause_primaries(cluster, tally)))
+            if kill:
+                tasks.append(group.create_task(kill_primaries(cluster, tally)))
             start = time.monotonic() + WARMUP_S
             await asyncio.sleep(WARMUP_S + seconds)
             for task in tasks:

@@ -1,8 +1,6 @@
 """The library, `chat` and `gateway` as a user runs them, against real servers."""
 
 import asyncio
-import subprocess
-from contextlib import asynccontextmanager
 from functools import partial
 
 import openai
@@ -12,23 +10,15 @@ from client.stub_cell import in_loop
 
 from draftcell.client import Client, DeniedError, Request, phone_tls
 from draftcell.lab.cluster import FLEET_FILE
-from draftcell.lab.processes import DRAFTCELL
+from draftcell.lab.processes import running
 from draftcell.lab.rider import cell_urls
 
 pytestmark = pytest.mark.cluster
 PROMPT = "user: Next train?\nassistant:"
 
 
-@asynccontextmanager
-async def running(cluster, *command):
-    command = *DRAFTCELL, *command, "--fleet", cluster.folder / FLEET_FILE
-    process = await asyncio.create_subprocess_exec(*command, stdout=subprocess.PIPE)
-    try:
-        yield process
-    finally:
-        if process.returncode is None:
-            process.terminate()
-        await process.communicate()
+def running_on(cluster, *command):
+    return running(*command, "--fleet", cluster.folder / FLEET_FILE)
 
 
 async def url_of(gateway):
@@ -37,7 +27,7 @@ async def url_of(gateway):
 
 @in_loop
 async def test_the_sdk_streams_exact_replies_through_a_failover_with_credentials_and_tls(tmp_path):
-    async with cell_in(tmp_path, secure=True) as cluster, running(cluster, "gateway", "--port", "0") as gateway:
+    async with cell_in(tmp_path, secure=True) as cluster, running_on(cluster, "gateway", "--port", "0") as gateway:
         url, begun = await url_of(gateway), asyncio.Barrier(9)
 
         async def stream(seed):
@@ -69,7 +59,7 @@ async def test_a_stop_string_spans_a_failover_and_a_cell_that_is_gone_is_an_erro
     stop = target_text(Request(PROMPT, 1, 40)).removeprefix(before)[:64]
     async with (
         cell_in(tmp_path) as cluster,
-        running(cluster, "gateway", *options) as gateway,
+        running_on(cluster, "gateway", *options) as gateway,
         openai.AsyncOpenAI(base_url=await url_of(gateway), api_key="unused", max_retries=0) as sdk,
     ):
         ask = partial(sdk.completions.create, model="hash", prompt=PROMPT, max_tokens=500, stream=True)
@@ -96,7 +86,7 @@ async def test_a_stop_string_spans_a_failover_and_a_cell_that_is_gone_is_an_erro
 @in_loop
 async def test_chat_prints_the_exact_reply_through_a_failover(tmp_path):
     command = "chat", "Next train?", "--seed", "4", "--max-tokens", "150"
-    async with cell_in(tmp_path) as cluster, running(cluster, *command) as chat:
+    async with cell_in(tmp_path) as cluster, running_on(cluster, *command) as chat:
         beginning = await chat.stdout.readexactly(20)
         (await primary(cluster)).kill()
         assert (beginning + await chat.stdout.read()).decode() == target_text(Request(PROMPT, 4, 150)) + "\n"

@@ -5,7 +5,7 @@ import os
 import re
 import signal
 import subprocess
-from contextlib import asynccontextmanager, closing
+from contextlib import closing
 from itertools import count
 
 import openai
@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from draftcell.lab.leads import find_leads
 from draftcell.lab.local_cell import PORTS
-from draftcell.lab.processes import DRAFTCELL, Ports
+from draftcell.lab.processes import DRAFTCELL, Ports, running
 from draftcell.models.text import ChatMessage, ReplyText
 from draftcell.net.admin_client import AdminClient
 from draftcell.protocol.phone import Request
@@ -25,17 +25,6 @@ from draftcell.tomlfile import read_toml
 pytestmark = [pytest.mark.models, pytest.mark.cluster]
 QUESTIONS = ["Next train?", "I change at Baker Street. " * 6, "Late? 🚆"]
 TOKENS = 300
-
-
-@asynccontextmanager
-async def running(*command):
-    process = await asyncio.create_subprocess_exec(*DRAFTCELL, *map(str, command), stdout=subprocess.PIPE)
-    try:
-        yield process
-    finally:
-        if process.returncode is None:
-            process.terminate()
-        await process.communicate()
 
 
 async def printed(process, pattern):

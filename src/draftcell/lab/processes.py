@@ -8,8 +8,8 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Self
 
@@ -32,6 +32,18 @@ def interruptible() -> None:
     """Make SIGTERM a Ctrl-C, and hear that even in a shell's background, so that folders are cleared away too."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+
+
+@asynccontextmanager
+async def running(*arguments: object) -> AsyncIterator[asyncio.subprocess.Process]:
+    """A draftcell command whose output the caller reads. It is ended on the way out."""
+    process = await asyncio.create_subprocess_exec(*DRAFTCELL, *map(str, arguments), stdout=subprocess.PIPE)
+    try:
+        yield process
+    finally:
+        if process.returncode is None:
+            process.terminate()
+        await process.communicate()
 
 
 class Ports:
