@@ -88,6 +88,25 @@ def test_overdue_sessions_hold_reading_back_but_never_starve_it(tiny, monkeypatc
     assert gains == [[1, 0], [1, 1]]
 
 
+def test_a_session_that_was_left_out_of_the_batch_holds_reading_back_too(tiny, monkeypatch):
+    monkeypatch.setattr("draftcell.models.real.batches.OVERDUE_S", 0)
+    monkeypatch.setattr("draftcell.models.real.batches.ABSENT_S", 100)
+    tiny.step(Session(Request("x", 0, 100)))
+    newcomer = Session(Request("y", 0, 100))
+    assert [len(tiny.batch({newcomer: []})[0]) for _ in range(2)] == [0, 1]
+
+
+def test_a_new_primary_admits_nobody_ahead_of_the_sessions_that_will_resume(tiny):
+    verifier = tiny.verifier
+    verifier._reader.refresh()
+    verifier._reader.tokens_s = 100
+    old, new = Session(Request("x" * 29, 0, 60), [5] * 30), Session(Request("x" * 29, 1, 60))
+    verifier.expect(old.id, old.request, 30)
+    assert not verifier.reserve(new.id, new.request)
+    tiny.step(old)
+    assert verifier.reserve(new.id, new.request)
+
+
 def test_the_cache_is_bounded_and_an_evicted_session_carries_on(runner, tiny):
     small = Bench(runner, tiny.name, cache_mb=1)
     sessions = [Session(Request(f"{n} " * 100, n, 3)) for n in range(30)]
@@ -110,12 +129,13 @@ def test_prompt_and_reply_must_fit_the_context(runner, tiny_model):
 def test_admission_follows_reading_speed(tiny):
     verifier = tiny.verifier
     verifier._reader.refresh()
-    verifier._reader.tokens_s = verifier._reader.best_tokens_s = 100  # 100 tokens of new prompts, and 250 to rebuild
+    verifier._reader.tokens_s = verifier._reader.best_tokens_s = 100  # 70 tokens of new prompts, and 200 to rebuild
     assert "reads only 140" in verifier.objection(Request("x" * 140, 0, 5))
-    first, second, third = (Session(Request("x" * 49, n, 60)) for n in range(3))
+    first, second, third = (Session(Request("x" * 29, n, 60)) for n in range(3))
     assert [verifier.reserve(s.id, s.request) for s in (first, second, third, first)] == [True, True, False, True]
     tiny.step(first), tiny.step(second)
-    assert verifier.rebuild_s() == pytest.approx(2 * 51 / 100)
+    assert verifier.rebuild_s([first.id, second.id, third.id]) == pytest.approx(2 * 31 / 100)
+    assert verifier.rebuild_s([first.id]) == pytest.approx(31 / 100)
     assert not verifier.reserve(third.id, third.request)
     assert verifier.reserve(b"brief", Request("x" * 9, 0, 10))
     verifier.forget(b"brief")

@@ -50,7 +50,10 @@ class HashVerifier:
     def reserve(self, session: bytes, request: Request) -> bool:
         return True
 
-    def rebuild_s(self) -> float:
+    def expect(self, session: bytes, request: Request, position: int) -> None:
+        pass
+
+    def rebuild_s(self, sessions: Iterable[bytes]) -> float:
         return 0.0
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:

@@ -41,7 +41,7 @@ class Cell:
         if (service := self.service) is not None:
             service.tick(now, elapsed_s)
             if service.handover.due(now):
-                rebuild_s = self._premises.verifier.rebuild_s()
+                rebuild_s = service.rebuild_s()
                 service.handover.consider(now, self.settings.home, self.condition(), service.trouble(now), rebuild_s)
         standing = (self.replica.record, self.serving)
         if standing != self._standing:

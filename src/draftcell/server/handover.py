@@ -14,7 +14,8 @@ SETTLED_S = 3.0  # that the home server has stood by, and no crowd has come, bef
 CROWD = 1.02  # the growth in linked phones that counts as one
 STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
 FIRST_LINK_S = 8.0
-LONGEST_REBUILD_S = 1.0  # of the verifier's caches, so that a planned move keeps every wait under 2 s
+LONGEST_REBUILD_S = 0.5  # of the verifier's caches, so that a planned move keeps every wait under 2 s
+CLOSED_S, CLOSE_EVERY_S = 12.0, 60.0  # to new sessions, so that a busy cell's replies run out and it can go home
 DRAIN_PATIENCE_S = 15.0
 UNREACHED = "it hears neither the shaper nor any phone"
 
@@ -26,6 +27,8 @@ class Handover:
         self._sweep = sweep
         self._swept_at = -inf
         self._look_at = 0.0
+        self._closed_at = -inf
+        self._emptying = False  # for a drain
         self._draining_since: float | None = None
         self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
         self._linked: dict[str, tuple[int, float]] = {}  # by standby: the most phones that it has had, and since when
@@ -33,10 +36,19 @@ class Handover:
     def due(self, now: float) -> bool:
         return now >= self._look_at
 
+    def closing(self, now: float) -> bool:
+        """Whether to refuse new sessions, since a successor would have to rebuild a real model's caches for them."""
+        return self._emptying or now < self._closed_at + CLOSED_S
+
     def consider(self, now: float, home: str, own: Condition, trouble: str, rebuild_s: float) -> None:
         """`trouble` is why this server cannot serve the cell, if it cannot."""
         self._look_at = now + LOOK_EVERY_S
         self._draining_since = (self._draining_since or now) if own.draining else None
+        self._emptying = own.draining and (self._emptying or rebuild_s > 0)
+        if rebuild_s:
+            # Reading, here or on a successor, makes a batch longer than the controller allows for.
+            # So no session may sit out more than one.
+            self._sweep(now)
         phones, crowd_at = self._crowd
         self._crowd = (own.phones, now) if own.phones > CROWD * phones + 1 else (min(phones, own.phones), crowd_at)
         out_of_patience = now - (self._draining_since or now) > DRAIN_PATIENCE_S
@@ -44,8 +56,12 @@ class Handover:
             # Phones that have a spare link to the successor resume in a round trip; the others must dial.
             quiet_s = now - self._linked[follower.name][1]
             linked = condition.phones >= own.phones or quiet_s > (STRAGGLERS_S if condition.phones else FIRST_LINK_S)
-            smooth = not condition.draining and ((linked and rebuild_s <= LONGEST_REBUILD_S) or out_of_patience)
+            light = rebuild_s <= LONGEST_REBUILD_S
+            smooth = not condition.draining and ((linked and light) or out_of_patience)
             settled = now - max(follower.in_step_at, self._crowd[1]) >= SETTLED_S
+            homeward = follower.name == home and settled and linked and not condition.draining
+            if homeward and not light and now >= self._closed_at + CLOSE_EVERY_S:
+                self._closed_at = now
             reason = "" if trouble == UNREACHED and not condition.phones else trouble
             if not reason and smooth and own.draining:
                 reason = "it is draining"

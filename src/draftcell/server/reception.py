@@ -140,6 +140,8 @@ class Reception:
             if session.head.phone not in seats.by_phone and len(seats) < MAX_SEATS:
                 seat = seats.reserve(session.head.phone, now, SEAT_KEPT_S)
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
+                if not session.finish:
+                    self._verifier.expect(session.id, session.head.request, len(session.tokens))
         seats.review(now)
 
     def _request(self, caller: Caller, message: Ask | Resume, now: float) -> None:

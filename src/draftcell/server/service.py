@@ -76,8 +76,7 @@ class Service:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         premises = self._premises
-        # A successor must rebuild a real model's caches, so a draining server first lets its replies run out.
-        self.reception.closing = premises.draining and premises.verifier.rebuild_s() > 0
+        self.reception.closing = self.handover.closing(now)
         if not self.reception.open:
             self.heard_at = now  # phones and the shaper have no reason to speak yet
         self.reception.tick(now, elapsed_s, self.primary.serving(now) and premises.station.measured)
@@ -87,6 +86,10 @@ class Service:
         self.desk.save(now)
         if now - self._counts[-1][0] >= 1:
             self._counts.append((now, self.desk.meter.tokens))
+
+    def rebuild_s(self) -> float:
+        seats = self.desk.seats.by_phone.values()
+        return self._premises.verifier.rebuild_s(seat.session.id for seat in seats if seat.session is not None)
 
     def goodput_tokens_s(self) -> float:
         (first_at, first), (last_at, last) = self._counts[0], self._counts[-1]

@@ -1,13 +1,15 @@
 """Admission by reading time. A processor reads a few hundred tokens a second, and the promises must outlast that."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from draftcell.protocol.limits import SEAT_KEPT_S
 
 LONE_PROMPT_S = 1.4  # of the 2 s before a first token
-PROMPTS_S = 1.0  # beside other sessions, since the batch ahead and their turns in between take time too
-REBUILD_S = 2.5  # of the 5 s to resume; the rest is the takeover, and the turns of those already rebuilt
+PROMPTS_S = 0.7  # beside other sessions, since the batch ahead and their turns in between take time too
+REBUILD_S = 2.0  # of the 5 s to resume; the rest is the takeover, and the turns of those already rebuilt
 CALM_S = 0.4
+EXPECTED_S = 4.0  # from a takeover; a session that has not resumed by then was probably abandoned
 SESSION_TOKENS = 20  # a second of reading buys a seat for each this many tokens, so that one batch serves all seats
 
 
@@ -44,11 +46,15 @@ class Backlog:
         """Whether every session can spare the time of a chunk."""
         return all(claim.read and now - claim.seen_at < CALM_S for claim in self._live(now))
 
-    def live_tokens(self, now: float) -> int:
-        return sum(claim.prompt + claim.reply for claim in self._live(now))
+    def live_tokens(self, sessions: Iterable[bytes], now: float) -> int:
+        self._live(now)
+        return sum(claim.prompt + claim.reply for claim in map(self._claims.get, sessions) if claim)
 
     def add(self, session: bytes, prompt: int, longest: int, now: float) -> None:
         self._claims[session] = _Claim(prompt, longest, now)
+
+    def expect(self, session: bytes, prompt: int, longest: int, position: int, now: float) -> None:
+        self._claims[session] = _Claim(prompt, longest, now + EXPECTED_S - SEAT_KEPT_S, position)
 
     def served(self, session: bytes, position: int, gained: int, now: float) -> None:
         if claim := self._claims.get(session):

@@ -2,6 +2,7 @@
 
 import time
 from itertools import takewhile
+from math import inf
 
 from draftcell.models.base import Job, Verdict
 from draftcell.models.real.choice import Logits, clear_winner, scores
@@ -13,7 +14,8 @@ from draftcell.protocol.phone import Finish
 
 READING_S = 0.9  # a batch reads until a session that is ready has waited this long, and leaves the rest for the next
 OVERDUE_S = 0.7  # after such a wait, a session gets a batch with no reading at all, though never two in a row
-DRAFTS_S = 0.25  # of a batch, for drafted tokens, however many the phones send
+ABSENT_S = 2.0  # a session that has had no turn for this long has lost its phone
+DRAFTS_S = 0.25  # of a batch, for drafted tokens, however many the phones send; less if reading has used the time
 TIE_S = 0.4  # long replies are settled as they grow, so that a near tie never has more than this to read
 
 
@@ -37,11 +39,11 @@ class Batches:
     def verify(self, jobs: list[Job]) -> list[Verdict]:
         """A job that is still being read gets no tokens, and one that meets a near tie gets those before it."""
         contexts = {job.session: self._context(job) for job in jobs}
-        ready = self._read(contexts)
+        ready, spare_tokens = self._read(contexts)
         verdicts = {job.session: Verdict([], Finish.NOT_YET) for job in jobs}
         tied = [job for job in jobs if job.session in ready and contexts[job.session].tied]
         plain = [job for job in jobs if job.session in ready and not contexts[job.session].tied]
-        longest_draft = int(DRAFTS_S * self.reader.tokens_s / max(len(plain), 1))
+        longest_draft = int(max(min(DRAFTS_S * self.reader.tokens_s, spare_tokens), 0) / max(len(plain), 1))
         for group in filter(None, (plain, *([job] for job in tied))):
             drafts = [self._usable_draft(job)[:longest_draft] for job in group]
             spans = [contexts[job.session].rest(draft) for job, draft in zip(group, drafts, strict=True)]
@@ -66,16 +68,18 @@ class Batches:
             self._reading.setdefault(job.session)
         return context
 
-    def _read(self, contexts: dict[bytes, Context]) -> set[bytes]:
-        """Spend this batch's reading time. Returns the sessions whose next token can now be chosen."""
+    def _read(self, contexts: dict[bytes, Context]) -> tuple[set[bytes], float]:
+        """Spend this batch's reading time. Returns the sessions whose next token can now be chosen, and the tokens
+        that there is still time for.
+        """
         waiting = [session for session in self._reading if session in contexts]
         ready, now = contexts.keys() - waiting, time.monotonic()
-        waited_s = max((now - self._advanced_at.get(session, now) for session in ready), default=0.0)
+        waited_s = self._longest_wait_s(ready, now)
         budget = (READING_S - waited_s) * self.reader.tokens_s
         self._hurried = waited_s > OVERDUE_S and not self._hurried
         self.has_read = bool(waiting) and not self._hurried
         if self._hurried:
-            return ready
+            return ready, inf
         # The longest waiting always takes a step, so nobody starves. After that the shortest go first.
         session = waiting[0] if waiting else None
         while session is not None:
@@ -94,7 +98,13 @@ class Batches:
             if behind.read - behind.settled > max(TIE_S * self.reader.tokens_s, CHUNK_TOKENS):
                 self.reader.read_chunk(behind)
                 self.has_read = True
-        return ready
+                budget -= CHUNK_TOKENS
+        return ready, budget if self.has_read else inf
+
+    def _longest_wait_s(self, ready: set[bytes], now: float) -> float:
+        """Sessions that the controller left out of this batch wait for it too."""
+        waits = ((session, now - at) for session, at in self._advanced_at.items() if session not in self._reading)
+        return max((wait_s for session, wait_s in waits if session in ready or wait_s < ABSENT_S), default=0.0)
 
     def _room(self, job: Job) -> int:
         fitting = self._context_tokens - self._contexts[job.session].prompt_tokens

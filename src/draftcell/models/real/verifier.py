@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from functools import lru_cache, partial
 
@@ -70,8 +70,11 @@ class RealVerifier:
             )
         return True
 
-    def rebuild_s(self) -> float:
-        return self._backlog.live_tokens(self._clock.time()) / self._reader.tokens_s
+    def expect(self, session: bytes, request: Request, position: int) -> None:
+        self._backlog.expect(session, *self._claim(request), position, self._clock.time())
+
+    def rebuild_s(self, sessions: Iterable[bytes]) -> float:
+        return self._backlog.live_tokens(sessions, self._clock.time()) / self._reader.tokens_s
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         for job in jobs:
