@@ -152,6 +152,15 @@ def test_a_speed_from_a_busy_start_is_measured_again_before_a_prompt_is_turned_a
     assert verifier.reserve(long.id, long.request)
 
 
+def test_a_slow_verifier_is_not_timed_while_a_session_would_wait_for_it(tiny):
+    verifier, long = tiny.verifier, Session(Request("x" * 140, 0, 5))
+    tiny.step(Session(Request("x", 0, 40)))
+    verifier._reader.tokens_s = 100
+    assert not verifier.reserve(long.id, long.request)
+    tiny.batch({})
+    assert not verifier._reader.fresh
+
+
 def test_a_new_primary_learns_its_speed_from_the_first_text_that_it_reads(tiny):
     tiny.verifier._reader.tokens_s = 10
     resumed = {Session(Request("x" * 50, n, 40), [5] * 20): [] for n in range(4)}

@@ -8,7 +8,7 @@ from draftcell.protocol.limits import SEAT_KEPT_S
 LONE_PROMPT_S = 1.4  # of the 2 s before a first token
 PROMPTS_S = 0.7  # beside other sessions, since the batch ahead and their turns in between take time too
 REBUILD_S = 2.0  # of the 5 s to resume; the rest is the takeover, and the turns of those already rebuilt
-CALM_S = 0.4
+CALM_S = 0.9  # for a session's wait so far and a timing, which may find the verifier half as fast
 EXPECTED_S = 4.0  # from a takeover; a session that has not resumed by then was probably abandoned
 SESSION_TOKENS = 20  # a second of reading buys a seat for each this many tokens, so that one batch serves all seats
 
@@ -42,9 +42,9 @@ class Backlog:
             and len(claims) < read_tokens_s / SESSION_TOKENS
         )
 
-    def calm(self, now: float) -> bool:
+    def calm(self, chunk_s: float, now: float) -> bool:
         """Whether every session can spare the time of a chunk."""
-        return all(claim.read and now - claim.seen_at < CALM_S for claim in self._live(now))
+        return all(claim.read and now + chunk_s - claim.seen_at < CALM_S for claim in self._live(now))
 
     def live_tokens(self, sessions: Iterable[bytes], now: float) -> int:
         self._live(now)

@@ -9,6 +9,7 @@ from functools import lru_cache, partial
 from draftcell.models.base import Job, Verified
 from draftcell.models.real.backlog import LONE_PROMPT_S, REBUILD_S, Backlog
 from draftcell.models.real.batches import Batches
+from draftcell.models.real.context import CHUNK_TOKENS
 from draftcell.models.real.model import Model
 from draftcell.ports import Clock
 from draftcell.protocol.phone import Request
@@ -56,7 +57,7 @@ class RealVerifier:
         (prompt, longest), now, tokens_s = self._claim(request), self._clock.time(), self._reader.tokens_s
         if not self._backlog.fits(prompt, longest, tokens_s, now):
             # Short prompts hold no whole chunk to time, so a refusal may rest on an old speed.
-            if not self._reader.fresh and self._backlog.calm(now):
+            if not self._reader.fresh and self._backlog.calm(CHUNK_TOKENS / tokens_s, now):
                 self._timing = self._model.thread.submit(self._reader.refresh)
             return False
         self._backlog.add(session, prompt, longest, now)
