@@ -32,4 +32,4 @@ about 2 ms between batches on real processes, and lenders are about 93% busy.
 **Guests may lengthen a batch by 6% at most**, by the lender's measured cost. With a fixed cost for each batch they are free, and with a
 cost for each token, a lender that has riders of its own lends little.
 
-The figures for real processes are in [Running a fleet](../docs/fleet.md).
+The figures for real processes are in [Many stations](../docs/fleet.md).
