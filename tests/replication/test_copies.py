@@ -3,6 +3,7 @@
 import random
 from array import array
 
+import msgspec
 import pytest
 
 from draftcell.errors import BrokenPromiseError
@@ -102,7 +103,7 @@ def test_a_session_adopted_during_another_standbys_comparison_is_filled_in():
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_copy_reads_back_as_it_was_synced_through_folds_and_expiry(seed, monkeypatch):
     monkeypatch.setattr(copies, "FOLD_EVERY_ENTRIES", 7)
-    monkeypatch.setattr(copies, "FOLD_AT_SESSIONS", 6)
+    monkeypatch.setattr(copies, "FOLD_AT_BYTES", 400)
     rng, world = random.Random(seed), World(seed)
     folder = Folder(world, 0.001)
     copy, opened = Copy(0, folder, world, []), set()
@@ -137,3 +138,20 @@ def test_a_discarded_copy_keeps_its_epoch_and_is_no_longer_whole():
     world.run_to(world.now + 1)
     loaded = Copy(0, folder, world, folder.load()[0])
     assert (loaded.table.sessions, loaded.whole, loaded.record.epoch) == ({}, False, 7)
+
+
+def test_a_busy_sessions_prompt_is_not_written_again_at_every_fold(monkeypatch):
+    monkeypatch.setattr(copies, "FOLD_EVERY_ENTRIES", 2)
+    world, written = World(1), []
+    folder = Folder(world, 0.001)
+    fold = folder.fold
+    folder.fold = lambda cell, cold, hot, *rest: (written.append(cold + hot), fold(cell, cold, hot, *rest))
+    copy = Copy(0, folder, world, [])
+    copy.record = Record(1, 1, Member("a", 1), ())
+    for start in range(8):
+        copy.table.merge(news := piece(0, start, start + 1, 0))
+        copy.save([news])
+    world.run_to(world.now + 1)
+    head = msgspec.msgpack.encode(piece(0, 0, 1, 0).head)
+    assert [head in entry for entry in written] == [True, False, False, False]
+    assert vars(Copy(0, folder, world, folder.load()[0]).table) == vars(copy.table)

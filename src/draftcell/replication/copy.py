@@ -5,13 +5,14 @@ from collections.abc import Callable
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from draftcell.ports import Clock, Disk
 from draftcell.protocol.peer import Piece, Record, encode
 from draftcell.sessions.table import Table
 
 FOLD_EVERY_ENTRIES = 250
-FOLD_AT_SESSIONS = 3000
+FOLD_AT_BYTES = 500_000  # so that a fold is a small write, however long the prompts are
 HOT_S = 3
 
 
@@ -41,13 +42,16 @@ class Copy:
         self._clock = clock
         self._unsynced_since: deque[float] = deque()
         self._unfolded: dict[bytes, None] = {}  # sessions that are not yet whole in a cold entry
-        self._entries_since_fold = 0
+        self._headed: dict[bytes, int] = {}  # of those: a time that the cold entry with its request outlasts
+        self._entries_since_fold = self._bytes_since_fold = 0
         mark = 0
         for entry in map(_entries.decode, stored):
             self.record, self.whole, self.table.clock, mark = entry.record, entry.whole, entry.clock, entry.mark
             for piece in entry.pieces:
                 self.table.merge(piece)
-                if entry.record is not None:  # cold entries have none
+                if entry.record is None:  # as in a cold entry
+                    self._headed[piece.session] = piece.touched
+                else:
                     self._unfolded[piece.session] = None
         self.table.expire(mark)
         self._standing = self._entry([])
@@ -59,12 +63,14 @@ class Copy:
             return self.written
         self._standing = standing
         self._unfolded.update({piece.session: None for piece in pieces})
+        entry = encode(self._entry(pieces))
         self._entries_since_fold += 1
+        self._bytes_since_fold += len(entry)
         self._begin_write()
-        if self._entries_since_fold >= FOLD_EVERY_ENTRIES or len(self._unfolded) >= FOLD_AT_SESSIONS:
+        if self._entries_since_fold >= FOLD_EVERY_ENTRIES or self._bytes_since_fold >= FOLD_AT_BYTES:
             self._fold()
         else:
-            self._disk.append(self._cell, encode(self._entry(pieces)), self._finish_write)
+            self._disk.append(self._cell, entry, self._finish_write)
         return self.written
 
     def discard(self) -> None:
@@ -73,6 +79,7 @@ class Copy:
         self.whole = False
         self._standing = self._entry([])
         self._unfolded.clear()
+        self._headed.clear()
         self._begin_write()
         self._disk.fold(self._cell, b"", encode(self._standing), 0, self.table.clock + 1, self._finish_write)
 
@@ -84,15 +91,26 @@ class Copy:
         return Entry(self.record, self.whole, self.table.clock, self.table.mark, pieces)
 
     def _fold(self) -> None:
-        """Replace the log by whole sessions. Those that have come to rest are written for the last time."""
+        """Replace the log. A session that has come to rest is written whole, for the last time.
+
+        A busy one has its tokens written at every fold, but its request only once, among those at rest.
+        """
         table = self.table
         hot: list[Piece] = []
         cold: list[Piece] = []
+        before, self._headed = self._headed, {}
         for session in filter(None, map(table.sessions.get, self._unfolded)):
-            busy = not session.finish and session.touched >= table.clock - HOT_S and len(hot) < FOLD_AT_SESSIONS // 2
-            (hot if busy else cold).append(session.piece(0))
-        self._unfolded = {piece.session: None for piece in hot}
-        self._entries_since_fold = 0
+            piece = session.piece(0)
+            if session.finish or session.touched < table.clock - HOT_S:
+                cold.append(piece)
+                continue
+            if (headed := before.get(session.id, -1)) < table.mark:
+                cold.append(replace(piece, tokens=b""))
+                headed = session.touched
+            self._headed[session.id], piece.head = headed, None
+            hot.append(piece)
+        self._unfolded = dict.fromkeys(self._headed)
+        self._entries_since_fold = self._bytes_since_fold = 0
         cold_entry = encode(Entry(None, False, 0, 0, cold)) if cold else b""
         self._disk.fold(self._cell, cold_entry, encode(self._entry(hot)), table.clock, table.mark, self._finish_write)
 

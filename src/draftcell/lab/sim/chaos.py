@@ -33,7 +33,7 @@ ONE_AT_A_TIME = (
     *("deafen", "full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "etcd_down"),
 )
 # So that a cell of a dozen phones folds its log and catches up in chunks, as a full one does.
-SMALL_LIMITS = ((follower, "CHUNK_SESSIONS", 6), (copy, "FOLD_EVERY_ENTRIES", 12), (copy, "FOLD_AT_SESSIONS", 10))
+SMALL_LIMITS = ((follower, "CHUNK_SESSIONS", 6), (copy, "FOLD_EVERY_ENTRIES", 12), (copy, "FOLD_AT_BYTES", 1000))
 POLICIES: tuple[PolicyName, ...] = get_args(PolicyName) + ("flow",) * 5
 
 
