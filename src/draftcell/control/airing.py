@@ -15,13 +15,14 @@ class Airing:
     def __init__(self, uplink: Uplink) -> None:
         self.on = False
         self.stretch = 1.0  # how much further the spare uplink goes for being lent
-        self.sends_at = np.full(MAX_SEATS, np.inf)  # from when each seat should be uploading
+        self.sends_at = np.full(MAX_SEATS, -np.inf)  # from when each seat may be uploading
         self._token_s = uplink.token_bytes / uplink.bytes_s
 
     def review(self, seated: int) -> None:
         self.on = seated * self._token_s > HEAVY_S
         if not self.on:
             self.stretch = 1.0
+            self.sends_at[:] = -np.inf  # nobody is known to rest, since uploads are not followed meanwhile
 
     def shares(self, now: float, seats: Ints, planned: Floats, channel: Floats) -> Floats:
         # A phone that is wrongly thought to rest must still get its draft through before it loses its seat.

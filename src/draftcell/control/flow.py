@@ -50,6 +50,7 @@ class Flow(Policy):
     def seat(self, seat: int, phone: str, now: float) -> None:
         super().seat(seat, phone, now)
         self.bidders[seat] = Bidder(seat, now, self.market, self._auction)
+        self._airing.sends_at[seat] = -np.inf
 
     def stop(self, seat: int, now: float) -> None:
         super().stop(seat, now)
