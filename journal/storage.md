@@ -49,3 +49,25 @@ is the next thing to try.
 SQLite does not checksum its pages, so a flipped byte in a body would load as a different token. Each entry therefore has its own CRC. A
 folder that fails any check is moved aside whole and the server catches up from the others, since a copy with a hole in it cannot be
 told from a complete one.
+
+## Folds and long prompts
+
+Two soaks each stopped all acks for up to a second, just after a wiped standby had fetched 38 MB. To make that happen sooner, we ran 800 phones
+with prompts of 3 to 9 kB and wiped a standby four times. It showed something worse, with no fault at all: every 4.4 s, all acks stopped for a
+quarter of a second. A fold rewrote every busy session whole, prompt and all, which came to 5 MB. Folds were also started by a count of
+sessions, so a standby that was catching up made writes of 18 MB, and was twice unlisted at its first fold after being listed. We had sized
+folds by the scenarios' prompts, which are 30 to 300 bytes.
+
+| Option | Disk | Verdict |
+| --- | --- | --- |
+| Fold less often | The same | Each stall is as long |
+| Fold only what is new, and write the whole session once it rests | Twice, always | Not built |
+| Write a busy session's request once, and only its tokens at each fold; fold after 500 kB | Prompts twice | Chosen (dc88cb6) |
+
+One run each, 200 s on an 8-core AMD EPYC virtual machine:
+
+| | Before (1168323) | After |
+| --- | --- | --- |
+| Gaps of over 0.12 s in all acks | About 65, up to 0.36 s | 2, up to 0.15 s |
+| Writes of over 0.3 s | Up to 0.77 s | None |
+| The primary's peak memory | 247 MB | 176 MB |
