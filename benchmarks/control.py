@@ -46,7 +46,7 @@ def controller_times(scenario):
 
 def main(name="rush-hour"):
     whole = load_scenario(name)
-    print("phones   pick  orders  a draft  replanning (p99)  controller |  tokens/s  primary  a token")
+    lines = ["phones   pick  orders  a draft  replanning (p99)  controller |  tokens/s  primary  a token"]
     for phones in (100, 300, 1000):
         group = replace(whole.phones[0], count=phones, join_s=(0, 2))
         scenario = replace(whole, phones=(group,), duration_s=SECONDS, warmup_s=WARMUP_S)
@@ -55,12 +55,13 @@ def main(name="rush-hour"):
         with TemporaryDirectory() as folder:
             report = run_bench(scenario, Setup(), Path(folder))
         cpu = max(process.cpu_percent for process in report.processes if process.name in ("s0", "s1", "s2"))
-        print(
+        lines.append(
             f"{phones:6} {pick:4.0f} µs {orders:4.0f} µs {draft:5.1f} µs"
             f" {1e3 * sum(times['shares']) / SECONDS:4.0f} ms/s ({1e3 * np.percentile(times['shares'], 99):.1f} ms)"
             f" {sum(map(sum, times.values())) / SECONDS:10.1%} | {report.goodput_tokens_s:9,.0f}"
             f" {cpu:7.0f}% {1e4 * cpu / report.goodput_tokens_s:5.0f} µs"
         )
+    print(*lines, sep="\n")
 
 
 if __name__ == "__main__":

@@ -31,6 +31,8 @@ Lending the part above the floor for that time (0c87cfa) gave 2,663 tokens/s aga
 
 Its first form dropped a resting phone to the floor. On a narrow uplink a phone that was wrongly thought to rest then crawled, and lost its
 seat: the first fault again. A test of lying phones caught it, in its honest run. A resting phone now keeps enough to send a token in 2 s.
+Then one real run in two lost two seats: probes ordered just before lending switched on, as the cell filled, counted as resting, and their rescue
+was lent away. A phone now rests only once its draft has been heard.
 
 ## Sending in pieces
 
