@@ -17,8 +17,9 @@ class Patient(Planned):
     """Waits for every draft that it ordered, as naive rounds do."""
 
     def _plan(self, now: float, seats: Ints, problem: Round) -> Plan:
-        # Its own long waits must not be taken for a failover, after which a round is cut short.
-        problem = replace(problem, longest_s=LONGEST_ROUND_S)
+        # Its own long rounds must not be taken for a failover or a shared verifier, either of which stops the drafting.
+        verify_s, per_token_s = self._verify_s(len(seats)), self.cost.per_token_s
+        problem = replace(problem, verify_s=verify_s, per_token_s=per_token_s, longest_s=LONGEST_ROUND_S)
         return replace(super()._plan(now, seats, problem), window_s=SEAT_KEPT_S)
 
 
