@@ -5,6 +5,7 @@ from array import array
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from draftcell.errors import BrokenPromiseError
 from draftcell.lab.sim.disk import Folder
@@ -155,3 +156,18 @@ def test_a_busy_sessions_prompt_is_not_written_again_at_every_fold(monkeypatch):
     head = msgspec.msgpack.encode(piece(0, 0, 1, 0).head)
     assert [head in entry for entry in written] == [True, False, False, False]
     assert vars(Copy(0, folder, world, folder.load()[0]).table) == vars(copy.table)
+
+
+def test_long_prompts_are_folded_a_little_at_a_time():
+    world, sizes = World(1), []
+    folder = Folder(world, 0.001)
+    fold = folder.fold
+    folder.fold = lambda cell, cold, hot, *rest: (sizes.append(len(cold + hot)), fold(cell, cold, hot, *rest))
+    copy = Copy(0, folder, world, [])
+    copy.record = Record(1, 1, Member("a", 1), ())
+    for number in range(copies.FOLD_EVERY_ENTRIES):
+        news = piece(number, 0, 1, 0)
+        news.head = replace(news.head, request=replace(news.head.request, prompt="x" * 16_000))
+        copy.table.merge(news)
+        copy.save([news])
+    assert sizes and max(sizes) < 1.1 * copies.FOLD_AT_BYTES

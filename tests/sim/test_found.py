@@ -76,15 +76,16 @@ def test_nobody_takes_a_new_cell_from_its_founder():
 
 @pytest.mark.parametrize("damage", ["lose", "roll back"])
 def test_a_deposed_primary_cannot_write_a_damaged_record_again(damage):
-    sim = running(servers=5)
+    sim = running(servers=6)  # so that one is not even the successor's reserve, and never hears of it
     old, first = sim.primary(), sim.store.values[0]
     sim.faults.inject("kill", sim.members()[1])()
     sim.run_for(0.1)
     sim.run_until(lambda: sim.whole() and set(sim.record(0).names) == {"s0", "s1", "s2"}, 5, "s1 to be back")
-    sim.faults.cut([path for name in ("s1", "s2", "s3") for path in (("s0", name), (name, "s0"))])
+    sim.faults.cut([path for name in ("s1", "s2", "s3", "s4") for path in (("s0", name), (name, "s0"))])
     reconnect = sim.faults.cut_from_records(old)
     sim.run_for(6)
     assert set(sim.record(0).names) == {"s1", "s2", "s3"}
+    assert old.status(0).role == "primary"
     sim.faults.cut_from_records(sim.primary())
     sim.faults.lose_record(0)
     if damage == "roll back":
