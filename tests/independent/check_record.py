@@ -84,7 +84,9 @@ class RecordCheck:
         self._broken("recovery", event["what"])
 
     def _on_limit(self, event):
-        if not event["reason"] or not event["reason"].startswith(event["prefix"]):
+        """With no prefix, the link must be closed, and in the way that lets the phone dial again."""
+        reason, prefix = event["reason"], event["prefix"]
+        if not reason or not reason.startswith(prefix) or (not prefix and reason.startswith(("Error ", "denied: "))):
             self._broken("limit", f"a phone's {event['name']} was answered with {event['reason']!r}")
 
     def _on_play(self, event):

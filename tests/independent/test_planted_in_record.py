@@ -116,6 +116,8 @@ PLANTED = {
     "a whole table without the phone": ("floor", {"new shares": shares(4, 2, {}) | {"whole": True}}),
     "shares from an old epoch": ("share_epoch", {"a": shares(5, 1, {})}),
     "a limit that is not kept": ("limit", {"a": event(9, "limit", name="long draft", prefix="", reason=None)}),
+    "an error in place of a close": ("limit", {"a": event(9, "limit", name="text", prefix="", reason="Error x")}),
+    "a denial in place of a close": ("limit", {"a": event(9, "limit", name="cell", prefix="", reason="denied: x")}),
     "a session that outlives its time": ("expiry", {"start": event(0, "start", model_seed=1, retention_s=5)}),
     "a server that exits": ("recovery", {"a": event(9, "trouble", what="s0 exited by itself")}),
 }
