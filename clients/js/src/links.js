@@ -3,6 +3,7 @@ import { decode, encode } from "./wire.js";
 
 const SILENT_MS = 2500;
 const ABANDONED_DIAL_MS = 10_000;
+const STUCK_MS = 1000;
 const TAKEOVER_MS = 1500;
 const SPARE_GAP_MS = 1000;
 const TLS_SPARE_SPREAD_MS = 3000;
@@ -50,7 +51,14 @@ export class Links {
   dropDead() {
     const now = this.#now();
     for (const link of this.#links.values()) {
-      if (now - link.heardAt >= (link.status ? SILENT_MS : ABANDONED_DIAL_MS)) this.#drop(link, REDIAL_MS.silent);
+      const outdated = this.#isOutdated(link);
+      if (outdated && isHung(link, now - STUCK_MS)) {
+        this.#drop(link, 0);
+      } else if (now - link.heardAt >= (link.status ? SILENT_MS : ABANDONED_DIAL_MS)) {
+        // When the last link falls silent, the fault may be the phone's own, so earlier failures say nothing.
+        if (this.#links.size === 1) this.#redialAt.clear();
+        this.#drop(link, outdated ? 0 : REDIAL_MS.silent);
+      }
     }
   }
 
@@ -83,6 +91,11 @@ export class Links {
     return [...this.#members, ...this.#options.servers];
   }
 
+  /** Its server has won an epoch since. A link that a power cut interrupted is never answered, nor refused. */
+  #isOutdated(link) {
+    return link.url === this.#members[0] && this.#epoch > (link.status?.epoch ?? link.dialledIn);
+  }
+
   /** The servers worth dialling now that there is no primary, the likeliest first. */
   #candidates(now, opening) {
     const known = this.#known();
@@ -113,7 +126,7 @@ export class Links {
       this.#deny(url, `${url} cannot be dialled: ${error.message}`);
       return;
     }
-    const link = { url, socket, status: null, heardAt: this.#now() };
+    const link = { url, socket, status: null, heardAt: this.#now(), dialledIn: this.#epoch };
     this.#links.set(url, link);
     socket.binaryType = "arraybuffer";
     socket.onopen = () => socket.send(encode(hello));
@@ -166,12 +179,8 @@ export class Links {
 
   #learn({ servers, epoch }) {
     this.#members = servers;
-    if (epoch !== this.#epoch && this.#epoch > 0) {
-      // The winner of a new epoch is alive, whatever became of earlier dials to it.
-      const link = this.#links.get(servers[0]);
-      if (link && isHung(link, this.#now())) this.#drop(link, 0);
-      this.#redialAt.delete(servers[0]);
-    }
+    // The winner of a new epoch is alive, whatever became of earlier dials to it.
+    if (epoch !== this.#epoch && this.#epoch > 0) this.#redialAt.delete(servers[0]);
     this.#epoch = epoch;
   }
 

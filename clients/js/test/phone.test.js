@@ -128,6 +128,36 @@ test("the winner of a new epoch is dialled at once, though it fell silent before
     dials(A),
   ));
 
+test("the winner of a new epoch is dialled as soon as its old link is found silent", (t) =>
+  new Script(t).run(
+    ...withSpare,
+    { do: "mute", url: B },
+    wait(1000),
+    status(A, { epoch: 2, serving: false, servers: [B, A] }),
+    dials(B, 1600),
+  ));
+
+test("a dial that a power cut left hanging is repeated once its server leads", (t) =>
+  new Script(t).run(
+    ...dialsSpare,
+    wait(500),
+    status(A, { epoch: 2, serving: false, servers: [B, A] }),
+    dials("ws://c", 2100),
+    { check: "no dial", within_ms: 900 },
+    dials(B, 200),
+  ));
+
+test("when the last link falls silent, the others' waits are forgotten", (t) =>
+  new Script(t).run(
+    ...withSpare,
+    { do: "mute", url: B },
+    wait(1000),
+    status(A, { servers: [A, B] }),
+    { do: "mute", url: A },
+    { check: "no dial", within_ms: 2400 },
+    dials(B, 200),
+  ));
+
 test("while every dial fails, the others are dialled only straight after the first", async (t) => {
   const script = new Script(t);
   const failures = [];
