@@ -18,6 +18,7 @@ from draftcell.models.text import ChatMessage, ReplyText, Text
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
 
 INTERRUPTED = 130
+HINT_AFTER_S = 2.0
 
 
 def chat(
@@ -114,11 +115,21 @@ def _questions(interactive: bool) -> Iterator[str]:
             yield line
 
 
+def _explain_wait(client: Client, notes: Console) -> None:
+    if notes.is_terminal:
+        why = "a seat" if client.primary else "the cell to answer (`draftcell up` starts one on this machine)"
+        notes.print(f"waiting for {why}", style="italic cyan")
+
+
 async def _show_reply(client: Client, text: Text, request: Request, notes: Console) -> str:
     began, first_s = time.monotonic(), 0.0
     settled, parts, servers = ReplyText(text), [], list[str]()
     with client.ask(request) as reply:
-        await reply.admission()
+        hint = asyncio.get_running_loop().call_later(HINT_AFTER_S, _explain_wait, client, notes)
+        try:
+            await reply.admission()
+        finally:
+            hint.cancel()
         with ReplyScreen(Console()) as screen:
             async for update in reply.updates(drafts=screen.shows_drafts):
                 if update.final:
