@@ -15,19 +15,11 @@ from tempfile import TemporaryDirectory
 from draftcell.history import History
 from draftcell.lab.processes import DRAFTCELL
 from draftcell.lab.scenario import load_scenario
-from draftcell.models.hashed import advance, first_state, next_token
+from draftcell.lab.target import target_reply
 from draftcell.protocol.phone import Request
 
 SCENARIO = load_scenario("fleet")
 START, BATCH_S, PHONES, PARTS, ACK_TOKENS, REPLY_TOKENS = 1.8e9, 0.03, 800, 4, 3, 180
-
-
-def reply(request):
-    state, tokens = first_state(SCENARIO.seed, request), []
-    while len(tokens) < request.max_tokens and tokens[-1:] != [0]:
-        tokens.append(next_token(state))
-        state = advance(state, tokens[-1:])
-    return tokens
 
 
 def acks(phone, cell, history, stored):
@@ -35,7 +27,7 @@ def acks(phone, cell, history, stored):
     t = yield
     for asked in count():
         request, keys = Request("x" * 160, phone << 32 | asked, REPLY_TOKENS), {"phone": phone}
-        keys["session"], tokens = f"{request.seed:024x}", reply(request)
+        keys["session"], tokens = f"{request.seed:024x}", target_reply(SCENARIO.seed, request)
         history.add(t, "ask", cell=cell, prompt=request.prompt, seed=request.seed, max_tokens=REPLY_TOKENS, **keys)
         history.add(t, "admit", **keys)
         for position in range(0, len(tokens), ACK_TOKENS):

@@ -21,7 +21,7 @@ from draftcell.client import ChatMessage, Request, load_text
 from draftcell.lab.cluster import FLEET_FILE, cluster_for
 from draftcell.lab.processes import running
 from draftcell.lab.scenario import load_scenario
-from draftcell.models.hashed import END_TOKEN, advance, first_state, next_token
+from draftcell.lab.target import target_reply
 from draftcell.net.process import prepare
 from draftcell.settings import ControlSettings
 
@@ -39,12 +39,7 @@ def request_for(question, max_tokens):
 
 
 def expected(request):
-    state, data = first_state(SCENARIO.seed, request), b""
-    for _ in range(request.max_tokens):
-        if (token := next_token(state)) == END_TOKEN:
-            break
-        data, state = data + TEXT.piece(token), advance(state, [token])
-    return data.decode(errors="replace")
+    return b"".join(map(TEXT.piece, target_reply(SCENARIO.seed, request))).decode(errors="replace")
 
 
 class Interfaces:

@@ -5,7 +5,7 @@ import msgspec
 from draftcell.lab.scenario import Scenario, draw_phones
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
-from draftcell.models import hashed
+from draftcell.lab.target import target_reply
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
 
@@ -74,11 +74,7 @@ def acks_sent(sim, machine):
 
 
 def target(request, past_the_end=False):
-    state, tokens = hashed.first_state(MODEL_SEED, request), []
-    while len(tokens) < request.max_tokens and (past_the_end or tokens[-1:] != [hashed.END_TOKEN]):
-        tokens.append(hashed.next_token(state))
-        state = hashed.advance(state, tokens[-1:])
-    return tokens
+    return target_reply(MODEL_SEED, request, past_the_end)
 
 
 class Probe:
@@ -86,7 +82,6 @@ class Probe:
 
     def __init__(self, sim, machine=None, name="probe", cell=0, channel=1.0):
         self.heard = []
-        self.closed_for = None
         self._sim = sim
         self._name = name
         spec = msgspec.structs.replace(draw_phones(sim.scenario)[0], phone=name, channel=channel, round_trip_ms=10)
@@ -101,7 +96,7 @@ class Probe:
         self.heard.append(wire.to_phone.decode(data))
 
     def closed(self, reason):
-        self.closed_for = reason
+        pass
 
     def all(self, kind):
         return [message for message in self.heard if isinstance(message, kind)]

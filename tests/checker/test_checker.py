@@ -12,7 +12,7 @@ from draftcell.lab.checks.replies import Reply
 from draftcell.lab.events import Ack, Admit, Ask, Batch, Fault, Leave, Move, Read, Refuse, Repair, Shares, Stored
 from draftcell.lab.report import assess
 from draftcell.lab.scenario import Scenario
-from draftcell.models import hashed
+from draftcell.lab.target import target_reply
 from draftcell.protocol.phone import Request
 from draftcell.tomlfile import write_toml
 
@@ -29,11 +29,7 @@ SCENARIO = {
 
 
 def target(seed, length=100):
-    state, tokens = hashed.first_state(1, Request(PROMPT, seed, length)), []
-    while len(tokens) < length and tokens[-1:] != [0]:
-        tokens.append(hashed.next_token(state))
-        state = hashed.advance(state, tokens[-1:])
-    return tokens
+    return target_reply(1, Request(PROMPT, seed, length))
 
 
 def honest(seconds=range(1, 20), seeds=(2, 3), max_tokens=100):

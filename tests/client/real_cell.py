@@ -7,7 +7,7 @@ from draftcell.lab.cluster import cluster_for
 from draftcell.lab.drafter import HashDrafter
 from draftcell.lab.rider import cell_urls
 from draftcell.lab.scenario import load_scenario
-from draftcell.models.hashed import advance, first_state, next_token
+from draftcell.lab.target import target_reply
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
 from draftcell.settings import ControlSettings
@@ -16,20 +16,16 @@ SCENARIO = load_scenario("quiet")
 
 
 def target(request):
-    state, tokens = first_state(SCENARIO.seed, request), []
-    while len(tokens) < request.max_tokens and tokens[-1:] != [0]:
-        tokens.append(next_token(state))
-        state = advance(state, tokens[-1:])
-    return tokens
+    return target_reply(SCENARIO.seed, request)
 
 
 def target_text(request):
     return b"".join(map(load_text("hash").piece, target(request))).decode(errors="replace")
 
 
-def cell_in(folder, secure=False, cells=(0,), servers=3):
+def cell_in(folder, secure=False, cells=(0,), servers=3, **changes):
     groups = tuple(replace(SCENARIO.phones[0], cell=cell) for cell in cells)
-    scenario = replace(SCENARIO, servers=servers, phones=groups)
+    scenario = replace(SCENARIO, servers=servers, phones=groups, **changes)
     return cluster_for(scenario, ControlSettings(), folder, folder / "logs", etcd=False, secure=secure)
 
 
@@ -39,9 +35,8 @@ def phone(cluster, name, **options):
         cell_urls(fleet, options.get("cell", 0)),
         Credentials(fleet.secret_file).issue("phone", name),
         text=load_text("hash"),
-        drafter=HashDrafter(RealClock(), SCENARIO.seed, 1, 60, 0.8),
         tls=fleet.tls and phone_tls(fleet.tls.ca),
-        **options,
+        **{"drafter": HashDrafter(RealClock(), SCENARIO.seed, 1, 60, 0.8)} | options,
     )
 
 

@@ -4,11 +4,14 @@ import asyncio
 import signal
 
 import pytest
-from client.real_cell import cell_in, phone, primary, target
+from client.real_cell import SCENARIO, cell_in, phone, primary, target
 from client.stub_cell import in_loop
+from msgspec.structs import replace
 
 from draftcell.client import Request
 from draftcell.lab.rider import cell_urls
+from draftcell.lab.target import target_reply
+from draftcell.models.words import FIRST_HALVES, Words
 
 pytestmark = pytest.mark.cluster
 CELLS = (0, 2, 4)
@@ -94,3 +97,28 @@ async def test_a_reply_follows_its_rider(tmp_path):
                 move(client, 4)
                 assert tokens + [token async for token in reply] == target(request)
                 old.process.send_signal(signal.SIGCONT)
+
+
+@in_loop
+async def test_a_character_whose_halves_come_from_two_primaries_appears_once_and_whole(tmp_path):
+    request = Request("Next train to Harrow?", 2651895, 10)
+    tokens = target_reply(1, request)
+    split = next(position for position, token in enumerate(tokens, 1) if token in FIRST_HALVES)
+    slow = replace(SCENARIO.verifier, fixed_ms=400)  # time enough to kill the primary between two tokens
+    async with cell_in(tmp_path, seed=1, verifier=slow) as cluster, phone(cluster, "ada", drafter=None) as client:
+        doomed, reply = await primary(cluster), client.ask(request)
+
+        async def kill_between_the_halves():
+            while len(reply.tokens) < split:
+                await asyncio.sleep(0.002)
+            doomed.kill()
+            while client.primary == first_url:
+                await asyncio.sleep(0.002)
+            return reply.tokens
+
+        await reply.admission()
+        first_url, killing = client.primary, asyncio.create_task(kill_between_the_halves())
+        pieces = [piece async for piece in reply.text()]
+        assert await killing == tokens[:split]
+    assert "".join(pieces) == b"".join(map(Words().piece, tokens)).decode()
+    assert "".join(pieces).count("🚄") == 1

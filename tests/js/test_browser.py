@@ -54,8 +54,7 @@ def running(*command, cwd):
 @pytest.fixture
 def cell(tmp_path):
     """Each server's address and process id, the primary's first."""
-    # fifo always orders drafts. The default policy may not, while a lone phone can have every turn of the verifier.
-    options = "--policy", "fifo", "--port", ten_free_ports()
+    options = "--port", ten_free_ports()
     with running(sys.executable, "-um", "draftcell", "up", *options, cwd=tmp_path) as up:
         rows = (re.search(r"(primary|standby) +(ws://\S+) +pid (\d+)", line) for line in up.stdout)
         found = sorted(row.groups() for _, row in zip(range(3), filter(None, rows), strict=False))

@@ -7,6 +7,7 @@ import pytest
 from model_tools import Bench, Session
 from msgspec.structs import replace
 
+from draftcell.lab.target import target_reply
 from draftcell.models import hashed
 from draftcell.models.text import ReplyText
 from draftcell.protocol.phone import Finish, Request
@@ -33,12 +34,7 @@ def ending(bench):
 
 
 def hash_reply_ends(request):
-    state = hashed.first_state(1, request)
-    for _ in range(request.max_tokens):
-        if (token := hashed.next_token(state)) == hashed.END_TOKEN:
-            return True
-        state = hashed.advance(state, [token])
-    return False
+    return hashed.END_TOKEN in target_reply(1, request)
 
 
 def test_the_stand_in_gives_its_published_reply(runner):
