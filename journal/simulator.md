@@ -22,6 +22,8 @@ measured. Half of the storms shrink the catch-up chunk and the fold limits, sinc
 **Keep finds as scripts.** A seed is a path through one random stream, so any change to the code or the faults sends it elsewhere.
 The seeds that failed still run in the tests, but the protection comes from `tests/sim/test_found.py`. Those scripts were run against
 the replication code of ceb75ad. Two of them passed there at first, and were rewritten until they failed. The case of a lost `Compare` passes there too.
+A script can go stale as well. Once there was a reserve, the deposed primary of the damaged-record script heard of its successor through it,
+and the script passed with the guard removed. That showed only when each fix was taken out again in turn. It now has a sixth server (e4aa96f).
 
 **Computing takes no time.** Charging CPU time would tie the results to the host. The price is that the simulator flatters a cell
 whose primary is short of CPU, as on `fast-verifier`.
