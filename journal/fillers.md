@@ -34,6 +34,6 @@ crowd 24 from 82.8% to 89.8%, and crowd 7 from 72.4% to 79.7%, and cost three ot
 
 ## Phones that were never asked
 
-A lone phone whose prior said "too slow to be worth it" was never told to draft, so it was never timed. Both client authors met this in
+A lone phone whose prior said "too slow to be worth it" was never told to draft, so it was never timed. Both clients met this in
 their first minute. Every new phone is now asked for one token. For the same reason agreement is read 0.3 standard errors high: with 0.5,
 crowd 3 went from 93.1% to 94.5%, and the mean of 25 did not move.

@@ -1,6 +1,6 @@
 # The independent check
 
-The project's own checker and simulator share their authors' reading of the promises. `tests/independent` was written from the
+The project's own checker and simulator share the server's reading of the promises. `tests/independent` was written from the
 documents alone, without reading the source: its own phone client, target, fault driver and two checkers. Each check is shown to fail on
 a planted violation.
 
