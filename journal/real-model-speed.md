@@ -58,20 +58,52 @@ everyone up for 0.9 s, so 128 was kept.
 
 Batches that read are left out of the cost that the controller learns, since their size does not show their time.
 
-## Still open
+## Tracing three misses
 
 After all these changes, with a load average of up to 40 on the 32 cores, there were three misses: a wait of 2.33 s with no fault, a
-resume of 5.13 s, and a wait of 4.07 s between pauses. None was traced. The last may be the cell going home, since that run had five
-changes of primary for three pauses. The shorter rebuild budget did not visibly help: 4.79 s before it, and 5.13 s after. The next
-step is to repeat the runs on idle cores with the batch history on.
+resume of 5.13 s, and a wait of 4.07 s between pauses. Those runs had kept no logs. So the same code was run again on the busy cores,
+with a throwaway line for each batch: its time, and each session's unread and gained tokens.
+
+**The 4.07 s came back as 4.16 s, and the guess about it was wrong.** We had blamed the cell going home, but the new run had seven
+changes of primary for seven pauses, and none was a handover. The wait was for a first token. A new primary's backlog was empty until
+resumed sessions reached a batch, so it admitted a prompt of 180 tokens as a lone session, just as 450 tokens resumed ahead of it.
+Now a takeover enters every unfinished session in the backlog before any ask is answered.
+
+**The 5.13 s came back as 4.71 s, with the same cause.** A new primary that had sessions to rebuild ended up with nine, and
+newcomers' short prompts were read before the longer texts that were resuming. Batches that read took up to 1.25 s against a budget
+of 0.9. Drafts now get only what reading leaves. The rebuild went from 2.5 s to 2, and prompts beside other sessions from 1 s to 0.7.
+
+**The 2.33 s did not come back** in 145 s without faults, where the worst was 1.50 s. The traces showed two things that add up to it:
+
+- `flow` left sessions out of batches that had room, while their drafts came. The reading budget looked only at the sessions in the
+  batch, so the others waited for their turn and for the reading. Now the budget counts them, and they are made due for the next batch.
+- A timing of the reading speed took 1.3 s when the cores had slowed, for a wait of 1.74 s. With the speed known to be 94 tokens/s,
+  another made a wait of 1.88 s. Now a timing runs beside sessions only if their wait and its expected time are under 0.9 s.
+
+Going home had a fault of its own: with 32 phones asking, the rebuild was seldom under the limit, so the cell stayed away. It now
+closes to new sessions until the rebuild is under 0.5 s. It went home after 35 of 36 pauses on the quiet machine. The rebuild is
+counted for the cell alone, or a second busy cell on the same verifier would keep it closed.
+
+On a quiet machine, at 53587bc, 24 runs without faults and 12 with pauses kept both promises: the worst wait was 1.65 s, and the
+worst resume 2.51 s. The old code was not run there, so the quiet has an unknown part in that. Seats are the price: about 3 with short
+prompts, where the old code had 4 to 5 on the other machine.
+
+## Still open
+
+Kills were measured for the first time. Every resume was within 2.62 s, but 9 of 12 runs had a later wait over 2 s. The benchmark
+restarts the killed server on the cell's own 4 cores, and in a traced run the primary's speed fell from 185 to 88 tokens/s meanwhile.
+The worst run had a wait of 16.62 s and ten changes of primary. A traced run on slowed cores showed such a chain: a slow batch counted
+as a hang, and the successor read the same text on the same cores and hung in its turn, for a resume of 7.52 s. So a model that is
+still getting through its layers now has 4 s of patience, not 1.5. The quiet runs were made before that change.
+Starting a server at low priority might remove the rest. It was not tried.
 
 The noise shows in goodput too. At 5d170ff, with the 3 s budget, 32 phones with short prompts got 27.9 tokens/s under `flow` and 15.7
-under `verifier-only`, and with long prompts 6.7 and 6.8. The final code gave 14.2 and 13.1, and 8.5 and 7.0. One phone gained
+under `verifier-only`, and with long prompts 6.7 and 6.8. With the 2.5 s budget they got 14.2 and 13.1, and 8.5 and 7.0. One phone gained
 1.5 to 1.8 times both then and later.
 
 ## What admission cannot do
 
 By mistake I once ran two busy cells on the same 4 cores. Replies stayed exact, but waits reached 6.5 s. With pauses of the primary
-on top, the cell changed servers 14 times in a minute, and one resume took 26 s. An overdue batch counts as a hang, and a failover
+on top, the cell changed servers 14 times in a minute, and one resume took 26 s. An overdue batch counted as a hang, and a failover
 to a server on the same cores only adds reading. Admission can follow a slow verifier, but not one that slows severalfold
 under the sessions that it has.

@@ -161,6 +161,13 @@ def test_a_slow_verifier_is_not_timed_while_a_session_would_wait_for_it(tiny):
     assert not verifier._reader.fresh
 
 
+def test_a_model_that_is_still_moving_gets_longer_before_it_counts_as_hung(tiny):
+    tiny.runner.run(asyncio.sleep(0.6))
+    still_s = tiny.verifier.patience_s
+    tiny.step(Session(Request("x", 0, 40)))
+    assert tiny.verifier.patience_s > still_s
+
+
 def test_a_new_primary_learns_its_speed_from_the_first_text_that_it_reads(tiny):
     tiny.verifier._reader.tokens_s = 10
     resumed = {Session(Request("x" * 50, n, 40), [5] * 20): [] for n in range(4)}

@@ -39,9 +39,12 @@ class Verifier(Protocol):
     """Runs one batch at a time, and may hold a cache for each session."""
 
     max_batch: int
-    patience_s: float  # a batch that is overdue by this much means that the verifier has hung
     fingerprint: str  # equal on two servers only if they give the same replies
     tokenizer: int  # the tokenizer's fingerprint, as in a phone's hello
+
+    @property
+    def patience_s(self) -> float:
+        """A batch that is overdue by this much means that the verifier has hung."""
 
     def objection(self, request: Request) -> str:
         """Why this model cannot answer the request, or nothing if it can."""

@@ -1,5 +1,6 @@
 """A causal model, with the one thread that may run it."""
 
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
@@ -27,6 +28,7 @@ class Model:
         """A verifier must be `exact`, in fp32. A drafter only guesses, and is faster with weights in bf16."""
         self.text = RealText(name)
         self.threads = min(threads, CORES)
+        self.moved_at = 0.0  # when a pass last got through a layer
         self.thread = ThreadPoolExecutor(1, "model", torch.set_num_threads, (self.threads,))
         self.call(lambda: self._load(name, exact))
 
@@ -72,9 +74,14 @@ class Model:
         network.set_attn_implementation("draftcell")
         if not self._reproduces(trial, expected):
             raise UserError(f"model {name}: its architecture ({network.config.model_type}) is not supported")
+        for layer in (layer for stack in network.modules() if isinstance(stack, nn.ModuleList) for layer in stack):
+            layer.register_forward_hook(self._moved)
         if torch.backends.mkldnn.is_available():
             halved = not exact and torch.ops.mkldnn._is_mkldnn_bf16_supported()
             _pack_weights(network, torch.bfloat16 if halved else torch.float32)
+
+    def _moved(self, *_: object) -> None:
+        self.moved_at = time.monotonic()
 
     def _reproduces(self, trial: list[int], expected: Logits) -> bool:
         """Whether a cached, packed pass gives the library's own logits, as it does if attention is all that mixes

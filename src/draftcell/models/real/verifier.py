@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from functools import lru_cache, partial
@@ -18,11 +19,12 @@ from draftcell.settings import ModelSettings
 log = logging.getLogger(__name__)
 
 BATCH_A_THREAD = 8
+PATIENCE_S = 1.5  # a batch may spend most of a second on reading, which its size does not show
+SLOW_PATIENCE_S = 4.0  # a pass that is only slow ends sooner than a successor could read every session again
+STILL_S = 0.5
 
 
 class RealVerifier:
-    patience_s = 1.5  # a batch may spend most of a second on reading, which its size does not show
-
     def __init__(self, model: Model, settings: ModelSettings, clock: Clock) -> None:
         self._model = model
         self._clock = clock
@@ -40,6 +42,10 @@ class RealVerifier:
         )
         self._timing: Future[None] | None = None
         self._warned = False
+
+    @property
+    def patience_s(self) -> float:
+        return SLOW_PATIENCE_S if time.monotonic() - self._model.moved_at < STILL_S else PATIENCE_S
 
     def objection(self, request: Request) -> str:
         tokens = self._count(request.prompt)
