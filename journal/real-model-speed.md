@@ -94,7 +94,8 @@ Kills were measured for the first time. Every resume was within 2.62 s, but 9 of
 restarts the killed server on the cell's own 4 cores, and in a traced run the primary's speed fell from 185 to 88 tokens/s meanwhile.
 The worst run had a wait of 16.62 s and ten changes of primary. A traced run on slowed cores showed such a chain: a slow batch counted
 as a hang, and the successor read the same text on the same cores and hung in its turn, for a resume of 7.52 s. So a model that is
-still getting through its layers now has 4 s of patience, not 1.5. The quiet runs were made before that change.
+still getting through its layers now has 4 s of patience, not 1.5. The quiet runs were made before that change. After it,
+on the busy cores, one run with short prompts and 32 phones had a longest wait of 1.25 s, and one with long prompts refused them all.
 Starting a server at low priority might remove the rest. It was not tried.
 
 The noise shows in goodput too. At 5d170ff, with the 3 s budget, 32 phones with short prompts got 27.9 tokens/s under `flow` and 15.7
