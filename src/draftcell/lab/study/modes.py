@@ -33,7 +33,7 @@ def plot(results: Results) -> Figure:
         bars = bottom.bar(at, [sample.slowest for sample in samples], BAR, color=COLOURS[name])
         bottom.bar_label(bars, fmt=lambda rate: f"{rate:.{int(rate < 10)}f}", fontsize=7)
     top.set(ylabel="Goodput, % of the ceiling", ylim=(0, 105))
-    bottom.set(ylabel="Slowest 5% of phones, tokens/s")
+    bottom.set(ylabel="Slowest 5%, tokens/s (log scale)")
     bottom.set_yscale("symlog", linthresh=1, linscale=0.3)
     bottom.yaxis.set_major_formatter("{x:g}")
     for axes in (top, bottom):

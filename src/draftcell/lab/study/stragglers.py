@@ -63,6 +63,7 @@ def plot(results: Results) -> Figure:
         axes.bar_label(axes.barh(list(CURES), goodputs, color=colours), labels, padding=3, fontsize=8)
         axes.set(title=title if cell is RUSH_HOUR else f"{title}, {SLOWER[-1]}x", xlabel="Goodput, tokens/s")
         axes.margins(x=0.3)
+        axes.xaxis.set_major_formatter("{x:,.0f}")
         axes.invert_yaxis()
         axes.tick_params(labelleft=axes is every[3])
     return figure
