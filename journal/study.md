@@ -4,7 +4,7 @@ The published figures are from b102c3e: 1,036 runs and linear programs, in 2.6 c
 
 ## The problem
 
-Five questions need about 300 pairs of cell and policy. A real run takes a minute and five cores. A simulated one of 35 s takes 4 to
+Five questions need about 300 pairs of cell and policy. A real run takes a minute and five cores. A simulated one of 35 s takes 3 to
 21 core-seconds for 600 phones, and drives the same policies, so the sweeps use the simulator. `fast-verifier` is left out: it is about
 CPU time, which the simulator does not charge, and there the simulator was 23% too high.
 
@@ -12,7 +12,7 @@ CPU time, which the simulator does not charge, and there the simulator was 23% t
 
 - **One change at a time from `rush-hour`,** and no grid. Eight axes of three to six steps would be tens of thousands of cells. The price is that
   interactions are seen only where a second axis was added by guess: phones and uplink are swept with both ids and 4 kB tokens.
-- **Three seeds of 35 s.** On `rush-hour` and `heavy-drafts`, `flow`'s 5 s windows were within 2% of their final level from 10 s on. Seeds also change the crowd,
+- **Three seeds of 35 s.** On `rush-hour` and `heavy-drafts`, `flow`'s 5 s windows were within 3% of their final level from 10 s on. Seeds also change the crowd,
   and every policy gets the same three.
 - **`fifo`'s length is found by climbing,** on the first seed. That assumes one peak. A fixed length would have flattered `flow`: on
   `rush-hour`, 4 gives 5,694 tokens/s and the best, 6, gives 6,252, against `flow`'s 6,430. A lead of 13% is really one of 3%.
@@ -36,7 +36,7 @@ With 600, `loose` drafts nothing and its shares are equal. With 20, a 30 ms veri
 verifier, a cell with 250 B tokens was added, and the empty case is still shown.
 
 **That the study would only measure.** It first exited with 0 on any unfair run, since baselines are expected to starve phones. But `flow`
-broke the promise in 13 runs of the first full study, all with heavy drafts and one of them `heavy-drafts` itself: a weak phone lost its seat behind
+broke the promise in two trial runs, and then in 13 of the first full study, all with heavy drafts and `heavy-drafts` itself among them: a weak phone lost its seat behind
 its first draft. [Slow uploads](slow-uploads.md) has the fix (8cc26aa), which left one such run under `flow` and one under `lockstep`. Only a baseline is excused now.
 
 ## Left open

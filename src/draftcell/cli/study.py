@@ -24,7 +24,7 @@ LOGGED_STEPS = 20
 def study(*questions: str, quick: bool = False, out: Path = Path("study"), jobs: int | None = None) -> None:
     """Sweep the policies over many cells in the simulator, and write one HTML report with plots.
 
-    All of it takes over three core-hours. Each run is kept, so the same command carries on after an interruption.
+    All of it takes about three core-hours. Each run is kept, so the same command carries on after an interruption.
     Exits with 1 if any run broke a promise, other than a baseline by its waits.
 
     Examples: `draftcell study --quick`, `draftcell study floor shares --out results`
