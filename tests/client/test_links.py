@@ -228,3 +228,11 @@ def test_the_link_to_a_deposed_primary_is_dropped_if_it_may_be_clogged(padding, 
     status(world, B, epoch=2, serving=True)
     assert world.links[A].open == kept
     world.check_sent([{"url": B, "type": "Resume"}])
+
+
+@pytest.mark.parametrize(("padding", "kept"), [(0, True), (4000, False)])
+def test_so_is_the_link_to_one_that_stops_serving_before_any_successor_speaks(padding, kept):
+    world = admitted()
+    for serving in (True, False):
+        world.receive(A, {"type": "Status", "epoch": 1, "serving": serving, "servers": SERVERS, "padding": padding})
+    assert world.links[A].open == kept

@@ -202,9 +202,10 @@ export class Links {
     if (trusted && status.servers.length > 0) this.#learn(status);
     if (link === this.primary) this.padding = status.padding;
 
+    if (old && old !== this.primary && this.padding > 0) this.#drop(old, REDIAL_MS.other);
+
     if (!switched) return;
     this.trouble = null;
-    if (old && old !== link && this.padding > 0) this.#drop(old, REDIAL_MS.other);
     this.#options.onSwitch();
   }
 }

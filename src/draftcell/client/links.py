@@ -167,6 +167,7 @@ class Links:
             self._members = status.servers[:MOST_MEMBERS] or self._members
             if not status.serving:
                 self._lose_primary(f"{line.url} has stopped serving")
+                self._drop_backlog(None)
         elif status.epoch >= self._newest_epoch() and (self.primary is None or status.epoch > self.epoch):
             self._members = status.servers[:MOST_MEMBERS] or self._members
             self.trouble = "the cell has no serving primary"
@@ -174,12 +175,12 @@ class Links:
             self._owner.switched()
         self._dial_next()
 
-    def _drop_backlog(self, successor: Line) -> None:
+    def _drop_backlog(self, successor: Line | None) -> None:
         """A padded draft that is still going up to the last primary would hold a resume up for seconds."""
         last, self._last_primary = self._last_primary, successor
         if self.padding and last is not None and last is not successor and self._lines.get(last.url) is last:
             last.link.close()
-            self._forget(last, "it was succeeded", REDIAL_S)
+            self._forget(last, "it has stopped serving", REDIAL_S)
 
     def _newest_epoch(self) -> int:
         return max((line.status.epoch for line in self._lines.values() if line.status), default=0)
