@@ -39,3 +39,12 @@ that every round waits for the farthest phone.
 
 A round after a failover is shortened by the time that phones have already waited. That first used the longest wait, and two phones that kept
 claiming a long one cost a hundred others a third of their goodput. It now uses the 90th percentile.
+
+## Walking out of a batch
+
+Two phones of 102 that kept resuming cost the others 33% under `loose` and 8% under `cohorts`. The long wait that they claimed was not the
+cause. A resume cancels the phone's place in a running batch, so it was never counted as served, and was owed another batch without end.
+
+Counting every such walk-out as a turn cured it, and broke Fair for honest phones on a 1 Mbit/s uplink, whose repeated asks sometimes land
+during their batch: waits reached 2.7 s. Forgiving the first walk-out keeps those waits under 1.6 s. The two phones now cost nothing measurable
+under `loose`, and 3 to 4% under `cohorts` (six seeds of 20 s), as do two that never draft.

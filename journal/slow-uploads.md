@@ -19,6 +19,18 @@ share in force at its end. The estimate now uses the mean share over the upload.
 With 1,000 phones there is no spare uplink to rescue anyone, and probes that began while the cell filled were stranded. Probes are now
 limited by the spare uplink that will be left when the phones that are arriving have come. That costs such a cell 3 points.
 
+## A rescue is never certain
+
+`lockstep` then lost a seat with 1,000 phones, in one seed of three. It was not that policy's fault. Of 40 simulated runs (ten hard crowds,
+most with 15% of phones on a channel of 0.05, under four policies), 11 broke Fair this way, and every policy was among them. The worst
+was a cell that filled over 12 s, with up to 35 refusals. Whatever is spare when a probe is ordered can be gone a second later.
+
+Stricter limits on probes were set aside by reasoning: they would have to foresee the crowd. Instead the seat is kept while the draft may
+be on its way. My first form kept it while the upload was pending, and 5 s more. One run of the 40 still failed, `flow` on 10 Mbit/s: drafts
+were given up by the count of planned airtime, and were still on their way 5 s later. The kept form counts nothing, and allows the time that
+the draft would take on the floor share. The five worst crowds then held, on two seeds under all four. The price is that a phone that dies
+with a heavy draft ordered holds its seat longer: 22 s for one 4 kB token on 40 Mbit/s.
+
 ## Shares that rest
 
 Chosen shares beat equal ones on `heavy-drafts` by 2.9% in the simulator, and by 2.7% on real processes. A dozen changes of constants,

@@ -98,8 +98,15 @@ def test_three_full_cells_on_one_verifier_keep_the_promises_and_get_equal_turns(
     checker = trial.conclude()
     assert {row["server"] for row in trial.rows if row["event"] == "batch" and row["t"] > trial.start_s} == {0}
     assert not checker.tally.refusals
-    turns = Counter(row["phone"] // 100 for row in trial.rows if row["event"] == "ack")
-    assert min(turns.values()) > 0.9 * max(turns.values())
+    turns, tokens, served_at = Counter(), Counter(), {}
+    for row in (row for row in trial.rows if row["event"] == "ack"):
+        turns[row["phone"] // 100] += 1
+        tokens[row["phone"] // 100] += len(row["tokens"])
+        # The rest of the promised 2 s is needed to replace a standby.
+        assert row["t"] - served_at.get(row["session"], row["t"]) < 1.5
+        served_at[row["session"]] = row["t"]
+    assert len(turns) == 3 and min(turns.values()) > 0.97 * max(turns.values())
+    assert all(tokens[cell] > 1.6 * turns[cell] for cell in turns), "a cell has almost stopped drafting"
 
 
 def test_after_a_crash_everyone_is_served_within_one_turn_each():
@@ -162,5 +169,8 @@ def honest_goodput(name, lie):
 @pytest.mark.parametrize("lie", LIES)
 @pytest.mark.parametrize("name", ["rush-hour", "heavy-drafts"])
 def test_a_phone_that_lies_takes_no_more_from_the_others_than_an_honest_one_could(name, lie):
-    """Where slots are left over, a phone that makes its drafts useless gets the same part as one with no drafter."""
-    assert honest_goodput(name, LIES[lie]) > 0.97 * min(honest_goodput(name, replace), honest_goodput(name, None))
+    goodput, if_honest = honest_goodput(name, LIES[lie]), honest_goodput(name, replace)
+    assert goodput > 0.97 * min(if_honest, honest_goodput(name, None))
+    # Only this lie amounts to having no drafter, and such a phone is given the slots that are left over.
+    if lie != "never finishes a token":
+        assert goodput > 0.95 * if_honest

@@ -1,13 +1,17 @@
 """The rounds' optimisers against brute force, which tries every length for every phone."""
 
+from dataclasses import replace
 from itertools import product
 
 import numpy as np
 import pytest
 from scipy.optimize import brentq
 
+from draftcell.control.cost import VerifierCost
 from draftcell.control.crowd import FLOOR, Crowd, Uplink
+from draftcell.control.rounds import Loose
 from draftcell.control.windows import Round, one_length, own_lengths
+from draftcell.settings import CellSettings, ControlSettings
 
 WINDOWS_S = np.geomspace(0.01, 3, 150)
 
@@ -64,3 +68,11 @@ def test_own_lengths_give_more_to_the_phone_that_agrees_more():
     plan = own_lengths(pair([0.4, 0.9], [1.0, 1.0]), WINDOWS_S)
     assert plan.lengths[1] > plan.lengths[0]
     assert plan.shares[1] > plan.shares[0]
+
+
+def test_loose_drafts_again_straight_after_a_round_that_had_no_time_for_it():
+    loose = Loose(ControlSettings(policy="loose"), CellSettings(id=0, home="s0"), VerifierCost(4))
+    crowd = Crowd(*(np.full(3, value) for value in (0.8, 0.03, 0.03, 1.0)))
+    roomy = Round(crowd, Uplink(5e6, 3, 23, 52), verify_s=0.4, per_token_s=0, longest_s=1.35)
+    problems = [roomy, roomy, roomy, replace(roomy, longest_s=0.42), roomy]
+    assert [loose._solve(problem).lengths.any() for problem in problems] == [True, True, True, False, True]

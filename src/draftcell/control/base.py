@@ -43,6 +43,9 @@ class Controller(Protocol):
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         """A draft message of `size` bytes arrived, and `held` usable tokens are now in hand (0 if it was stale)."""
 
+    def excused_s(self, seat: int) -> float:
+        """How much longer than usual the phone may be silent, since a draft that was ordered may fill its uplink."""
+
     def ready(self, now: float) -> int:
         """How many seats `pick` could return now."""
 

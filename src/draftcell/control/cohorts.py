@@ -39,6 +39,10 @@ class Cohorts(Policy):
         self._cohort[seat] = (sizes < self.cost.max_batch).argmax()
         self._lengths[seat] = self._windows_s[seat] = 0
 
+    def stop(self, seat: int, now: float) -> None:
+        self._forfeit_turn(seat, now)
+        super().stop(seat, now)
+
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         super().drafted(seat, now, held, draft, size)
         if held >= self._ordered[seat]:

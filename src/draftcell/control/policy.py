@@ -34,6 +34,7 @@ class Policy(ABC):
         self.remaining = np.zeros(MAX_SEATS, dtype=np.int64)
         self.served_at = np.zeros(MAX_SEATS)
         self.share = np.full(MAX_SEATS, FLOOR)
+        self._walked_out_after = np.full(MAX_SEATS, np.nan)  # the turn since which it has done so
         self._shares_changed = False
         self._equalised_at = -np.inf
 
@@ -63,8 +64,10 @@ class Policy(ABC):
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         self.held[seat] = held
         self.estimates.heard(seat, now, draft, size)
-        if seat in self.uploads.pending:
-            self.uploads.settle(seat, now, len(draft.tokens))
+        self.uploads.heard(seat, now, len(draft.tokens))
+
+    def excused_s(self, seat: int) -> float:
+        return self.uploads.excused_s.get(seat, 0.0)
 
     @abstractmethod
     def ready(self, now: float) -> int: ...
@@ -133,6 +136,16 @@ class Policy(ABC):
             self.share[seats] = shares
             self.estimates.shared(now, self.share)
             self._shares_changed = True
+
+    def _forfeit_turn(self, seat: int, now: float) -> None:
+        """A phone that keeps walking out of its batch has had its turn, or it could head the queue for ever.
+
+        Once is forgiven, since an honest phone on a slow link repeats its ask.
+        """
+        if self.active[seat] and not self.waiting[seat] and self.remaining[seat]:
+            if self._walked_out_after[seat] == self.served_at[seat]:
+                self.served_at[seat] = now
+            self._walked_out_after[seat] = self.served_at[seat]
 
     def _longest_waiting(self, seats: Ints, count: int) -> Ints:
         return seats[np.argsort(self.served_at[seats], kind="stable")[:count]]

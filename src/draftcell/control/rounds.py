@@ -42,6 +42,7 @@ class Rounds(Policy):
         self._lengths[seat] = 0
 
     def stop(self, seat: int, now: float) -> None:
+        self._forfeit_turn(seat, now)
         super().stop(seat, now)
         self._owed[seat] = False
         self._awaited.discard(seat)
@@ -183,5 +184,7 @@ class Loose(Planned):
             # Rounds with no drafts teach nothing, so each search follows a round in which phones have time to draft.
             self._rounds, self._searched_for = 1, count
             plan = own_lengths(problem, ALL_WINDOWS_S[max(self._window_s, TRIAL_WINDOW_S) * 0.75 <= ALL_WINDOWS_S])
+        if problem.longest_s - problem.verify_s <= 1.5 * ALL_WINDOWS_S[0]:
+            self._rounds = 1  # a window that was squeezed to nothing has no neighbour with drafts, so search again
         self._window_s = plan.window_s
         return plan

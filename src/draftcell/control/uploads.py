@@ -6,7 +6,7 @@ from math import exp
 import numpy as np
 
 from draftcell.control.crowd import FLOOR, Flags, Floats, Uplink
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
 
 WEAKEST_CHANNEL = 0.05
 LATE_S = 0.4
@@ -16,6 +16,8 @@ LARGEST_RESCUE = 0.05
 PROBES_PER_RESCUE = 4  # few probes need one
 REPLANNED_S = 1.1  # by then, what a probe showed is in the plan
 PROBE_AGAIN_S = 20.0  # the phone may have no drafter
+HARMLESS_S = SEAT_KEPT_S / 2  # an upload this short leaves time to be heard
+LONGEST_EXCUSE_S = 120.0  # a phone that is really gone must give up its seat in the end
 
 
 @dataclass(slots=True)
@@ -30,10 +32,13 @@ class Uploads:
     """Keeps each seat to one slow draft at a time, and gives a late one the share to finish with.
 
     The first draft of a phone that has not been timed is a probe: nobody knows how long it will take.
+    No rescue is certain, since phones that join later can take all the spare uplink. So silence is also excused for as
+    long as the draft could take on the floor share.
     """
 
     def __init__(self, uplink: Uplink, timed: Flags) -> None:
         self.pending: dict[int, Upload] = {}
+        self.excused_s: dict[int, float] = {}
         self._uplink = uplink
         self._timed = timed
         self._token_airtime_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0]) / WEAKEST_CHANNEL
@@ -44,6 +49,7 @@ class Uploads:
 
     def reset(self, seat: int) -> None:
         self.pending.pop(seat, None)
+        self.excused_s.pop(seat, None)
         self._probe_at[seat] = -np.inf
 
     def may_order(self, seat: int, now: float) -> bool:
@@ -61,6 +67,14 @@ class Uploads:
             late_at = now + min(within_s + LATE_S, LONGEST_S)
             self.pending[seat] = Upload(tokens, late_at, airtime_s, min(airtime_s / RESCUE_S, LARGEST_RESCUE))
             self._probes_left -= not self._timed[seat]
+            if (excuse_s := min(airtime_s / FLOOR - HARMLESS_S, LONGEST_EXCUSE_S)) > self.excused_s.get(seat, 0.0):
+                self.excused_s[seat] = excuse_s
+
+    def heard(self, seat: int, now: float, tokens: int) -> None:
+        if seat in self.pending:
+            self.settle(seat, now, tokens)
+        if seat not in self.pending:
+            self.excused_s.pop(seat, None)
 
     def settle(self, seat: int, now: float, tokens: int) -> None:
         """This many of the seat's tokens have been heard, or will never be sent."""

@@ -87,7 +87,8 @@ class Seats:
         if returning != self._returning:
             self._returning = returning
             self.share_out()
-        return [seat for seat in seats if seat.until <= self.served_s]
+        due = [seat for seat in seats if seat.until <= self.served_s]
+        return [s for s in due if not s.running or s.until + self._controller.excused_s(s.number) <= self.served_s]
 
     def follow_controller(self, now: float) -> None:
         if (wishes := self._controller.shares(now)) is not None:
