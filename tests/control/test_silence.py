@@ -17,14 +17,13 @@ from draftcell.protocol.phone import Refuse
 from draftcell.settings import CellSettings, ControlSettings
 
 
-@pytest.mark.parametrize(("policy", "at_s"), [("flow", 0.9), ("cohorts", 1.3), ("loose", 0.9), ("lockstep", 0.9)])
-def test_a_crowd_that_takes_the_spare_uplink_costs_no_uploading_phone_its_seat(policy, at_s):
-    """The crowd comes just after the policy has ordered its first drafts."""
+@pytest.mark.parametrize("policy", ["flow", "cohorts", "loose", "lockstep"])
+def test_a_crowd_that_takes_the_spare_uplink_costs_no_uploading_phone_its_seat(policy):
     whole = load_scenario("heavy-drafts")
-    early = replace(whole.phones[0], count=12, join_s=(0, 0.2), channel=0.05, reply_tokens=8000)
-    crowd = replace(whole.phones[0], count=988, join_s=(at_s, at_s + 0.1), channel=1.0)
+    early = replace(whole.phones[0], count=100, join_s=(0, 1), channel=0.05, reply_tokens=8000)
+    crowd = replace(whole.phones[0], count=900, join_s=(2.5, 2.6), channel=1.0)
     uplink = replace(whole.uplink, bytes_per_draft_token=16_000)
-    scenario = replace(whole, duration_s=13, warmup_s=1, uplink=uplink, phones=(early, crowd))
+    scenario = replace(whole, duration_s=14, warmup_s=1, uplink=uplink, phones=(early, crowd))
     report = simulate(scenario, ControlSettings(policy=policy))
     assert report.held and not report.refusals
 

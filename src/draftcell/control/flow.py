@@ -135,7 +135,7 @@ class Flow(Policy):
             now, held, remaining, uploads.may_order(seat, now) if slow else seat not in uploads.pending
         )
         if slow:
-            uploads.ordered(seat, bidder.wanted - held, now, bidder.plan.arrives_s)
+            uploads.ordered(seat, bidder.wanted - held, now, bidder.plan.arrives_s, in_pieces=True)
         if self._airing.on and order.send_at:
             self._airing.sends_at[seat] = min(self._airing.sends_at[seat], now + bidder.plan.starts_s)
         return order

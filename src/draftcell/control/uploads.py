@@ -61,13 +61,14 @@ class Uploads:
         """The seats whose last probe was never answered."""
         return self._probe_at > now + REPLANNED_S
 
-    def ordered(self, seat: int, tokens: int, now: float, within_s: float) -> None:
+    def ordered(self, seat: int, tokens: int, now: float, within_s: float, in_pieces: bool = False) -> None:
         if tokens > 0:
             airtime_s = self._token_airtime_s * (tokens if self._uplink.padded else 1)
             late_at = now + min(within_s + LATE_S, LONGEST_S)
             self.pending[seat] = Upload(tokens, late_at, airtime_s, min(airtime_s / RESCUE_S, LARGEST_RESCUE))
             self._probes_left -= not self._timed[seat]
-            if (excuse_s := min(airtime_s / FLOOR - HARMLESS_S, LONGEST_EXCUSE_S)) > self.excused_s.get(seat, 0.0):
+            unheard_s = (self._token_airtime_s if in_pieces else airtime_s) / FLOOR  # each piece is a sign of life
+            if (excuse_s := min(unheard_s - HARMLESS_S, LONGEST_EXCUSE_S)) > self.excused_s.get(seat, 0.0):
                 self.excused_s[seat] = excuse_s
 
     def heard(self, seat: int, now: float, tokens: int) -> None:
