@@ -31,6 +31,9 @@ were given up by the count of planned airtime, and were still on their way 5 s l
 the draft would take on the floor share. The five worst crowds then held, on two seeds under all four. The price is that a phone that dies
 with a heavy draft ordered holds its seat longer: 22 s for one 4 kB token on 40 Mbit/s.
 
+Bare ids then did the same under `cohorts`, with 75 phones on 0.625 Mbit/s, where the floor share of the weakest channel carries 4 bytes a
+second. So every seat is also allowed the time of one light message, which adds nothing above about 4 Mbit/s.
+
 ## Shares that rest
 
 Chosen shares beat equal ones on `heavy-drafts` by 2.9% in the simulator, and by 2.7% on real processes. A dozen changes of constants,

@@ -28,6 +28,15 @@ def test_a_crowd_that_takes_the_spare_uplink_costs_no_uploading_phone_its_seat(p
     assert report.held and not report.refusals
 
 
+def test_a_floor_share_too_thin_for_a_light_message_costs_no_phone_its_seat():
+    whole = load_scenario("rush-hour")
+    verifier, uplink = replace(whole.verifier, max_batch=8), replace(whole.uplink, capacity_mbit_s=0.625)
+    riders = (replace(whole.phones[0], count=75),)
+    scenario = replace(whole, seed=1, duration_s=16, warmup_s=8, verifier=verifier, uplink=uplink, phones=riders)
+    report = simulate(scenario, ControlSettings(policy="cohorts"))
+    assert report.held and not report.refusals
+
+
 def test_a_phone_that_never_sends_its_heavy_draft_loses_its_seat_later():
     sim = running(uplink={"capacity_mbit_s": 40, "bytes_per_draft_token": 4000}, for_s=1)
     probe = Probe(sim)
@@ -41,9 +50,9 @@ def test_a_phone_that_never_sends_its_heavy_draft_loses_its_seat_later():
 def test_silence_is_excused_only_until_a_heavy_draft_is_heard_and_never_for_ever(token_bytes, excused_s):
     uploads = Uploads(Uplink(5e6, token_bytes, 23, 52), np.zeros(MAX_SEATS, bool))
     uploads.ordered(0, 1, 0.0, 0.3)
-    assert uploads.excused_s.get(0, 0) == pytest.approx(excused_s, abs=0.1)
+    assert uploads.excused_s(0) == pytest.approx(excused_s, abs=0.1)
     uploads.heard(0, 1.0, 1)
-    assert not uploads.excused_s
+    assert not uploads.excused_s(0)
 
 
 @pytest.mark.parametrize("policy", ["cohorts", "loose", "lockstep"])

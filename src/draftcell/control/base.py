@@ -44,7 +44,7 @@ class Controller(Protocol):
         """A draft message of `size` bytes arrived, and `held` usable tokens are now in hand (0 if it was stale)."""
 
     def excused_s(self, seat: int) -> float:
-        """How much longer than usual the phone may be silent, since a draft that was ordered may fill its uplink."""
+        """How much longer than usual the phone may be silent, since its message may still be on the way."""
 
     def ready(self, now: float) -> int:
         """How many seats `pick` could return now."""

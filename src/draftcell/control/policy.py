@@ -67,7 +67,7 @@ class Policy(ABC):
         self.uploads.heard(seat, now, len(draft.tokens))
 
     def excused_s(self, seat: int) -> float:
-        return self.uploads.excused_s.get(seat, 0.0)
+        return self.uploads.excused_s(seat)
 
     @abstractmethod
     def ready(self, now: float) -> int: ...

@@ -16,6 +16,7 @@ LARGEST_RESCUE = 0.05
 PROBES_PER_RESCUE = 4  # few probes need one
 REPLANNED_S = 1.1  # by then, what a probe showed is in the plan
 PROBE_AGAIN_S = 20.0  # the phone may have no drafter
+LIGHT_BYTES = 80.0  # a long draft of bare ids
 HARMLESS_S = SEAT_KEPT_S / 2  # an upload this short leaves time to be heard
 LONGEST_EXCUSE_S = 120.0  # a phone that is really gone must give up its seat in the end
 
@@ -38,10 +39,11 @@ class Uploads:
 
     def __init__(self, uplink: Uplink, timed: Flags) -> None:
         self.pending: dict[int, Upload] = {}
-        self.excused_s: dict[int, float] = {}
+        self._unheard_s: dict[int, float] = {}  # the airtime that a seat's next message may need
         self._uplink = uplink
         self._timed = timed
         self._token_airtime_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0]) / WEAKEST_CHANNEL
+        self._light_airtime_s = float(uplink.airtime_s(np.array([LIGHT_BYTES]))[0]) / WEAKEST_CHANNEL
         self._probe_at = np.full(MAX_SEATS, -np.inf)
         self._probes_left = 0.0
         self._reviewed_at = self._joins_s = 0.0
@@ -49,7 +51,7 @@ class Uploads:
 
     def reset(self, seat: int) -> None:
         self.pending.pop(seat, None)
-        self.excused_s.pop(seat, None)
+        self._unheard_s.pop(seat, None)
         self._probe_at[seat] = -np.inf
 
     def may_order(self, seat: int, now: float) -> bool:
@@ -67,15 +69,19 @@ class Uploads:
             late_at = now + min(within_s + LATE_S, LONGEST_S)
             self.pending[seat] = Upload(tokens, late_at, airtime_s, min(airtime_s / RESCUE_S, LARGEST_RESCUE))
             self._probes_left -= not self._timed[seat]
-            unheard_s = (self._token_airtime_s if in_pieces else airtime_s) / FLOOR  # each piece is a sign of life
-            if (excuse_s := min(unheard_s - HARMLESS_S, LONGEST_EXCUSE_S)) > self.excused_s.get(seat, 0.0):
-                self.excused_s[seat] = excuse_s
+            unheard_s = self._token_airtime_s if in_pieces else airtime_s  # each piece is a sign of life
+            self._unheard_s[seat] = max(self._unheard_s.get(seat, 0.0), unheard_s)
+
+    def excused_s(self, seat: int) -> float:
+        """On a very narrow uplink, even a light message can outlast a seat."""
+        airtime_s = max(self._unheard_s.get(seat, 0.0), self._light_airtime_s)
+        return min(max(airtime_s / FLOOR - HARMLESS_S, 0.0), LONGEST_EXCUSE_S)
 
     def heard(self, seat: int, now: float, tokens: int) -> None:
         if seat in self.pending:
             self.settle(seat, now, tokens)
         if seat not in self.pending:
-            self.excused_s.pop(seat, None)
+            self._unheard_s.pop(seat, None)
 
     def settle(self, seat: int, now: float, tokens: int) -> None:
         """This many of the seat's tokens have been heard, or will never be sent."""
