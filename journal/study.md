@@ -1,6 +1,6 @@
 # The study: what to sweep, and how not to fool ourselves
 
-The published figures are from b102c3e: 1,036 runs and linear programs, in 2.6 core-hours, which took 9 minutes on 20 cores.
+The published figures are from the servers and policies of 941bc56: about 1,040 runs and linear programs, in 2.7 core-hours, which took 9 minutes on 20 cores.
 
 ## The problem
 
@@ -37,7 +37,7 @@ verifier, a cell with 250 B tokens was added, and the empty case is still shown.
 
 **That the study would only measure.** It first exited with 0 on any unfair run, since baselines are expected to starve phones. But `flow`
 broke the promise in two trial runs, and then in 13 of the first full study, all with heavy drafts and `heavy-drafts` itself among them: a weak phone lost its seat behind
-its first draft. [Slow uploads](slow-uploads.md) has the fix (8cc26aa), which left one such run under `flow` and one under `lockstep`. Only a baseline is excused now.
+its first draft. [Slow uploads](slow-uploads.md) has the fix (8cc26aa), which left one such run under `flow` and one under `lockstep`. 941bc56 cured those, and changed no other figure. Only a baseline is excused now.
 
 ## Left open
 
