@@ -59,9 +59,9 @@ def one_length(problem: Round) -> Plan:
     Phones that would make even a round of length 1 too long are left to the verifier's own token.
     """
     drafting = _can_keep_up(problem)
-    best = _shortest_window(problem, drafting)
+    best = shortest_window(problem, drafting)
     for common in range(2, LONGEST_DRAFT + 1):
-        plan = _shortest_window(problem, drafting * common)
+        plan = shortest_window(problem, drafting * common)
         if problem.merit(plan) <= problem.merit(best):
             break
         best = plan
@@ -121,7 +121,7 @@ def _can_keep_up(problem: Round) -> Ints:
     return drafting
 
 
-def _shortest_window(problem: Round, lengths: Ints) -> Plan:
+def shortest_window(problem: Round, lengths: Ints) -> Plan:
     def fits(window_s: float) -> bool:
         return bool(problem.needed(lengths, window_s).sum() <= 1 + 1e-9)
 

@@ -7,7 +7,7 @@ import numpy as np
 from draftcell.control.crowd import Ints
 from draftcell.control.policy import Policy
 from draftcell.control.rounds import LONGEST_ROUND_S, NAIVE_LENGTH, Loose, Naive, Planned
-from draftcell.control.windows import Plan, Round, _shortest_window
+from draftcell.control.windows import Plan, Round, shortest_window
 from draftcell.protocol.limits import SEAT_KEPT_S
 
 DEADLINES_S = np.geomspace(0.05, SEAT_KEPT_S, 80)
@@ -27,7 +27,7 @@ class WithShares(Patient):
     """The naive length, with the shares that make all uploads finish together."""
 
     def _solve(self, problem: Round) -> Plan:
-        return _shortest_window(replace(problem, longest_s=SEAT_KEPT_S), np.full(len(problem.crowd), NAIVE_LENGTH))
+        return shortest_window(replace(problem, longest_s=SEAT_KEPT_S), np.full(len(problem.crowd), NAIVE_LENGTH))
 
 
 class WithLengths(Patient, Loose):
