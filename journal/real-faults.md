@@ -40,6 +40,10 @@ lost nothing, and all three broke Fair. Two with the default retention stalled a
 fetched 38 MB. I first blamed a starved machine, which its coming back rules out. Nobody was unlisted, so either every disk
 sync stalled behind that write, or the phones' processes did while they all dialled the new standby. That is not settled.
 
+Afterwards the seat of a finished reply was kept for the full 10 s (4418c30), and folds were made small ([storage](storage.md)). On machines
+that ran nothing else, the packaged soak then kept every promise twice: once before the change to folds (1168323) and once after (b102c3e). So
+the stall needed the busy shared disk, and we cannot say that smaller folds would have cured it there.
+
 ## A fault that tested nothing
 
 `lose_record` on a healthy cell is repaired by the primary's own audit, and `draftcell recover` answered "nothing to recover".
