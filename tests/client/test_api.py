@@ -54,7 +54,7 @@ async def test_drafts_can_be_watched():
         async with Client(cell.urls, "ada", drafter=HashDrafter(RealClock(), 1, 0, 200, 1.0)) as client:
             async for update in client.ask(REQUEST).updates():
                 final += update.final
-                if (final, update.draft) == ([1102], cell.reply[1:5]):
+                if (final, update.draft[:4]) == ([1102], cell.reply[1:5]):  # a slow reader may first see it longer
                     cell.stall_at = None
         assert final == cell.reply
 
