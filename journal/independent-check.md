@@ -8,7 +8,7 @@ The target is a pure function, so a lost token is simply made again, and compari
 therefore resumes from earlier positions, and demands that the first ack reach all that was acknowledged before the request was sent.
 That is what found the worst bug below; a client that always resumes from its newest position would not have met it.
 
-## Every run
+## Runs on shared cores
 
 All ran on three cores (run 8 on five) of a 32-core Intel Xeon virtual machine, shared with other work, at a load average of 17 to 39.
 "Late" is the longest that the check's own phones were held up. The policy is `flow` unless one is named. "Chosen" faults were picked with `--only`.
@@ -51,6 +51,37 @@ The second checker of `draftcell bench` agreed with the first on every verdict, 
 
 These goodput figures are bound by the three cores, and are not the product's.
 
+## Runs on eight cores each
+
+The check was repeated once the fixes were in. Three runs went at a time, each on its own eight cores of the same machine, at a load
+average of up to 18. Every run that was started is listed. Runs 18 and 19, with the first two bench runs, are the default command.
+
+The promises had gained a reserve, and with it the loss of both standbys at no extra time. No fault aimed at that, so `both_standbys`
+was added for runs 26 and 28 to 30. Run 26 played it eight times. It changes the order of faults that an older seed gives without `--only`.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 | d560a04 | sqlite | 779516 | 14 | 5,286 | 329,373 | none recorded | Held |
+| 19 | d560a04 | network | 753508 | 16 | 11,290 | 804,835 | 0.3 s | Held; 899 moves |
+| 20 | d560a04 | secure | 494920 | 31 | 6,595 | 447,416 | 2.0 s | Held |
+| 21 | d560a04 | etcd | 282717 | 27 | 8,994 | 583,331 | 0.2 s | Held |
+| 22 | d560a04 | expiry | 755146 | 28 | 9,504 | 623,776 | 0.5 s | Held; 7,496 sessions expired, none early |
+| 23 | d560a04 | sqlite, chosen as in run 17 | 564561 | 19 | 6,163 | 376,465 | 0.4 s | Held; no admitted phone was ever below its floor |
+| 24 | d560a04 | etcd, `lockstep`, as in run 12 | 770136 | 15 | 2,187 | 72,002 | 0.3 s | Held |
+| 25 | d560a04 | network | 279378 | 40 | 25,911 | 1,947,470 | 1.6 s | Held; 2,234 moves |
+| 26 | d560a04 | network, chosen | 602304 | 25 | 11,382 | 838,101 | 0.4 s | Held; 1,183 moves |
+| 27 | d560a04 | secure, chosen as in run 15, for 75 s of its 90 | 557034 | 15 | 3,832 | 247,531 | 1.6 s | Held |
+| 28 | 1b70b6a | secure, `cohorts` | 700238 | 19 | 3,729 | 226,745 | 1.4 s | Held |
+| 29 | 1b70b6a | sqlite | 530881 | 38 | 11,937 | 782,034 | 1.2 s | Held |
+| 30 | 1b70b6a | network, `loose` | 58166 | 37 | 8,542 | 537,930 | 1.2 s | Held; 2,288 moves |
+
+| Commit | Scenario | Seed | Sessions | Tokens/s | Longest wait | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| d560a04 | `overload` | 831410 | 2,922 | 6,783 | 1.42 s | Held |
+| d560a04 | `match-day` | 416418 | 4,519 | 13,357 | 0.97 s | Held |
+| d560a04 | `match-day` | 673739 | 4,556 | 13,321 | 0.97 s | Held |
+| 1b70b6a | `faults` | 835930 | 5,061 | 6,033 | 5.35 s | Held |
+
 ## Findings
 
 | | What happened | Outcome |
@@ -60,8 +91,8 @@ These goodput figures are bound by the three cores, and are not the product's.
 | C | The protocol page said that a request beyond its limits closes the link, and that a wrong cell is `denied: `. Servers do neither. | The page was corrected. The check now expects `bad_request`, and a close with any reason. |
 | D | A link that sent too fast sometimes ended with no reason | Fixed in 352fdf6; not seen since |
 | E | After a handover with the shaper down, each resume waited 1 s for the shaper | Fixed in 9002b04; not seen since, though the timing that shows it is rare |
-| F | In a planned handover, `flow` had already left some phones waiting 1.3 s, and those with no spare link then had to dial | 9002b04 serves everyone first, and the promise is now 5 s for such phones. In run 15 all 175 had to dial with TLS, and the longest wait was 4.85 s. The check still demands 2 s, so `faults secure` can fail within the promise. |
-| G | After a takeover, three resumes were admitted 0.14 to 0.19 s before the shaper had their shares | Open at 73ad24e. It may come from the fix of E. |
+| F | In a planned handover, `flow` had already left some phones waiting 1.3 s, and those with no spare link then had to dial | 9002b04 serves everyone first, and the promise is now 5 s for such phones. In run 15 all 175 had to dial with TLS, and the longest wait was 4.85 s. The check still demands 2 s, so `faults secure` can fail within the promise. It did not in runs 20, 27 and 28. |
+| G | After a takeover, three resumes were admitted 0.14 to 0.19 s before the shaper had their shares | Not seen in runs 18 to 30, of which 23 has the same seed and faults. The cause was not established; it may have come from the fix of E, or from load. |
 
 ## Failures put down to load
 
@@ -69,4 +100,7 @@ These goodput figures are bound by the three cores, and are not the product's.
 - Run 12: after a power cut, a server took 4.1 s from launch to listening, against the usual 1 s. Tokens came 1.2 s after that,
   0.2 s too late.
 - `match-day`, seed 673739: the packed cell's shaper ran up to 2.27 s late, and its primary was unlisted as other cells' standby every
-  few seconds. Two phones waited 8.1 s and 11.7 s, probably redialling through that shaper; that was not confirmed. The run was not repeated on idle cores.
+  few seconds. Two phones waited 8.1 s and 11.7 s, probably redialling through that shaper; that was not confirmed.
+
+Run 12 and that `match-day` were each repeated once on eight cores, and held. The code had changed too, so that fits load as the
+cause without proving it.

@@ -40,7 +40,7 @@ class Faults:
         others = [self.power_cut, self.power_cut_bad_disk, self.power_cut_one_stays_down, self.two_at_once]
         others += [self.during_catch_up, self.pause_in_turn, self.stale_standby, self.cut_one_wire]
         others += [self.rolling_restart, self.drop_phones, self.restart_shaper, self.rude_phones]
-        others += [self.delete_record, self.roll_back_record]
+        others += [self.delete_record, self.roll_back_record, self.both_standbys]
         others += [self.etcd_down, self.etcd_down_and_crash, self.etcd_leader_and_primary] if self.fleet.etcd else []
         return deck | {fault.__name__: fault for fault in others}
 
@@ -153,11 +153,18 @@ class Faults:
         return self.fault("two_down", stops=True) if len(self.everyone) == 3 else contextlib.nullcontext()
 
     async def two_at_once(self):
+        await self.lose_together(self.primary, self.standbys[0])
+
+    async def both_standbys(self):
+        """Where there is a reserve, the cell gets no extra time for this."""
+        await self.lose_together(self.standbys[0], self.standbys[1])
+
+    async def lose_together(self, first, second):
         for_s = self.rng.choice([1, 3, 5.5])
         faults = [self.rng.choice([self.crash, self.pause, self.partition]) for _ in range(2)]
         outage = partial(self.wait, for_s, for_s)
         with self.two_down():
-            await asyncio.gather(faults[0](self.primary, outage=outage), faults[1](self.standbys[0], outage=outage))
+            await asyncio.gather(faults[0](first, outage=outage), faults[1](second, outage=outage))
 
     async def during_catch_up(self):
         """The primary dies just as a wiped standby is being refilled."""
