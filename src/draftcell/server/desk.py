@@ -37,6 +37,7 @@ class Desk:
         self.running = 0  # sessions
         self.meter = meter
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
+        self.leaving_until = 0.0  # a handover is near
         self._acks = Acks(outbox)
         self._table = table
         self._verifier = verifier

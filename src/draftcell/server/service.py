@@ -18,7 +18,7 @@ from draftcell.server.outbox import Outbox
 from draftcell.server.reception import Reception
 from draftcell.server.seats import Seats
 from draftcell.server.shares import ShareTable
-from draftcell.server.station import Station
+from draftcell.server.station import LEAVING_WEIGHT, Station
 from draftcell.server.visits import Visits
 from draftcell.settings import CellSettings, Fleet
 
@@ -26,6 +26,7 @@ GOODPUT_WINDOW_S = 5
 STALLED_DISK_S = 0.7
 STUCK_S = 1.0
 LONGEST_SWEEP_S = 1.0
+LEAVING_S = 0.2  # from asking a standby to its takeover
 PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
 
 
@@ -109,10 +110,14 @@ class Service:
         return ""
 
     def _sweep(self, now: float) -> float:
-        self.desk.hurry(now)
-        cost = self._premises.cost
-        batches = len(self._premises.station.desks) * self.desk.running / cost.max_batch
-        return min(batches * cost.predict(cost.max_batch, 0), LONGEST_SWEEP_S)
+        """A cell that shares its verifier takes most of it meanwhile, so that the first served do not wait long."""
+        desk, cost = self.desk, self._premises.cost
+        desk.hurry(now)
+        others = sum(other.running for other in self._premises.station.desks) - desk.running
+        batches = (desk.running + others / LEAVING_WEIGHT) / cost.max_batch
+        sweep_s = min(batches * cost.predict(cost.max_batch, 0), LONGEST_SWEEP_S)
+        desk.leaving_until = now + sweep_s + LEAVING_S
+        return sweep_s
 
     def _most_seats(self) -> int:
         others = self._premises.seats() - len(self.desk.seats)

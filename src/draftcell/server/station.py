@@ -15,6 +15,7 @@ from draftcell.server.metrics.meter import BatchMeter
 LEAST_LEAD_S = 0.002
 MOST_LEAD_S = 0.015
 LEAD_FADE = 0.98
+LEAVING_WEIGHT = 4  # how much more of a shared verifier a cell gets just before its handover
 
 OnBatch = Callable[[float, float, int, int], object]  # start, end, sequences, drafted tokens
 
@@ -65,7 +66,8 @@ class Station:
         least_due = min((desk.turns_due for desk, _ in ready), default=0.0)
         for desk, _ in sorted(ready, key=lambda pair: pair[0].turns_due):
             turns = desk.take(now, Room(room)) if room else []
-            desk.turns_due += len(turns) / desk.running - least_due
+            weight = LEAVING_WEIGHT if now < desk.leaving_until else 1
+            desk.turns_due += len(turns) / (weight * desk.running) - least_due
             room -= len(turns)
             shares.append((desk, turns))
         jobs = [job for _, turns in shares for _, job in turns]
