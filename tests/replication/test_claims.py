@@ -53,6 +53,7 @@ def test_a_claim(me, answers, keys, names, quorum):
         (B, {B: LOST, D: LOST}, {}, "no other server confirms"),
         (B, {A: HEARS, B: LOST, C: LOST}, {"waited_s": 60}, "a still leads"),
         (B, {B: HEARS, C: LOST}, {"waited_s": 60}, ""),
+        (B, {B: WIPED, C: LOST}, {"waited_s": 60, "emptied": True}, "has dropped its copy"),
         (C, {B: LOST, C: LOST}, {}, "b is better placed"),
         (D, {B: LOST, C: LOST, D: LOST}, {"waited_s": 60}, ""),
         (B, {B: LOST, C: says(known=LATER)}, {"waited_s": 60}, ""),

@@ -37,6 +37,7 @@ class Poll:
     waited_s: float
     handover: str = ""  # the primary's reason for asking this server to take the cell
     recover: bool = False  # an operator has asked for a missing record to be rebuilt
+    emptied: bool = False  # this process dropped its copy, and has not caught up since
 
     @property
     def record(self) -> Record | None:
@@ -66,7 +67,7 @@ def decide(poll: Poll) -> Claim | str:
     if poll.me.name not in record.names:
         return ""
     if poll.me in record.members and not record.quorum:
-        return _take_over(poll, record)
+        return "this server has dropped its copy, and cannot take over" if poll.emptied else _take_over(poll, record)
     return _recover(poll, record)
 
 

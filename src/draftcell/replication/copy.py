@@ -34,6 +34,7 @@ class Copy:
         self.table = Table()
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence
         self.whole = False  # it once completed a catch-up
+        self.discarded = False  # by this process, which a record may still list
         self.written = 0
         self.synced = 0
         self.on_synced: Callable[[], object] = lambda: None
@@ -76,7 +77,7 @@ class Copy:
     def discard(self) -> None:
         """Drop the sessions of a cell that has long been held by others. The epoch stays."""
         self.table.sessions.clear()
-        self.whole = False
+        self.whole, self.discarded = False, True
         self._standing = self._entry([])
         self._unfolded.clear()
         self._headed.clear()

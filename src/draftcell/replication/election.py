@@ -43,6 +43,11 @@ class Election:
         elif self.spare_since is None:
             self._decide(now)
 
+    def spare_s(self, now: float) -> float:
+        """How long the record has not named this server, by a read that is still current."""
+        current = self._current and not self._busy and now < self._poll_at
+        return now - self.spare_since if current and self.spare_since is not None else 0.0
+
     def hurry(self) -> None:
         self._poll_at = 0.0
 
@@ -88,7 +93,8 @@ class Election:
         answers[context.me] = self._testify(0)
         waited_s = now - self._began_at
         ours = (context.me, context.candidates, context.standbys)
-        verdict = decide(Poll(*ours, self.stored, answers, waited_s, self.handover, self.recover))
+        emptied = context.copy.discarded and not context.copy.whole
+        verdict = decide(Poll(*ours, self.stored, answers, waited_s, self.handover, self.recover, emptied))
         if isinstance(verdict, Claim):
             self._claim(verdict)
         else:

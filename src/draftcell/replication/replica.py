@@ -73,8 +73,7 @@ class Replica:
             return
         election = self.election = self.election or Election(self.context, self._testify, self._won)
         election.tick(now)
-        copy, since = self.context.copy, election.spare_since
-        if since is not None and role.lost and copy.table.sessions and now - since > self.context.retention_s:
+        if role.lost and self.context.copy.table.sessions and election.spare_s(now) > self.context.retention_s:
             role.discard()
 
     def peer_lost(self, name: str) -> None:
