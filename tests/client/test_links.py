@@ -235,4 +235,6 @@ def test_so_is_the_link_to_one_that_stops_serving_before_any_successor_speaks(pa
     world = admitted()
     for serving in (True, False):
         world.receive(A, {"type": "Status", "epoch": 1, "serving": serving, "servers": SERVERS, "padding": padding})
+    assert world.links[A].open
+    world.wait(300)
     assert world.links[A].open == kept

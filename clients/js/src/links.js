@@ -9,6 +9,8 @@ const SPARE_GAP_MS = 1000;
 const TLS_SPARE_SPREAD_MS = 3000;
 const STRAIGHT_AFTER_MS = 200;
 const REDIAL_MS = { first: 400, other: 1200, silent: 2500, denied: 10_000 };
+// A primary that stops serving for less than this is not worth a new handshake.
+const BLINK_MS = 250;
 // A longer gap between two ticks means that the page was suspended. Hidden tabs still tick once a second.
 const LONGEST_TICK_MS = 1000;
 
@@ -202,7 +204,13 @@ export class Links {
     if (trusted && status.servers.length > 0) this.#learn(status);
     if (link === this.primary) this.padding = status.padding;
 
-    if (old && old !== this.primary && this.padding > 0) this.#drop(old, REDIAL_MS.other);
+    if (old && old !== this.primary && this.padding > 0) {
+      const drop = () => {
+        if (old !== this.primary && [...this.#links.values()].includes(old)) this.#drop(old, REDIAL_MS.other);
+      };
+      if (switched) drop();
+      else setTimeout(drop, BLINK_MS);
+    }
 
     if (!switched) return;
     this.trouble = null;

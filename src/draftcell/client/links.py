@@ -14,6 +14,7 @@ from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.phone import DENIED, Ack, Admit, Error, Hello, Refuse, Status, encode, to_phone
 
 TICK_S = 0.5
+BLINK_S = 0.25  # a primary that stops serving for less than this is not worth a new handshake
 SILENCE_S = 2.5
 STALL_S = 0.25  # a tick this late means that the silence was this process's own
 HANDSHAKE_S = 2.5  # how long an opening link has the uplink to itself
@@ -167,13 +168,18 @@ class Links:
             self._members = status.servers[:MOST_MEMBERS] or self._members
             if not status.serving:
                 self._lose_primary(f"{line.url} has stopped serving")
-                self._drop_backlog(None)
+                self._clock.call_at(self._clock.time() + BLINK_S, self._drop_backlog_if_lost)
         elif status.epoch >= self._newest_epoch() and (self.primary is None or status.epoch > self.epoch):
             self._members = status.servers[:MOST_MEMBERS] or self._members
             self.trouble = "the cell has no serving primary"
         if switch:
             self._owner.switched()
         self._dial_next()
+
+    def _drop_backlog_if_lost(self) -> None:
+        if self.primary is None:
+            self._drop_backlog(None)
+            self._dial_next()
 
     def _drop_backlog(self, successor: Line | None) -> None:
         """A padded draft that is still going up to the last primary would hold a resume up for seconds."""
