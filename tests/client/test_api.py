@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 from client.stub_cell import StubCell, in_loop
+from simulated import target
 
 from draftcell.client import (
     Client,
@@ -54,7 +55,9 @@ async def test_drafts_can_be_watched():
         async with Client(cell.urls, "ada", drafter=HashDrafter(RealClock(), 1, 0, 200, 1.0)) as client:
             async for update in client.ask(REQUEST).updates():
                 final += update.final
-                if (final, update.draft[:4]) == ([1102], cell.reply[1:5]):  # a slow reader may first see it longer
+                # The draft may already be longer than four when the first token arrives.
+                if final == [1102] and len(update.draft) >= 4:
+                    assert update.draft == target(REQUEST)[1 : 1 + len(update.draft)]
                     cell.stall_at = None
         assert final == cell.reply
 
