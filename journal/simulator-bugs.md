@@ -33,3 +33,15 @@ then serve beside the real primary, and each side lacks the other's newest token
 | A script | A silent phone whose reply ended meanwhile held its seat for up to 20 s. | The end of a reply no longer renews the seat (9bcf2ec). |
 
 Seeds 521 and 1085 found a bug in the checker: it kept the old cell for a phone that moved between its ask and its admission (9ce7302).
+
+## The third ten thousand
+
+Seeds 10,000 to 19,999 all passed at b102c3e. Seeds 20,000 to 29,999, at 0f7861c, gave ten failures. Two clean runs of that size had made
+us think that the simulator had nothing more to find.
+
+| Seeds | What happened | Change |
+| --- | --- | --- |
+| 29286 | **A server took a cell with an empty copy.** It had read a record that did not name it, and so counted itself a spare. A swap by the dead primary then landed late and listed it. Its clock jumped past the retention time, so it dropped its copy as a long-time spare, and it later took over as a listed process. | 36b0ce9: a copy is dropped only on a current read, and a process that dropped one may not claim until it has caught up. Dropping had been the one step whose safety rested on time. |
+| Seven | Waits of 2.03 to 2.46 s with heavy drafts. Since 402cdf5 a phone closed its link the moment that its primary stopped serving, and a mere clock jump then cost it a handshake. | 7569913: only after 0.25 s |
+| 20700 | A session expired after 11 s of a 15 s retention, because each of many clock jumps advanced the cell's clock by a second. | None. It is stated in the promises. The seed still fails. |
+| 25110 | The record was rolled back just after a swap that only a muted primary knew of. The takeover listed a standby that lacked one token until its catch-up. The new primary had everything. | None: no server that could be heard knew better. It is stated in the promises. The seed still fails. |
