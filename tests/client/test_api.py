@@ -57,7 +57,7 @@ async def test_drafts_can_be_watched():
                 final += update.final
                 # The draft may already be longer than four when the first token arrives.
                 if final == [1102] and len(update.draft) >= 4:
-                    assert update.draft == target(REQUEST)[1 : 1 + len(update.draft)]
+                    assert update.draft == target(REQUEST)[1 : 1 + min(len(update.draft), 8)]
                     cell.stall_at = None
         assert final == cell.reply
 
