@@ -82,6 +82,27 @@ was added for runs 26 and 28 to 30. Run 26 played it eight times. It changes the
 | d560a04 | `match-day` | 673739 | 4,556 | 13,321 | 0.97 s | Held |
 | 1b70b6a | `faults` | 835930 | 5,061 | 6,033 | 5.35 s | Held |
 
+## Runs after three more fixes
+
+Three fixes came later: to a handover on a shared verifier (bc9825b), a spare server's old copy (36b0ce9) and a client's link (7569913).
+The check was repeated with fresh seeds, two runs at a time on eight cores each, at a load average of up to 13. Every run that was
+started is listed, and none brought a new finding. Runs 31 and 32, with the two bench runs, are the default command.
+
+No run was aimed at these fixes, so they show only that nothing checked here broke. The fault runs use the check's own phones, and so
+do not exercise the fix to the client.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | f6bb9a5 | sqlite | 844540 | 17 | 5,420 | 337,117 | 0.2 s | Held |
+| 32 | f6bb9a5 | network | 936695 | 17 | 10,519 | 755,527 | 0.3 s | Held; 822 moves |
+| 33 | f6bb9a5 | network, for 190 s | 330311 | 38 | 24,383 | 1,861,931 | 1.4 s | Held; 2,097 moves |
+| 34 | f6bb9a5 | expiry, for 130 s | 157340 | 27 | 8,723 | 560,940 | 0.3 s | Held; 6,561 sessions expired, none early |
+
+| Commit | Scenario | Seed | Sessions | Tokens/s | Longest wait | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| f6bb9a5 | `overload` | 215058 | 2,892 | 6,695 | 1.36 s | Held |
+| f6bb9a5 | `match-day` | 273642 | 4,598 | 13,322 | 0.98 s | Held |
+
 ## Findings
 
 | | What happened | Outcome |
