@@ -49,8 +49,7 @@ class Reception:
             if seat is not None:
                 self._desk.drafted(seat, message, size, now)
         elif isinstance(message, Ask | Resume):
-            self._visits.cancel(caller)
-            self._deferred.pop(caller, None)
+            self._withdraw(caller)
             self._request(caller, message, now)
         elif isinstance(message, Leave):
             self._withdraw(caller)
@@ -138,7 +137,7 @@ class Reception:
         recent = [session for session in self._table.sessions.values() if session.touched >= clock - SEAT_KEPT_S]
         for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
             if session.head.phone not in seats.by_phone and len(seats) < MAX_SEATS:
-                seat = seats.reserve(session.head.phone, now, SEAT_KEPT_S)
+                seat = seats.reserve(session.head.phone, now)
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
                 if not session.finish:
                     self._verifier.expect(session.id, session.head.request, len(session.tokens))

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from draftcell.control.base import Controller
 from draftcell.models.base import Job
-from draftcell.protocol.limits import FLOOR_SHARE, MAX_SEATS, WHOLE_UPLINK
+from draftcell.protocol.limits import FLOOR_SHARE, MAX_SEATS, SEAT_KEPT_S, WHOLE_UPLINK
 from draftcell.server.callers import Caller
 from draftcell.server.shares import HEADROOM_SEATS, ShareTable, allot
 from draftcell.sessions.drafts import Chain
@@ -60,15 +60,15 @@ class Seats:
     def __len__(self) -> int:
         return len(self.by_phone)
 
-    def reserve(self, phone: str, now: float, for_s: float) -> Seat:
+    def reserve(self, phone: str, now: float) -> Seat:
         """Keep a seat for a phone. It has no share until the next call of `share_out`."""
-        seat = self.by_phone[phone] = Seat(self._free.pop(), phone, self.served_s + for_s)
+        seat = self.by_phone[phone] = Seat(self._free.pop(), phone, self.served_s + SEAT_KEPT_S)
         self.by_number[seat.number] = seat
         self._controller.seat(seat.number, phone, now)
         return seat
 
     def take(self, phone: str, now: float) -> Seat:
-        seat = self.reserve(phone, now, 0)
+        seat = self.reserve(phone, now)
         if not self.table.add(phone):
             self.share_out(WHOLE_UPLINK - HEADROOM_SEATS * FLOOR_SHARE)
         seat.share_serial = self.table.serial

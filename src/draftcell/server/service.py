@@ -81,7 +81,7 @@ class Service:
         if not self.reception.open:
             self.heard_at = now  # phones and the shaper have no reason to speak yet
         self.reception.tick(now, elapsed_s, self.primary.serving(now) and premises.station.measured)
-        sessions = sum(desk.running for desk in premises.station.desks)
+        sessions = premises.station.running()
         packed = premises.fleet.lend and self.desk.running and sessions > PACKED_BATCHES * premises.verifier.max_batch
         self.borrower.tick(now, premises.fleet.neighbours(self._context.me.name) if packed else [])
         self.desk.save(now)
@@ -113,7 +113,7 @@ class Service:
         """A cell that shares its verifier takes most of it meanwhile, so that the first served do not wait long."""
         desk, cost = self.desk, self._premises.cost
         desk.hurry(now)
-        others = sum(other.running for other in self._premises.station.desks) - desk.running
+        others = self._premises.station.running() - desk.running
         batches = (desk.running + others / LEAVING_WEIGHT) / cost.max_batch
         sweep_s = min(batches * cost.predict(cost.max_batch, 0), LONGEST_SWEEP_S)
         desk.leaving_until = now + sweep_s + LEAVING_S

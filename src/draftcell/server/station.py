@@ -50,9 +50,9 @@ class Station:
     def tick(self, now: float) -> None:
         self.wake()
         if not self.batches and self.measured:
-            self._lender.offer(now, self._running())
+            self._lender.offer(now, self.running())
 
-    def _running(self) -> int:
+    def running(self) -> int:
         return sum(desk.running for desk in self.desks)
 
     def _plan(self, now: float) -> None:
@@ -75,7 +75,7 @@ class Station:
         jobs += [job for group in guests for job in group.jobs]
         if jobs:
             self._submit(jobs, partial(self._verified, shares, guests))
-            self._lender.offer(self._due_at, self._running())
+            self._lender.offer(self._due_at, self.running())
             if self.batches == 1:
                 self._plan_ahead()
 
