@@ -5,23 +5,43 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Finish, Request
+
+NO_LIMIT = 2**31
+CHAIN = tuple(range(-1, MAX_DRAFT_TOKENS - 1))  # the parents in a draft that does not branch
+
+
+class Part(Struct, frozen=True, gc=False):
+    """A stretch of text that a verifier caches under one key."""
+
+    key: bytes
+    tokens: int
 
 
 class Job(Struct, gc=False):
-    """One sequence of a batch: check `draft` after the first `position` tokens of the reply."""
+    """One sequence of a batch: prefill some of a text, then check `draft` after `position` tokens of the reply.
+
+    A session's own text is its last part and then its reply. A job for a shared part has that part's key in place of
+    a session, any request that has the part, and no reply. The parts before a job's own are wholly cached by then,
+    perhaps by earlier jobs of the same batch.
+    """
 
     session: bytes
     request: Request
     tokens: Sequence[int]  # the reply so far; it may grow, so read no further than `position`
     position: int
     draft: list[int]
+    parents: Sequence[int] = CHAIN  # for each drafted token, the earlier one that it follows; -1 for the text
+    cached: int = 0  # tokens of the own text that the verifier holds; it drops any that it has beyond them
+    prefill: int = 0  # tokens of the own text to add to those
+    check: bool = True  # only if the text is then whole; a job that is not checked yields no token
 
 
 class Verdict(Struct, array_like=True, gc=False):
-    """The draft's matching tokens and one more of the target's, cut where the reply ends.
+    """The draft's longest matching path and one more token of the target's, cut where the reply ends.
 
-    A real model may stop short of that, even at no tokens, while it reads a long text. Ask again.
+    These tokens join the session's cached text.
     """
 
     tokens: list[int]
@@ -32,13 +52,16 @@ class Verified(Struct, gc=False):
     verdicts: list[Verdict]  # one for each job
     start: float  # by the server's clock
     end: float
-    typical: bool = True  # false if it spent time on reading, which its size does not show
+    typical: bool = True  # false if it spent time on something that its size does not show
+    cached: int = 0  # tokens held after the batch
 
 
 class Verifier(Protocol):
-    """Runs one batch at a time, and may hold a cache for each session."""
+    """Runs one batch at a time. The server decides what it prefills and what it drops, and keeps within its limits."""
 
     max_batch: int
+    max_batch_tokens: int  # sequences, drafted tokens and prefilled tokens together
+    cache_tokens: int  # 0 if it has no cache, and can check any session at once
     fingerprint: str  # equal on two servers only if they give the same replies
     tokenizer: int  # the tokenizer's fingerprint, as in a phone's hello
 
@@ -48,6 +71,12 @@ class Verifier(Protocol):
 
     def objection(self, request: Request) -> str:
         """Why this model cannot answer the request, or nothing if it can."""
+
+    def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
+        """How it would cache the request: the parts that others may share, in order, then the rest under `session`.
+
+        A shared part's key follows from all the text up to its end, and is the same on every server.
+        """
 
     def reserve(self, session: bytes, request: Request) -> bool:
         """Whether a new session can be taken on now, beside the others. Its room is held until `forget`."""
@@ -62,7 +91,7 @@ class Verifier(Protocol):
         """Start a batch, or queue it behind the one that is running. Draft tokens may be any integers."""
 
     def forget(self, session: bytes) -> None:
-        """Drop the session's cache. A cache is only a saving: any job can be answered without one."""
+        """Drop a session's own text or a shared part, once the batches already submitted have run."""
 
 
 class Drafter(Protocol):

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from hashlib import sha256
 
-from draftcell.models.base import Job, Verdict, Verified
+from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verified
 from draftcell.models.stops import cut_at_stop
 from draftcell.models.words import END_TOKEN as END_TOKEN
 from draftcell.models.words import VOCABULARY as VOCABULARY
@@ -19,7 +19,7 @@ CACHED_SESSIONS = 8192
 
 def first_state(model_seed: int, request: Request) -> bytes:
     seeds = model_seed.to_bytes(8, "little") + request.seed.to_bytes(8, "little")
-    return sha256(seeds + request.prompt.encode()).digest()
+    return sha256(seeds + request.text.encode()).digest()
 
 
 def next_token(state: bytes) -> int:
@@ -35,6 +35,8 @@ def advance(state: bytes, tokens: Iterable[int]) -> bytes:
 class HashVerifier:
     patience_s = 0.7
     tokenizer = TOKENIZER
+    max_batch_tokens = NO_LIMIT
+    cache_tokens = 0
 
     def __init__(self, settings: ModelSettings, clock: Clock) -> None:
         self.max_batch = settings.max_batch
@@ -46,6 +48,9 @@ class HashVerifier:
 
     def objection(self, request: Request) -> str:
         return ""
+
+    def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
+        return ()
 
     def reserve(self, session: bytes, request: Request) -> bool:
         return True

@@ -35,6 +35,12 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     max_tokens: int
     temperature: Annotated[float, Meta(ge=0, le=10)] = 0.0
     stop: Annotated[tuple[StopString, ...], Meta(max_length=limits.MAX_STOPS)] = ()
+    prefix: tuple[str, ...] = ()  # blocks of text before the prompt, which other requests may begin with too
+
+    @property
+    def text(self) -> str:
+        """All that the model is given."""
+        return "".join(self.prefix) + self.prompt
 
 
 class Order(Struct, array_like=True, frozen=True, gc=False):
@@ -139,7 +145,7 @@ to_phone: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(ToPhone)
 def session_id(phone: str, request: Request) -> bytes:
     """The id binds the owner and the request, so two copies of a session can differ only in length."""
     fields = (phone, request.prompt, request.seed, request.max_tokens, float(request.temperature), request.stop)
-    return hashlib.sha256(encode(fields)).digest()[:SESSION_ID_BYTES]
+    return hashlib.sha256(encode(fields + request.prefix)).digest()[:SESSION_ID_BYTES]
 
 
 def stamp(now: float) -> int:

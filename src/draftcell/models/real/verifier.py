@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from functools import lru_cache, partial
 
-from draftcell.models.base import Job, Verified
+from draftcell.models.base import NO_LIMIT, Job, Part, Verified
 from draftcell.models.real.backlog import LONE_PROMPT_S, REBUILD_S, Backlog
 from draftcell.models.real.batches import Batches
 from draftcell.models.real.context import CHUNK_TOKENS
@@ -25,6 +25,9 @@ STILL_S = 0.5
 
 
 class RealVerifier:
+    max_batch_tokens = NO_LIMIT
+    cache_tokens = 0
+
     def __init__(self, model: Model, settings: ModelSettings, clock: Clock) -> None:
         self._model = model
         self._clock = clock
@@ -54,6 +57,9 @@ class RealVerifier:
         if self._reader.fresh and tokens > (readable := int(LONE_PROMPT_S * self._reader.best_tokens_s)):
             return f"the prompt has {tokens} tokens, and this server reads only {readable} in time for a first token"
         return ""
+
+    def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
+        return ()
 
     def reserve(self, session: bytes, request: Request) -> bool:
         if session in self._backlog:
