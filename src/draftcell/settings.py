@@ -22,6 +22,8 @@ HttpUrl = Annotated[
 FileName = Annotated[str, Meta(pattern=r"^[^\x00-\x1f]+\Z", description="a path")]
 Port = Annotated[int, Meta(ge=1, le=65_535)]
 Milliseconds = Annotated[float, Meta(ge=0, le=60_000)]
+Jitter = Annotated[float, Meta(ge=0, le=10)]  # a batch takes up to this fraction longer
+TokenLimit = Annotated[int, Meta(ge=1, le=2**31)]
 PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "naive", "verifier-only"]
 
 
@@ -36,6 +38,10 @@ class ModelSettings(Table, frozen=True, kw_only=True):
     fixed_ms: Milliseconds = 30.0
     per_sequence_ms: Milliseconds = 0.0
     per_token_ms: Milliseconds = 0.0
+    prefill_token_ms: Milliseconds = 0.0  # above 0, the stand-in has a cache and must prefill a text to check it
+    jitter: Jitter = 0.0
+    max_batch_tokens: TokenLimit | None = None  # sequences, drafted tokens and prefilled tokens together
+    cache_tokens: TokenLimit | None = None
     threads: Annotated[int, Meta(ge=1, le=256)] = 4  # this and the rest are a real model's
     context_tokens: Annotated[int, Meta(ge=16, le=32_768)] = 1024  # prompt and reply together
     cache_mb: Annotated[int, Meta(ge=1, le=1_000_000)] = 1024

@@ -71,7 +71,7 @@ def _out_of_range(value: object) -> bool:
 
 def _explain(error: str, document: dict[str, Any], root: type) -> str:
     """Turn msgspec's complaint, which names only the first rule that failed, into the whole rule."""
-    located = re.fullmatch(r"(.*) - at `\$((?:\.\w+|\[\d+\])*)`", error, re.DOTALL)
+    located = re.fullmatch(r"(.*) - at (?:`key` in )?`\$((?:\.\w+|\[\d+\])*)(?:\[\.\.\.\].*)?`", error, re.DOTALL)
     problem, where = located.groups() if located else (error, "")
     key: Key = [int(index) if index else name for name, index in re.findall(r"\.(\w+)|\[(\d+)\]", where)]
     value: Any = document

@@ -1,14 +1,15 @@
 """Scenario files: a crowd of phones, the stand-ins that serve it, and the faults that befall them."""
 
 import random
+import string
 from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import count, pairwise
 from pathlib import Path
 from typing import Annotated, Literal, cast
 
-from msgspec import Meta, Struct
-from msgspec.structs import replace
+from msgspec import Meta, Struct, field
+from msgspec.structs import asdict, replace
 
 from draftcell.errors import UserError
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
@@ -16,10 +17,13 @@ from draftcell.settings import (
     CellSettings,
     ControlSettings,
     Fleet,
+    Jitter,
     Milliseconds,
     ModelSettings,
+    Name,
     ServerSettings,
     Table,
+    TokenLimit,
 )
 from draftcell.tomlfile import read_toml
 
@@ -28,11 +32,16 @@ FIRST_PORT = 7400
 LONGEST_S = 1_000_000
 MOST_PHONES = 1_000_000
 MOST_SEED = 2**63 - 1
+MOST_PREFIX_BYTES = 1 << 20
 SPREAD_FORMS = "a number, [low, high], or [percentile, value] points from 0 to 100"
 
 Spread = Annotated[float | tuple[float | tuple[float, float], ...], Meta(description=SPREAD_FORMS)]
 Seconds = Annotated[float, Meta(ge=0, le=LONGEST_S)]
 CellId = Annotated[int, Meta(ge=0)]
+PrefixSizes = Annotated[
+    dict[Name, Annotated[int, Meta(ge=1, le=MOST_PREFIX_BYTES)]],
+    Meta(description=f"a table of names, each with a length from 1 to {MOST_PREFIX_BYTES}"),
+]
 Target = Literal["primary", "standby"]
 FaultKind = Literal[
     "kill",
@@ -57,6 +66,7 @@ FaultKind = Literal[
     "rollback_record",
 ]
 
+_LETTERS = ((string.ascii_lowercase + " " * 6) * 8).encode()  # one for each value of a byte
 _SPREAD_RANGES = {
     "join_s": (0, LONGEST_S),
     "stay_s": (0, LONGEST_S),
@@ -67,6 +77,8 @@ _SPREAD_RANGES = {
     "prompt_bytes": (0, MAX_PROMPT_BYTES),
     "reply_tokens": (1, MAX_REPLY_TOKENS),
     "think_s": (0, LONGEST_S),
+    "confidence_bias": (0, 100),
+    "fading": (0, 1),
     "gap_s": (1, LONGEST_S),
     "for_s": (0, LONGEST_S),
 }
@@ -92,6 +104,10 @@ def draw(spread: Spread, rng: random.Random) -> float:
     return y0 + (y1 - y0) * (percentile - x0) / (x1 - x0)
 
 
+def random_text(size_bytes: int, rng: random.Random) -> str:
+    return rng.randbytes(size_bytes).translate(_LETTERS).decode()
+
+
 def _check_spreads(table: Table) -> None:
     for key, (least, most) in _SPREAD_RANGES.items():
         if (spread := getattr(table, key, None)) is None:
@@ -107,6 +123,10 @@ class VerifierSpec(Table, frozen=True, kw_only=True):
     fixed_ms: Milliseconds
     per_sequence_ms: Milliseconds = 0.0
     per_token_ms: Milliseconds = 0.0
+    prefill_token_ms: Milliseconds = 0.0
+    jitter: Jitter = 0.0
+    max_batch_tokens: TokenLimit | None = None
+    cache_tokens: TokenLimit | None = None
 
 
 class UplinkSpec(Table, frozen=True, kw_only=True):
@@ -129,6 +149,10 @@ class Group(Table, frozen=True, kw_only=True):
     prompt_bytes: Spread
     reply_tokens: Spread
     think_s: Spread = 0.0
+    prefix: Name | None = None
+    ranked: Annotated[int, Meta(ge=0, le=4)] = 0  # guesses a step; 0 is a plain drafter, with no confidences
+    confidence_bias: Spread = 1.0
+    fading: Spread = 0.0
 
     def __post_init__(self) -> None:
         _check_spreads(self)
@@ -164,6 +188,7 @@ class Scenario(Table, frozen=True, kw_only=True):
     station_round_trip_ms: Milliseconds = 0.0
     verifier: VerifierSpec
     uplink: UplinkSpec
+    prefix_bytes: PrefixSizes = field(default_factory=dict)
     phones: Annotated[tuple[Group, ...], Meta(min_length=1)]
     faults: tuple[Fault, ...] = ()
     random_faults: RandomFaults | None = None
@@ -174,6 +199,8 @@ class Scenario(Table, frozen=True, kw_only=True):
         if not 0 < sum(group.count * group.cells for group in self.phones) <= MOST_PHONES:
             raise ValueError(f"phones: the counts must add up to between 1 and {MOST_PHONES}")
         for index, group in enumerate(self.phones):
+            if group.prefix is not None and group.prefix not in self.prefix_bytes:
+                raise ValueError(f"phones[{index}].prefix: must be a name in [prefix_bytes], not {group.prefix!r}")
             if group.cell >= self.servers:
                 raise ValueError(f"phones[{index}].cell: must be from 0 to {self.servers - 1}, a server's number")
             if group.cells > (room := self.servers - group.cell):
@@ -184,6 +211,9 @@ class Scenario(Table, frozen=True, kw_only=True):
             if fault.at_s >= self.duration_s:
                 raise ValueError(f"faults[{index}].at_s: must be less than duration_s, which is {self.duration_s:g}")
 
+    def __hash__(self) -> int:
+        return hash((self.seed, self.verifier, self.phones))  # the default would fail on the table of prefixes
+
     @property
     def cells(self) -> list[int]:
         return sorted({cell for cell, _ in self.placed()})
@@ -191,6 +221,12 @@ class Scenario(Table, frozen=True, kw_only=True):
     @property
     def phone_counts(self) -> Counter[int]:
         return sum((Counter({cell: group.count}) for cell, group in self.placed()), Counter[int]())
+
+    @property
+    def prefixes(self) -> dict[str, str]:
+        """Each prefix's text, which follows from the seed and its name."""
+        sizes = self.prefix_bytes.items()
+        return {name: random_text(size, random.Random(f"{self.seed}/prefix/{name}")) for name, size in sizes}
 
     def placed(self) -> list[tuple[int, Group]]:
         return [(group.cell + step, group) for group in self.phones for step in range(group.cells)]
@@ -208,6 +244,8 @@ class PhoneSpec(Struct, frozen=True, kw_only=True):
     agreement: float
     channel: float
     round_trip_ms: float
+    confidence_bias: float = 1.0
+    fading: float = 0.0
     group: Group  # holds the spreads that are drawn for each request
 
 
@@ -253,7 +291,7 @@ def draw_phones(scenario: Scenario) -> list[PhoneSpec]:
 
 
 def _draw_phone(phone: int, cell: int, group: Group, seed: int) -> PhoneSpec:
-    rng = random.Random(f"{seed}/{phone}")
+    rng, optional = random.Random(f"{seed}/{phone}"), random.Random(f"{seed}/{phone}/optional")
     return PhoneSpec(
         phone=phone,
         cell=cell,
@@ -264,6 +302,8 @@ def _draw_phone(phone: int, cell: int, group: Group, seed: int) -> PhoneSpec:
         channel=draw(group.channel, rng),
         round_trip_ms=draw(group.round_trip_ms, rng),
         stay_s=None if group.stay_s is None else draw(group.stay_s, rng),
+        confidence_bias=draw(group.confidence_bias, optional),
+        fading=draw(group.fading, optional),
         group=group,
     )
 
@@ -291,12 +331,6 @@ def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int]
         standbys=min(scenario.standbys, scenario.servers - 1),
         lend=scenario.lend,
         retention_s=scenario.retention_s,
-        model=ModelSettings(
-            seed=scenario.seed,
-            max_batch=verifier.max_batch,
-            fixed_ms=verifier.fixed_ms,
-            per_sequence_ms=verifier.per_sequence_ms,
-            per_token_ms=verifier.per_token_ms,
-        ),
+        model=ModelSettings(seed=scenario.seed, **asdict(verifier)),
         control=control,
     )
