@@ -8,7 +8,20 @@ from draftcell.client.links import Links
 from draftcell.models.base import Drafter
 from draftcell.ports import Clock, Timer
 from draftcell.protocol import limits
-from draftcell.protocol.phone import Ack, Admit, Alive, Ask, Error, Finish, Refuse, Request, Resume, encode, from_phone
+from draftcell.protocol.phone import (
+    Ack,
+    Admit,
+    Alive,
+    Ask,
+    Error,
+    Finish,
+    Refuse,
+    Request,
+    Resume,
+    encode,
+    encode_ask,
+    from_phone,
+)
 
 ANSWER_WITHIN_S = 3.0
 SLOWEST_UPLINK_BYTES_S = 250
@@ -119,7 +132,7 @@ class Session:
         self.chain.unsend()
         now = self._clock.time()
         if self.id is None:
-            data = encode(Ask(self.ticket, self.request))
+            data = encode_ask(Ask(self.ticket, self.request))
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
             data = encode(Resume(self.ticket, self.id, len(self.tokens), waited_ms, self.from_cell))

@@ -11,6 +11,7 @@ from draftcell.protocol import limits
 
 VERSION = 1
 SESSION_ID_BYTES = 12
+USUAL_REQUEST_FIELDS = 5
 STAMP_MS = 65_536  # stamps are milliseconds modulo this
 
 Count = Annotated[int, Meta(ge=0, lt=2**31)]
@@ -140,6 +141,14 @@ DENIED = "denied: "
 encode = msgspec.msgpack.Encoder().encode
 from_phone: msgspec.msgpack.Decoder[FromPhone] = msgspec.msgpack.Decoder(FromPhone)
 to_phone: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(ToPhone)
+
+
+def encode_ask(ask: Ask) -> bytes:
+    """The optional fields at the end of a request are left out while they are empty, since the uplink is dear."""
+    fields = list(msgspec.structs.astuple(ask.request))
+    while len(fields) > USUAL_REQUEST_FIELDS and not fields[-1]:
+        fields.pop()
+    return encode((Ask.__struct_config__.tag, ask.ticket, fields))
 
 
 def session_id(phone: str, request: Request) -> bytes:
