@@ -32,6 +32,7 @@ async def test_a_failover_does_not_show():
             tokens.append(token)
             if len(tokens) == 6:
                 cell.crash()
+        assert [message.position for message in cell.heard if isinstance(message, wire.Resume)][-1] == 6
         assert (tokens, reply.finish, client.primary) == (REPLY, Finish.LENGTH, cell.urls[1])
 
 
@@ -51,14 +52,14 @@ async def test_a_stream_that_breaks_for_good_raises_after_its_final_tokens():
 @in_loop
 async def test_drafts_can_be_watched():
     async with StubCell([1102, 31688, 21140, 31551, 12641, 7]) as cell:
-        cell.stall_at, final = 1, []
+        cell.stall_at, final, seen = 1, [], []
         async with Client(cell.urls, "ada", drafter=HashDrafter(RealClock(), 1, 0, 200, 1.0)) as client:
             async for update in client.ask(REQUEST).updates():
                 final += update.final
                 # The draft may already be longer than four when the first token arrives.
                 if final == [1102] and len(update.draft) >= 4:
-                    assert update.draft == target(REQUEST)[1 : 1 + min(len(update.draft), 8)]
-                    cell.stall_at = None
+                    seen, cell.stall_at = update.draft, None
+        assert seen[:4] == cell.reply[1:5] and seen == target(REQUEST)[1 : 1 + len(seen)]
         assert final == cell.reply
 
 
@@ -104,26 +105,28 @@ async def test_drafts_are_shown_although_the_cell_orders_fewer():
     async with StubCell(REPLY) as cell, asyncio.timeout(5):
         cell.stall_at = 2
         async with Client(cell.urls, "ada", drafter=HashDrafter(RealClock(), 1, 0, 200, 1.0)) as client:
-            reply = client.ask(REQUEST)
-            async for update in reply.updates():
-                if len(reply.tokens) == 2 and len(update.draft) == 8:
+            final, draft = [], []
+            async for update in client.ask(REQUEST).updates():
+                final, draft = final + update.final, update.draft
+                if final and len(draft) == 8:  # the cell orders four, and its tokens ended the draft made before them
                     break
+            assert (final, len(draft)) == (REPLY[:2], 8)
 
 
 @pytest.mark.parametrize(
-    ("servers", "credential", "cell"),
+    ("servers", "credential", "cell", "complaint"),
     [
-        ("ws://a", "ada", 0),
-        ([], "ada", 0),
-        (["a:7400"], "ada", 0),
-        (["ws://a:99999"], "ada", 0),
-        (["ws://a"], "", 0),
-        (["ws://a"], "ada", -1),
+        ("ws://a", "ada", 0, "servers must be a list"),
+        ([], "ada", 0, "at least one URL"),
+        (["a:7400"], "ada", 0, "a:7400: a server must be"),
+        (["ws://a:99999"], "ada", 0, "99999: a server must be"),
+        (["ws://a"], "", 0, "a credential must"),
+        (["ws://a"], "ada", -1, "a cell's number must"),
     ],
 )
 @in_loop
-async def test_arguments_that_no_server_would_take_fail_at_once(servers, credential, cell):
-    with pytest.raises(ValueError, match="must"):
+async def test_arguments_that_no_server_would_take_fail_at_once(servers, credential, cell, complaint):
+    with pytest.raises(ValueError, match=complaint):
         Client(servers, credential, cell=cell)
 
 

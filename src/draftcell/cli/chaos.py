@@ -10,11 +10,11 @@ from rich.console import Console
 from rich.progress import track
 
 from draftcell.errors import UserError
-from draftcell.lab.sim.chaos import Outcome, run_seed
+from draftcell.lab.sim.chaos import CROWD, Outcome, run_seed
 
 
 def chaos(*, seeds: int = 100, first: int = 0, jobs: int | None = None, replay: int | None = None) -> None:
-    """Run small simulated fleets through random faults, checking safety at every step and progress afterwards.
+    """Run simulated fleets through random faults, checking safety at every step and progress afterwards.
 
     Examples: `draftcell chaos --seeds 10000`, `draftcell chaos --replay 1234`
 
@@ -47,6 +47,12 @@ def chaos(*, seeds: int = 100, first: int = 0, jobs: int | None = None, replay: 
         f"{sum(outcome.epochs for outcome in outcomes):,} epochs, "
         f"{sum(outcome.checks for outcome in outcomes):,} acks checked against the disks, "
         f"{sum(outcome.simulated_s for outcome in outcomes) / 3600:.2f} simulated hours"
+    )
+    judged = sum(outcome.waits_judged for outcome in outcomes) / len(outcomes)
+    crowded = sum(outcome.most_seated >= CROWD for outcome in outcomes) / len(outcomes)
+    print(
+        f"{judged:.0%} of the seeds judged every wait, also during faults. {crowded:.1%} seated {CROWD} phones or more "
+        f"in one cell, and the most was {max(outcome.most_seated for outcome in outcomes):,}."
     )
     sys.exit(1 if failed else 0)
 

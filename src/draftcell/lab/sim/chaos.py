@@ -1,4 +1,8 @@
-"""Random fault schedules on small fleets. The seed decides the fleet, the faults and every delay."""
+"""Random fault schedules. The seed decides the fleets, the faults and every delay.
+
+Every seed runs a small fleet, which most often meets a storm of faults. Most seeds then run a second fleet, whose
+faults come one at a time so that every wait can be judged. Some second fleets have hundreds of phones.
+"""
 
 import logging
 import random
@@ -6,12 +10,14 @@ import traceback
 from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import get_args
 from unittest.mock import patch
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from draftcell.lab.checker import BASELINES
 from draftcell.lab.checks.waits import RESUME_WITHIN_S
 from draftcell.lab.scenario import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec, draw_phones
 from draftcell.lab.sim.faults import Repair
@@ -35,6 +41,25 @@ ONE_AT_A_TIME = (
 # So that a cell of a dozen phones folds its log and catches up in chunks, as a full one does.
 SMALL_LIMITS = ((follower, "CHUNK_SESSIONS", 6), (copy, "FOLD_EVERY_ENTRIES", 12), (copy, "FOLD_AT_BYTES", 1000))
 POLICIES: tuple[PolicyName, ...] = get_args(PolicyName) + ("flow",) * 5
+PROMISING = tuple(policy for policy in POLICIES if policy not in BASELINES)
+CROWD = 200  # phones in one cell
+CROWD_JOINS_S = 3.0
+
+
+class Run(Struct, frozen=True):
+    """What kind of fleet to draw, and what kind of faults."""
+
+    orderly: bool
+    crowded: bool = False
+    policies: tuple[PolicyName, ...] = POLICIES
+
+
+SECOND_RUNS = {  # and the share of seeds that have each
+    Run(orderly=True, policies=PROMISING): 0.50,
+    Run(orderly=True, crowded=True, policies=PROMISING): 0.06,
+    Run(orderly=False, crowded=True): 0.02,
+    None: 0.42,
+}
 
 
 class Outcome(Struct):
@@ -44,6 +69,8 @@ class Outcome(Struct):
     epochs: int = 0
     checks: int = 0  # admissions and acks that were checked against the disks
     simulated_s: float = 0.0
+    waits_judged: bool = False  # every wait of a run was held to the promises, also during its faults
+    most_seated: int = 0  # in one cell at once
 
 
 def run_seed(seed: int, narrate: Callable[[str], object] | None = None) -> Outcome:
@@ -78,25 +105,39 @@ class Storm:
             self._narrate(f"{self.trial.now_s if self.trial else 0:8.3f}  {sentence}")
 
     def run(self) -> None:
-        rng, seed = self._rng, self.outcome.seed
-        orderly = rng.random() < 0.15
+        self._run(Run(orderly=self._rng.random() < 0.15))
+        self._rng = random.Random(f"second/{self.outcome.seed}")  # so that changes to one run leave the other alone
+        if second := self._rng.choices(list(SECOND_RUNS), list(SECOND_RUNS.values()))[0]:
+            self.trial, self._may_forget_at = None, 0.0
+            self.say("A second fleet")
+            self._run(second)
+
+    def _run(self, run: Run) -> None:
+        rng, outcome, orderly = self._rng, self.outcome, run.orderly
+        seed = outcome.seed
         scenario, hardware = _draw_scenario(rng, seed, orderly), _draw_hardware(rng, orderly)
-        control = ControlSettings(policy=rng.choice(POLICIES))
+        if run.crowded:
+            scenario = _crowded(rng, scenario)
+        control = ControlSettings(policy=rng.choice(run.policies))
         lending = "lending" if scenario.lend else "no lending"
         self.say(f"{scenario.servers} servers, {scenario.standbys} standbys, cells {scenario.cells}, {lending}")
+        self.say(f"{' + '.join(str(group.count) for group in scenario.phones)} phones, {scenario.uplink}")
         self.say(f"{control.policy}, retention {scenario.retention_s} s, {scenario.verifier}, {hardware}")
         with ExitStack() as stack:
-            if not orderly and rng.random() < 0.5:
+            if not orderly and not run.crowded and rng.random() < 0.5:
                 for module, name, value in SMALL_LIMITS:
                     stack.enter_context(patch.object(module, name, value))
             trial = self.trial = Trial(scenario, control, hardware, seed)
-            trial.run_for(rng.uniform(1, 3))
+            trial.run_for(rng.uniform(1, 3) + run.crowded * CROWD_JOINS_S)
             waits_from_s = self._one_at_a_time(trial) if orderly else self._all_at_once(trial)
             trial.settle()
             trial.run_to(waits_from_s)
-            trial.conclude(waits_from_s)
-        self.outcome.epochs = sum(record.epoch for cell in scenario.cells if (record := trial.record(cell)))
-        self.outcome.checks, self.outcome.simulated_s = trial.watch.checks, trial.now_s
+            seat_changes = trial.conclude(waits_from_s).tally.seat_changes.values()
+        outcome.epochs += sum(record.epoch for cell in scenario.cells if (record := trial.record(cell)))
+        outcome.checks += trial.watch.checks
+        outcome.simulated_s += trial.now_s
+        outcome.waits_judged |= orderly and control.policy not in BASELINES
+        outcome.most_seated = max(outcome.most_seated, *(max(accumulate(changes)) for changes in seat_changes))
 
     def _one_at_a_time(self, trial: Trial) -> float:
         """Faults that the promises of time cover in full."""
@@ -197,6 +238,14 @@ def _draw_scenario(rng: random.Random, seed: int, orderly: bool) -> Scenario:
             for cell, count in zip(cells, crowds, strict=True)
         ),
     )
+
+
+def _crowded(rng: random.Random, scenario: Scenario) -> Scenario:
+    """The first cell gets hundreds of phones, which is sometimes more than its verifier has seats for."""
+    first, *others = scenario.phones
+    count = rng.choice((250, 250, 400, 400, 800))
+    crowd = replace(first, count=count, join_s=(0, CROWD_JOINS_S), reply_tokens=((0, 1), (20, 30), (100, 300)))
+    return replace(scenario, phones=(crowd, *others), verifier=replace(scenario.verifier, max_batch=64))
 
 
 def _draw_hardware(rng: random.Random, orderly: bool) -> Hardware:
