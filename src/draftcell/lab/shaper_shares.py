@@ -21,7 +21,7 @@ class ShareTable:
         self._cell = cell
         self._uplink = uplink
         self._on_shares = on_shares
-        self._epoch = 0
+        self._epoch = self._serial = 0
         self._author: Link | None = None  # only the link that sent this epoch's latest whole table may amend it
 
     def accept(self, link: Link) -> "_Control":
@@ -34,7 +34,9 @@ class ShareTable:
         if message.epoch < self._epoch:
             return f"epoch {self._epoch} has begun"
         if message.epoch > self._epoch:
-            self._epoch, self._author = message.epoch, None
+            self._epoch, self._serial, self._author = message.epoch, 0, None
+        if link is not self._author and message.serial < self._serial:
+            return "a later table has come on another link"
         if not message.whole and link is not self._author:
             return "each epoch and each link must start with a whole table"
         if any(share < 0 for share in message.shares.values()):
@@ -46,7 +48,7 @@ class ShareTable:
         for phone, share in changes.items():
             if not share:
                 del table[phone]
-        self.shares, self._author = table, link
+        self.shares, self._serial, self._author = table, message.serial, link
         self._uplink.set_shares(changes)
         if changes or message.whole:
             fractions = {phone: share / WHOLE_UPLINK for phone, share in changes.items()}

@@ -167,13 +167,15 @@ class Fetch(Message):
     session: bytes
     for_cell: int
     phone: str
+    visit: int = 0  # repeated in each answer, so that a late one cannot settle a later visit
 
 
 class Fetched(Message):
     session: bytes
     phone: str
     piece: Piece | None
-    final: bool  # from a serving primary, so nobody has more
+    final: bool  # the standbys confirmed this primary after it was asked, so nobody had more
+    visit: int = 0
 
 
 class Need(Message):

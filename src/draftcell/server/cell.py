@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from functools import partial
 
 from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role
@@ -11,6 +12,7 @@ from draftcell.protocol.phone import FromPhone, Status, encode
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
+from draftcell.server import visits
 from draftcell.server.callers import Caller
 from draftcell.server.metrics.meter import CellMeter
 from draftcell.server.service import STALLED_DISK_S, Premises, Service
@@ -100,10 +102,9 @@ class Cell:
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         service, now = self.service, self.context.clock.time()
         if isinstance(message, peer.Fetch):
-            session = self.context.copy.table.sessions.get(message.session)
-            piece = session.piece(0) if session is not None and session.head.phone == message.phone else None
-            answer = peer.Fetched(message.for_cell, message.session, message.phone, piece, self.serving)
-            self.context.send(sender.name, answer)
+            self._answer(sender, message, final=False)
+            if service is not None and self.serving:
+                service.desk.outbox.afterwards.append(partial(self._answer, sender, message, final=True))
         elif service is not None and isinstance(message, peer.Offer):
             service.borrower.offered(sender.name, message, now)
         elif service is not None and isinstance(message, peer.Lent):
@@ -113,13 +114,18 @@ class Cell:
         else:
             self.replica.receive(sender, message)
 
+    def _answer(self, sender: Member, fetch: peer.Fetch, final: bool) -> None:
+        self.context.send(sender.name, visits.answer(fetch, self.context.copy.table, final))
+
     # From the phones.
 
     def arrived(self, caller: Caller) -> None:
         links = self.callers.setdefault(caller.phone, [])
         links.append(caller)
         if len(links) > LINKS_PER_PHONE:
-            links[0].close(f"a phone may have {LINKS_PER_PHONE} links to one server at most")
+            seat = self.service.desk.seats.by_phone.get(caller.phone) if self.service else None
+            oldest = next(link for link in links if seat is None or link is not seat.caller)  # a hello may be late
+            oldest.close(f"a phone may have {LINKS_PER_PHONE} links to one server at most")
         caller.send(self._status)
 
     def heard(self, caller: Caller, message: FromPhone, size: int, now: float) -> None:
@@ -139,7 +145,9 @@ class Cell:
     # From the replica.
 
     def begin(self, primary: Primary) -> None:
-        self.service = Service(self.context, self.settings, self._premises, primary, self.meter)
+        self.service = Service(
+            self.context, self.settings, self._premises, primary, self.meter, self.callers.__getitem__
+        )
 
     def end(self) -> None:
         if self.service is not None:

@@ -9,6 +9,7 @@ from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode, session_id
 from draftcell.server.admission import Admission, Refusal, full, objection
 from draftcell.server.callers import Caller
+from draftcell.server.contests import ASK_AGAIN_S, Contests
 from draftcell.server.desk import Desk
 from draftcell.server.seats import Seat
 from draftcell.server.visits import Visit, Visits
@@ -20,11 +21,18 @@ SHAPER_WITHIN_S = 1.0  # after that, a session starts although its share is not 
 KEPT_SHARE_WITHIN_S = 0.3  # for a phone that is expected back, since shares stay in force through a failover
 TOUCHED_WITHIN_S = 2
 LONGEST_CLAIMED_WAIT_S = 5.0
+OTHER_LINK = "another link holds this phone's seat; ask again to take it"
 
 
 class Reception:
     def __init__(
-        self, desk: Desk, table: Table, verifier: Verifier, visits: Visits, most_seats: Callable[[], int]
+        self,
+        desk: Desk,
+        table: Table,
+        verifier: Verifier,
+        visits: Visits,
+        contests: Contests,
+        most_seats: Callable[[], int],
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
         self.closing = False  # new sessions are refused
@@ -33,6 +41,7 @@ class Reception:
         self._table = table
         self._verifier = verifier
         self._visits = visits
+        self._contests = contests
         self._admission = Admission(most_seats)
         self._deferred: dict[Caller, Ask | Resume] = {}
         self._unshared: dict[Seat, tuple[Session, float, float]] = {}  # waiting for the shaper: since, and until
@@ -50,6 +59,7 @@ class Reception:
                 self._desk.drafted(seat, message, size, now)
         elif isinstance(message, Ask | Resume):
             self._withdraw(caller)
+            self._contests.asked(caller, message.ticket, now)
             self._request(caller, message, now)
         elif isinstance(message, Leave):
             self._withdraw(caller)
@@ -59,6 +69,7 @@ class Reception:
 
     def departed(self, caller: Caller, now: float) -> None:
         self._withdraw(caller)
+        self._contests.forget(caller)
         seat = self._seats.by_phone.get(caller.phone)
         if seat is not None and seat.caller is caller:
             seat.lost_at = now
@@ -162,6 +173,8 @@ class Reception:
         if name in self._table.sessions:
             self._resume(caller, Resume(ask.ticket, name, 0), now)
             return
+        if self._contested(caller, ask.ticket, now):
+            return
         seat = self._seats.by_phone.get(caller.phone)
         others = len(self._seats) - (seat is not None)
         refusal = self._admission.ask(caller.phone, seat is not None, others, now)
@@ -182,6 +195,8 @@ class Reception:
         if session is not None and session.head.phone != caller.phone:
             session = None
         if session is not None and resume.position <= len(session.tokens):
+            if self._contested(caller, resume.ticket, now):
+                return
             seated = caller.phone in self._seats.by_phone
             if not seated and (refusal := self._admission.resume(caller.phone, len(self._seats), now)):
                 self._refuse(caller, resume.ticket, refusal, now)
@@ -194,12 +209,28 @@ class Reception:
             error = Error(resume.ticket, "position_not_saved", f"only {len(session.tokens)} tokens are saved")
             self._desk.outbox.post(caller, error)
 
+    def _holder(self, seat: Seat, caller: Caller) -> Caller | None:
+        """Another link of the same phone, whose unfinished session has the seat."""
+        busy = seat.running or seat in self._unshared
+        return seat.caller if busy and seat.caller is not caller else None
+
+    def _contested(self, caller: Caller, ticket: int, now: float) -> bool:
+        """True if the request may be older than the one in the seat. The link has then been told to ask again."""
+        seat = self._seats.by_phone.get(caller.phone)
+        if seat is None or (holder := self._holder(seat, caller)) is None:
+            return False
+        if self._contests.wins(caller, ticket, seat, holder, now):
+            return False
+        caller.send(encode(Refuse(ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK)))
+        return True
+
     def _seat(self, caller: Caller, resume: Resume, session: Session, now: float) -> None:
         seats = self._seats
         seat = seats.by_phone.get(caller.phone) or seats.take(caller.phone, now)
-        busy = seat.running or seat in self._unshared
-        if busy and seat.caller is not None and seat.caller is not caller and seat.session is not session:
-            seat.caller.send(encode(Error(seat.ticket, "replaced", "another session has taken this phone's seat")))
+        if (holder := self._holder(seat, caller)) is not None and seat.session is not session:
+            holder.send(encode(Error(seat.ticket, "replaced", "another session has taken this phone's seat")))
+        elif holder is not None:
+            holder.send(encode(Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK)))  # it may be the live one
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
         waited_s = inf if seat.running and seat.session is session else resume.waited_ms / 1000
         waited_s = min(waited_s, LONGEST_CLAIMED_WAIT_S)

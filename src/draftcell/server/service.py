@@ -1,6 +1,7 @@
 """All that a server does for a cell's phones during one epoch as its primary."""
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from draftcell.control.cost import VerifierCost
@@ -11,6 +12,8 @@ from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_SEATS
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.server.borrower import Borrower
+from draftcell.server.callers import Caller
+from draftcell.server.contests import Contests
 from draftcell.server.desk import Desk
 from draftcell.server.handover import UNREACHED, Handover
 from draftcell.server.metrics.meter import CellMeter
@@ -50,7 +53,13 @@ class Premises:
 
 class Service:
     def __init__(
-        self, context: Context, settings: CellSettings, premises: Premises, primary: Primary, meter: CellMeter
+        self,
+        context: Context,
+        settings: CellSettings,
+        premises: Premises,
+        primary: Primary,
+        meter: CellMeter,
+        links: Callable[[str], list[Caller]],
     ) -> None:
         fleet, table, clock = premises.fleet, context.copy.table, context.clock
         self.primary = primary
@@ -62,8 +71,10 @@ class Service:
         self.shares = ShareTable(context, primary.epoch, premises.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
         self.desk = Desk(primary, table, controller, seats, Outbox(primary, clock), premises.verifier, meter)
-        visits = Visits(context.cell, premises.holders, context.send)
-        self.reception: Reception = Reception(self.desk, table, premises.verifier, visits, self._most_seats)
+        visits = Visits(context.cell, primary.epoch, premises.holders, context.send)
+        self.reception: Reception = Reception(
+            self.desk, table, premises.verifier, visits, Contests(links), self._most_seats
+        )
         self.handover = Handover(primary, self._sweep)
         self.borrower = Borrower(context, self.desk)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)

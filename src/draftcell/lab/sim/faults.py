@@ -171,6 +171,25 @@ class Faults:
         path = machine.name, self._world.rng.choice(others)
         return self.cut([self._world.rng.choice((path, (path[1], path[0])))])
 
+    def cut_from_phones(self, machine: Machine) -> Repair:
+        """Phones cannot reach it, but other servers and the shapers can."""
+        return self._cut_both_ways(machine, [f"phones{cell}" for cell in self._cluster.stations])
+
+    def isolate(self, machine: Machine) -> Repair:
+        """Its cable is pulled. What was sent meanwhile arrives up to as long again after the repair."""
+        shapers = self._cut_both_ways(machine, [f"shaper{cell}" for cell in self._cluster.stations])
+        others = self.partition(machine), self.cut_from_phones(machine), self.cut_from_records(machine)
+        return _together([shapers, *others])
+
+    def stall_links(self, machine: Machine) -> Repair:
+        """Its open links carry nothing while new ones work, so old messages of every type arrive after newer ones."""
+        stall, stalls = (machine.name, self._world.now), self._cluster.backhaul.stalls
+        stalls.append(stall)
+        return partial(stalls.remove, stall)
+
+    def _cut_both_ways(self, machine: Machine, others: list[str]) -> Repair:
+        return self.cut([path for other in others for path in ((machine.name, other), (other, machine.name))])
+
     def cut(self, paths: list[tuple[str, str]]) -> Repair:
         self._cluster.backhaul.cut(paths)
         return partial(self._cluster.backhaul.heal, paths)

@@ -22,6 +22,7 @@ class Backhaul:
         self.messages: Counter[str] = Counter()  # by sender
         self.bytes: Counter[str] = Counter()
         self.cuts: Counter[tuple[str, str]] = Counter()  # from and to; faults may overlap
+        self.stalls: list[tuple[str, float]] = []  # a host, and the time before which its stalled links were opened
 
     def listen(self, url: str, port: Port) -> None:
         self.ports[url] = port
@@ -34,6 +35,11 @@ class Backhaul:
         end.connect(receiver, partial(self.ports.get, url), far, DIAL_WITHIN_S)
         return end
 
+    def loses(self, path: tuple[str, str], opened_at: float) -> bool:
+        if path in self.cuts:
+            return True
+        return bool(self.stalls) and any(host in path and opened_at <= before for host, before in self.stalls)
+
     def cut(self, paths: list[tuple[str, str]]) -> None:
         self.cuts.update(paths)
 
@@ -41,16 +47,41 @@ class Backhaul:
         self.cuts -= Counter(paths)
 
 
-class Wire:
-    """One direction of one link."""
+class Retransmitter:
+    """One direction of one link. It holds what a cut has lost, and tries again after twice as long each time."""
 
-    __slots__ = ("_backhaul", "_free_at", "_held", "_path")
+    __slots__ = ("_backhaul", "_held", "_opened_at", "_path")
 
     def __init__(self, backhaul: Backhaul, source: str, target: str) -> None:
         self._backhaul = backhaul
         self._path = source, target
-        self._free_at = 0.0
+        self._opened_at = backhaul.world.now
         self._held: deque[Callback] = deque()
+
+    def reach(self, arrive: Callback) -> None:
+        if self._held or self._backhaul.loses(self._path, self._opened_at):
+            if not self._held:
+                self._backhaul.world.after(RETRANSMIT_S, partial(self._retry, RETRANSMIT_S))
+            self._held.append(arrive)
+        else:
+            arrive()
+
+    def _retry(self, waited_s: float) -> None:
+        while self._held:
+            if self._backhaul.loses(self._path, self._opened_at):
+                self._backhaul.world.after(2 * waited_s, partial(self._retry, 2 * waited_s))
+                return
+            self._held.popleft()()
+
+
+class Wire(Retransmitter):
+    """One direction of a link between stations, with its delay."""
+
+    __slots__ = ("_free_at",)
+
+    def __init__(self, backhaul: Backhaul, source: str, target: str) -> None:
+        super().__init__(backhaul, source, target)
+        self._free_at = 0.0
 
     def carry(self, size_bytes: int, arrive: Callback) -> None:
         backhaul, world = self._backhaul, self._backhaul.world
@@ -58,22 +89,7 @@ class Wire:
         backhaul.bytes[self._path[0]] += size_bytes
         when = world.now + backhaul.delay_s + backhaul.jitter_s * world.rng.random() ** 3
         self._free_at = max(when, self._free_at) + size_bytes / BYTES_PER_S
-        world.call_at(self._free_at, partial(self._reach, arrive))
-
-    def _retry(self, waited_s: float) -> None:
-        while self._held:
-            if self._path in self._backhaul.cuts:
-                self._backhaul.world.after(2 * waited_s, partial(self._retry, 2 * waited_s))
-                return
-            self._held.popleft()()
-
-    def _reach(self, arrive: Callback) -> None:
-        if self._held or self._path in self._backhaul.cuts:
-            if not self._held:
-                self._backhaul.world.after(RETRANSMIT_S, partial(self._retry, RETRANSMIT_S))
-            self._held.append(arrive)
-        else:
-            arrive()
+        world.call_at(self._free_at, partial(self.reach, arrive))
 
 
 class Dialler:

@@ -6,7 +6,7 @@ from draftcell.lab.rider import Recorder
 from draftcell.lab.scenario import PhoneSpec
 from draftcell.lab.shaper_shares import ShareTable
 from draftcell.lab.sim.links import End, Host, Port
-from draftcell.lab.sim.network import Backhaul
+from draftcell.lab.sim.network import Backhaul, Retransmitter
 from draftcell.lab.sim.world import Callback, Process
 from draftcell.lab.uplink import Pipe, Uplink
 from draftcell.ports import Receiver
@@ -51,11 +51,13 @@ class Station:
     def dial(self, spec: PhoneSpec, url: str, receiver: Receiver) -> End:
         world, port = self._backhaul.world, self._backhaul.ports.get(url)
         pipe = self._uplink.open(str(spec.phone), spec.channel, spec.round_trip_ms)
-        end = End(self._air, partial(_up, pipe), pipe.close)
+        host, air = port.host if port else Host(world, url), self._air.name
+        up, down = Retransmitter(self._backhaul, air, host.name), Retransmitter(self._backhaul, host.name, air)
+        end = End(self._air, partial(_up, pipe, up), pipe.close)
         if self._dark or port is None or (port.host.powered and not port.listening):
             pipe.close()  # the shaper finds that nobody listens before it charges for anything
             world.after(REFUSED_IN_S, end.broken)
-        far = End(port.host if port else Host(world, url), lambda _, arrive: pipe.down(arrive))
+        far = End(host, lambda _, arrive: pipe.down(partial(down.reach, arrive)))
         end.connect(receiver, partial(self._backhaul.ports.get, url), far, HELLO_WITHIN_S)
         return end
 
@@ -70,7 +72,9 @@ class Station:
         self._record(self._backhaul.world.now, "shares", cell=self._cell.id, epoch=epoch, set=shares, whole=whole)
 
 
-def _up(pipe: Pipe, size_bytes: int, arrive: Callback) -> None:
+def _up(pipe: Pipe, onward: Retransmitter, size_bytes: int, arrive: Callback) -> None:
+    """What has left the phone is retransmitted to the server, even after the phone has closed the link."""
+    arrive = partial(onward.reach, arrive)
     if size_bytes:
         pipe.up(size_bytes, arrive)
     else:
