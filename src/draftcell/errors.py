@@ -5,5 +5,9 @@ class UserError(Exception):
     """Something the user can put right. The command line prints the message as one line and exits with 2."""
 
 
+class TokenError(Exception):
+    """A credential is not good. The message says why, starts with "the token", and may be shown to its bearer."""
+
+
 class BrokenPromiseError(Exception):
     """Going on would break a promise, so the process stops instead."""

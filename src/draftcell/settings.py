@@ -19,6 +19,10 @@ Address = Annotated[str, Meta(pattern=r"^[A-Za-z0-9._-]{1,253}:[0-9]{1,5}\Z", de
 HttpUrl = Annotated[
     str, Meta(pattern=r"^https?://[A-Za-z0-9._-]{1,253}:[0-9]{1,5}/?\Z", description='a URL like "https://host:2379"')
 ]
+Origin = Annotated[
+    str,
+    Meta(pattern=r"^(\*|[a-z][a-z0-9+.-]*://[a-z0-9._:\[\]-]+)\Z", description='an origin like "https://app.example"'),
+]
 FileName = Annotated[str, Meta(pattern=r"^[^\x00-\x1f]+\Z", description="a path")]
 Port = Annotated[int, Meta(ge=1, le=65_535)]
 Milliseconds = Annotated[float, Meta(ge=0, le=60_000)]
@@ -91,6 +95,7 @@ class Fleet(Table, frozen=True, kw_only=True):
     lend: bool = False
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
     secret_file: FileName | None = None
+    origins: tuple[Origin, ...] | None = None  # of the web pages that may be phones
     tls: TlsSettings | None = None
     records: RecordSettings = RecordSettings()
     model: ModelSettings = ModelSettings()

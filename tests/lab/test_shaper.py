@@ -93,7 +93,7 @@ class Rig:
 
     async def share(self, shares, audience="peer"):
         inbox = Inbox()
-        network = WebSocketNetwork(client_context(self.fleet.tls), self.credentials.headers(audience, "s0"))
+        network = WebSocketNetwork(client_context(self.fleet.tls), lambda: self.credentials.headers(audience, "s0"))
         with closing(network.dial(self.fleet.url(self.fleet.cells[0].shaper), inbox)) as link:
             link.send(msgspec.msgpack.encode(Shares(0, 1, 0, True, shares)))
             answer = await inbox.next()

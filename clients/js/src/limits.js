@@ -14,8 +14,13 @@ function demand(holds, message) {
   if (!holds) throw new PhoneError("bad_request", message);
 }
 
+export function checkToken(token) {
+  demand(isText(token) && token !== "", "credential must be a phone token or a name, or a function that gives one");
+  return token;
+}
+
 export function checkIdentity(credential, tokenizer) {
-  demand(isText(credential) && credential !== "", "credential must be a phone token or a name");
+  if (typeof credential !== "function") checkToken(credential);
   demand(isWide(tokenizer), "tokenizer must be a whole number");
 }
 

@@ -1,4 +1,5 @@
 // The links to one cell: which to dial, which are dead, and which is the primary's.
+import { checkToken } from "./limits.js";
 import { decode, encode } from "./wire.js";
 
 const SILENT_MS = 2500;
@@ -11,6 +12,8 @@ const STRAIGHT_AFTER_MS = 200;
 const REDIAL_MS = { first: 400, other: 1200, silent: 2500, denied: 10_000 };
 // A primary that stops serving for less than this is not worth a new handshake.
 const BLINK_MS = 250;
+// How long a reply that has begun waits for a renewed token, or for another server to take it.
+const DENIED_FOR_MS = 30_000;
 // A longer gap between two ticks means that the page was suspended. Hidden tabs still tick once a second.
 const LONGEST_TICK_MS = 1000;
 
@@ -37,8 +40,9 @@ export class Links {
   #takeoverUntil = 0;
   #spareAt = null;
   #epoch = 0;
+  #deniedAt = null;
 
-  /** `options` has `servers`, `hello`, `WebSocket`, and `onSwitch`, `onMessage`, `onDenied` and `afterEvent`. */
+  /** `options` has `servers`, `hello`, `WebSocket`, and `begun`, `onSwitch`, `onMessage`, `onDenied` and `afterEvent`. */
   constructor(options) {
     this.#options = options;
   }
@@ -131,7 +135,7 @@ export class Links {
     const link = { url, socket, status: null, heardAt: this.#now(), dialledIn: this.#epoch };
     this.#links.set(url, link);
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => socket.send(encode(hello));
+    this.#greet(link, hello);
     socket.onerror = () => {}; // A close always follows.
     socket.onmessage = ({ data }) => {
       this.#receive(link, data);
@@ -140,15 +144,48 @@ export class Links {
     socket.onclose = ({ reason }) => {
       this.#drop(link, url === this.#known()[0] ? REDIAL_MS.first : REDIAL_MS.other);
       if (reason) this.trouble = reason;
-      if (reason.startsWith("denied: ")) this.#deny(url, reason);
+      if (reason.startsWith("denied: ")) this.#deny(url, reason, link.status !== null);
       afterEvent();
     };
   }
 
-  #deny(url, reason) {
+  /** A credential that is a function is asked for the current token while the link opens. */
+  async #greet(link, hello) {
+    const { socket, url } = link;
+    const send = (credential) => socket.send(encode({ ...hello, credential }));
+    if (typeof hello.credential !== "function") {
+      socket.onopen = () => send(hello.credential);
+      return;
+    }
+    const opened = new Promise((resolve) => (socket.onopen = resolve));
+    try {
+      const token = checkToken(await hello.credential());
+      await opened;
+      if (this.#links.get(url) === link) send(token);
+    } catch (error) {
+      if (this.#links.get(url) !== link) return;
+      this.#drop(link, REDIAL_MS.other);
+      this.trouble = `denied: the token could not be fetched: ${error?.message ?? error}`;
+      this.#deny(url, this.trouble);
+    }
+  }
+
+  #deny(url, reason, wasOpen = false) {
     // With a primary the reply goes on, and this server may have been put right by the time that it is needed.
     if (this.primary) this.#redialAt.set(url, this.#now() + REDIAL_MS.denied);
-    else this.#options.onDenied(reason);
+    else if (!this.#mayPass(reason, wasOpen)) {
+      this.#deniedAt = null;
+      this.#options.onDenied(reason);
+    }
+  }
+
+  /** Whether a renewed token, or a link that is still open, may yet save the reply. */
+  #mayPass(reason, wasOpen) {
+    const begun = this.#options.begun();
+    const renewable = typeof this.#options.hello.credential === "function" && reason.startsWith("denied: the token");
+    const anyOpen = [...this.#links.values()].some((link) => link.status);
+    this.#deniedAt ??= this.#now();
+    return ((renewable && (begun || wasOpen)) || (begun && anyOpen)) && this.#now() - this.#deniedAt < DENIED_FOR_MS;
   }
 
   #drop(link, redialMs) {
@@ -213,7 +250,7 @@ export class Links {
     }
 
     if (!switched) return;
-    this.trouble = null;
+    this.trouble = this.#deniedAt = null;
     this.#options.onSwitch();
   }
 }

@@ -80,6 +80,7 @@ export class Phone {
       servers: [...servers],
       hello: this.#hello,
       WebSocket: this.#WebSocket,
+      begun: () => Boolean(this.#running?.admitted),
       onSwitch: () => this.#running?.ask(),
       onMessage: (message, fromPrimary) => this.#running?.receive(message, fromPrimary),
       onDenied: (reason) => this.#running?.abandon(new PhoneError("denied", reason)),

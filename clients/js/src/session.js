@@ -35,6 +35,10 @@ export class Session extends EventTarget {
     return !this.finish && !this.error;
   }
 
+  get admitted() {
+    return this.#admitted !== null;
+  }
+
   enter(cell, links) {
     this.#cell = cell;
     this.#links = links;

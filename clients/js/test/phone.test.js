@@ -240,3 +240,28 @@ test("the hash drafter continues the target from any point", async () => {
     assert.deepEqual([(await guesses.next()).value, (await guesses.next()).value], target.slice(start, start + 2));
   }
 });
+
+test("a reply that has begun waits for a renewed token", async (t) => {
+  let token = "old";
+  const script = new Script(t, undefined, async () => token);
+  await script.run(ASK, status(A), admit(A), ack(A, 0, [10]), { do: "close", url: A, reason: "" }, wait(600));
+  const denied = script.dialled.at(-1);
+  assert.equal(denied.hello.credential, "old");
+  token = "new";
+  await script.run({ do: "close", url: denied.url, reason: "denied: the token has expired" }, wait(1000));
+  const { url, hello } = script.dialled.at(-1);
+  assert.equal(hello.credential, "new");
+  await script.run(status(url), admit(url), ack(url, 1, [11]), { check: "tokens", final: [10, 11] }, outcome("running"));
+});
+
+test("a token that cannot be fetched fails a reply that has not begun", (t) =>
+  new Script(t, undefined, () => Promise.reject(new Error("offline"))).run(ASK, outcome("denied")));
+
+test("a denial during a failover does not end a reply that has a spare", (t) =>
+  new Script(t).run(
+    ...withSpare,
+    { do: "close", url: A, reason: "denied: the token has expired" },
+    outcome("running"),
+    status(B, { epoch: 2 }),
+    sent({ url: B, type: "Resume" }),
+  ));

@@ -44,7 +44,7 @@ export class Script {
   #timers;
   #cell = 0;
 
-  constructor(test, drafter = new HeldDrafter()) {
+  constructor(test, drafter = new HeldDrafter(), credential = "ada") {
     this.#timers = test.mock.timers;
     this.#timers.enable({ apis: ["setInterval"] });
     // Not test.mock.method, which records a stack trace for every call.
@@ -52,7 +52,7 @@ export class Script {
     test.after(() => delete performance.now);
     this.drafter = drafter;
     const servers = ["ws://a", "ws://b", "ws://c"];
-    this.phone = new Phone({ servers, credential: "ada", drafter, WebSocket: this.#socketClass() });
+    this.phone = new Phone({ servers, credential, drafter, WebSocket: this.#socketClass() });
   }
 
   async run(...steps) {

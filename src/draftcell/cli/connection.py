@@ -2,12 +2,14 @@
 
 import secrets
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 from cyclopts import Parameter, validators
 
 from draftcell.cli.fleet_option import LOCAL_FLEET
+from draftcell.cli.token_file import TokenFile
 from draftcell.client import Client, load_drafter, load_text, phone_tls
 from draftcell.errors import UserError
 from draftcell.lab.drafter import HashDrafter
@@ -33,7 +35,7 @@ class Connection:
     cell: Annotated[int, Parameter(validator=validators.Number(gte=0, lt=2**31))] = 0
     """The cell's number."""
     token_file: Path | None = None
-    """A file of phone tokens from the operator, one a line."""
+    """A file of phone tokens from the operator, one a line. Replace it at any time to renew them."""
     ca: Path | None = None
     """The certificate authority for wss://, if the system does not know it."""
     model: str | None = None
@@ -59,13 +61,16 @@ class Phones:
             raise UserError(f"{path}: cells: there is no cell {options.cell}")
         ca = options.ca or (fleet.tls.ca if fleet and fleet.tls else None)
         self._tls = phone_tls(ca) if ca else None
-        self.tokens = None if options.token_file is None else _read_tokens(options.token_file)
+        self.tokens = None if options.token_file is None else TokenFile(options.token_file)
         self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
         self.text = load_text(self.model)
 
     def client(self, number: int = 0) -> Client:
         """Call inside the event loop. With a token file, `number` picks the token."""
-        credential = self.tokens[number] if self.tokens else self._issuer.issue("phone", secrets.token_hex(4))
+        if self.tokens:
+            credential = partial(self.tokens.current, number)
+        else:
+            credential = partial(self._issuer.issue, "phone", secrets.token_hex(4))
         try:
             return Client(
                 self._servers,
@@ -83,13 +88,3 @@ class Phones:
         if self.drafter == STAND_IN:
             return HashDrafter(RealClock(), self._target.seed, number, STAND_IN_TOKENS_S, STAND_IN_AGREEMENT)
         return None if self.drafter == "none" else load_drafter(self.drafter)
-
-
-def _read_tokens(path: Path) -> list[str]:
-    try:
-        tokens = list(dict.fromkeys(path.read_text(encoding="utf-8-sig").split()))
-    except (OSError, UnicodeError) as error:
-        raise UserError(f"{path}: cannot read the tokens: {error}") from error
-    if not tokens:
-        raise UserError(f"{path}: there is no token in it")
-    return tokens

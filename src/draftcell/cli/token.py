@@ -4,14 +4,12 @@ from pathlib import Path
 from typing import Literal
 
 from draftcell.errors import UserError
-from draftcell.net.credentials import Credentials
+from draftcell.net.credentials import DAY_S, MOST_DAYS, USUAL_DAYS, Credentials
 from draftcell.protocol.limits import MAX_NAME_CHARS
 from draftcell.settings import load_fleet
 
-MOST_DAYS = 3650
 
-
-def token(kind: Literal["phone", "admin", "metrics"], /, *names: str, fleet: Path, days: float = 30) -> None:
+def token(kind: Literal["phone", "admin", "metrics"], /, *names: str, fleet: Path, days: float = USUAL_DAYS) -> None:
     """Print a signed token for each name, one a line.
 
     Examples: `draftcell token phone rider-17 rider-18 --fleet fleet.toml`, or
@@ -38,4 +36,4 @@ def token(kind: Literal["phone", "admin", "metrics"], /, *names: str, fleet: Pat
         raise UserError(f"--days: must be above 0 and at most {MOST_DAYS}")
     credentials = Credentials(secret_file)
     for name in names:
-        print(credentials.issue(kind, name, days * 86_400))
+        print(credentials.issue(kind, name, days * DAY_S))

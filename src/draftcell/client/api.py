@@ -9,7 +9,8 @@ from typing import Self
 
 from msgspec import Struct
 
-from draftcell.client.errors import ClientError, RefusedError, UnavailableError
+from draftcell.client.credential import Renewable, TokenSource
+from draftcell.client.errors import ClientError, DeniedError, RefusedError, UnavailableError
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import Listener
 from draftcell.client.tls import phone_tls
@@ -151,6 +152,9 @@ class Reply(Listener):
         if links.primary is not None and self._refusal is not None:
             self.cancel(self._refusal)
             return
+        if links.primary is None and self._phone.denial is not None:
+            self.cancel(DeniedError(self._phone.denial))
+            return
         why = links.trouble if links.primary is None else f"{links.primary.url} is not sending any"
         self.cancel(UnavailableError(f"no token for {self._patience_s:g} s: {why}"))
 
@@ -159,14 +163,15 @@ class Client:
     """One phone: one credential, one seat and one reply at a time. Create it inside the event loop.
 
     `servers` needs only one live member of the cell, which names the rest. `credential` is the operator's token,
-    or any name if the cell has no secret. `text` is the tokenizer of the cell's model, which the cell then checks.
+    or any name if the cell has no secret, or a function (plain or async) that gives the current token before each dial.
+    `text` is the tokenizer of the cell's model, which the cell then checks.
     A reply fails once it has had no token for `patience_s`.
     """
 
     def __init__(
         self,
         servers: Sequence[str],
-        credential: str,
+        credential: str | TokenSource,
         *,
         cell: int = 0,
         text: Text | None = None,
@@ -186,7 +191,8 @@ class Client:
             tls = _system_tls()
         network = network or WebSocketNetwork(tls)
         drafter = drafter or NoDrafter(0 if text is None else text.tokenizer)
-        self._phone = Phone(self._clock, network, drafter, servers, cell, credential)
+        token = credential if isinstance(credential, str) else Renewable(credential)
+        self._phone = Phone(self._clock, network, drafter, servers, cell, token)
 
     @property
     def primary(self) -> str | None:

@@ -5,13 +5,13 @@ does. Spares pay for it ahead of a failover. With no primary, servers are dialle
 """
 
 import random
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 import msgspec
 
 from draftcell.ports import Clock, Network, Timer
-from draftcell.protocol.phone import DENIED, Ack, Admit, Error, Hello, Refuse, Status, encode, to_phone
+from draftcell.protocol.phone import DENIED, Ack, Admit, Error, Refuse, Status, to_phone
 
 TICK_S = 0.5
 BLINK_S = 0.25  # a primary that stops serving for less than this is not worth a new handshake
@@ -37,7 +37,11 @@ class Owner(Protocol):
 
     def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None: ...
 
-    def denied(self, reason: str) -> None: ...
+    def greet(self, send: Callable[[bytes], object]) -> None:
+        """Send the hello for a new link, now or once there is a token."""
+
+    def denied(self, reason: str, by_open_link: bool) -> None:
+        """A server has closed a link as denied, and there is no primary."""
 
     def tick(self, now: float) -> None: ...
 
@@ -63,7 +67,7 @@ class Line:
 
 
 class Links:
-    def __init__(self, clock: Clock, network: Network, servers: Sequence[str], hello: Hello, owner: Owner) -> None:
+    def __init__(self, clock: Clock, network: Network, servers: Sequence[str], seed: str, owner: Owner) -> None:
         self.primary: Line | None = None
         self.epoch = 0  # the primary's
         self.known_epoch = 0  # the newest on any open link, when one last spoke
@@ -73,7 +77,6 @@ class Links:
         self.flowing = False  # a reply is under way, so a spare's handshake holds up nothing urgent
         self._clock = clock
         self._network = network
-        self._hello = encode(hello)
         self._owner = owner
         self._seeds = list(servers)
         self._members = self._seeds
@@ -86,10 +89,14 @@ class Links:
         self._unhurried_at = 0.0  # no spare is opened, and no guess dialled beside an open link, before this
         self._needed = False
         self._stopped = False
-        self._jitter = random.Random(hello.credential)
+        self._jitter = random.Random(seed)
         self._dial_timer: Timer | None = None
         self._tick_at = clock.time() + self._about(TICK_S)
         self._tick_timer = clock.call_at(self._tick_at, self._tick)
+
+    @property
+    def any_open(self) -> bool:
+        return any(line.status for line in self._lines.values())
 
     def need(self, needed: bool) -> None:
         """A phone with no session keeps the links that it has, but dials none."""
@@ -143,7 +150,7 @@ class Links:
             line, reason, REDIAL_DENIED_S if denied and spare else REDIAL_LIKELIEST_S if likeliest else REDIAL_S
         )
         if denied and self.primary is None:
-            self._owner.denied(reason.removeprefix(DENIED))
+            self._owner.denied(reason.removeprefix(DENIED), line.status is not None)
         self._dial_next()
 
     def _learn(self, line: Line, status: Status) -> None:
@@ -244,7 +251,7 @@ class Links:
         url = min(due, key=lambda url: max(due[url], now))
         if due[url] <= now:
             line = self._lines[url] = Line(self, self._network, url, now)
-            line.link.send(self._hello)
+            self._owner.greet(line.link.send)
         elif due[url] < self._tick_at:
             self._dial_timer = self._clock.call_at(due[url], self._dial_next)
 
@@ -257,7 +264,7 @@ class Links:
         if not due:
             return due
         free_at = max((line.heard_at + self._handshake_s for line in lines.values() if not line.status), default=0.0)
-        advised = any(line.status for line in lines.values())
+        advised = self.any_open
         # When the radio comes back, the first dial takes the uplink. So guesses follow a failure of the likeliest.
         next_try = due.get(self._members[0], 0.0)
         for url, at in due.items():

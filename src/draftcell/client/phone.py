@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from urllib.parse import urlsplit
 
+from draftcell.client.credential import Renewable, check_credential
 from draftcell.client.drafting import LARGEST_COUNT, Pace
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import Links
@@ -12,7 +13,7 @@ from draftcell.models.base import Drafter
 from draftcell.ports import Clock, Network
 from draftcell.protocol.phone import VERSION, Ack, Admit, Error, Hello, Leave, Refuse, Request, encode
 
-LONGEST_CREDENTIAL = 1024
+TOKEN_DENIED = "the token"  # how a denial starts when another token may cure it
 LEAVE = encode(Leave())
 LEAVE_AFTER_S = 0.2  # a phone that asks again sooner keeps its seat, and saves a message
 
@@ -40,9 +41,16 @@ def _is_server(url: str) -> bool:
 
 class Phone:
     def __init__(
-        self, clock: Clock, network: Network, drafter: Drafter, servers: Sequence[str], cell: int, credential: str
+        self,
+        clock: Clock,
+        network: Network,
+        drafter: Drafter,
+        servers: Sequence[str],
+        cell: int,
+        credential: str | Renewable,
     ) -> None:
         self.cell = cell
+        self.denial: str | None = None  # the latest since there was a primary
         self._clock = clock
         self._network = network
         self._drafter = drafter
@@ -61,6 +69,7 @@ class Phone:
         if self.session is not None:
             raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
         check_request(request)
+        self.denial = None
         self._ticket = self._ticket % LARGEST_COUNT + 1
         session = Session(self._clock, self.links, self._drafter, self._pace, self._ticket, request, listener)
         self._latest = session
@@ -96,7 +105,19 @@ class Phone:
         self.links.stop()
         self.cancel()
 
+    def greet(self, send: Callable[[bytes], object]) -> None:
+        cell = self.cell
+
+        def greet_with(token: str) -> None:
+            send(encode(Hello(VERSION, cell, token, self._drafter.tokenizer)))
+
+        if isinstance(self._credential, str):
+            greet_with(self._credential)
+        else:
+            self._credential.fetch(greet_with, self._lacks_token)
+
     def switched(self) -> None:
+        self.denial = None
         if session := self.session:
             session.switched()
 
@@ -107,9 +128,18 @@ class Phone:
             if session.over and isinstance(message, Ack):
                 self._clock.call_at(self._clock.time() + LEAVE_AFTER_S, partial(self._leave_after, session))
 
-    def denied(self, reason: str) -> None:
+    def denied(self, reason: str, by_open_link: bool) -> None:
+        """A reply that has begun waits for as long as a renewed token, or a link that is still open, may save it."""
+        self.denial = reason
         if session := self.session:
-            session.end(DeniedError(reason))
+            begun = session.id is not None
+            renewable = not isinstance(self._credential, str) and reason.startswith(TOKEN_DENIED)
+            if not ((renewable and (begun or by_open_link)) or (begun and self.links.any_open)):
+                session.end(DeniedError(reason))
+
+    def _lacks_token(self, reason: str) -> None:
+        if self.links.primary is None:
+            self.denied(reason, by_open_link=False)
 
     def tick(self, now: float) -> None:
         if session := self.session:
@@ -128,7 +158,6 @@ class Phone:
                 raise ValueError(f"{url}: a server must be ws://HOST:PORT or wss://HOST:PORT")
         if not 0 <= cell <= LARGEST_COUNT:
             raise ValueError(f"{cell}: a cell's number must be from 0 to {LARGEST_COUNT}")
-        if not 0 < len(self._credential) <= LONGEST_CREDENTIAL:
-            raise ValueError(f"a credential must have from 1 to {LONGEST_CREDENTIAL} characters")
-        hello = Hello(VERSION, cell, self._credential, self._drafter.tokenizer)
-        return Links(self._clock, self._network, servers, hello, self)
+        credential = self._credential
+        seed = check_credential(credential) if isinstance(credential, str) else credential.jitter_seed
+        return Links(self._clock, self._network, servers, seed, self)

@@ -133,12 +133,12 @@ def _report(error: Exception) -> None:
 
 
 class WebSocketNetwork:
-    """Dials links. `opener` makes the socket, for traffic that goes through a shaper."""
+    """Dials links, with fresh `headers` for each. `opener` makes the socket, for traffic that goes through a shaper."""
 
     def __init__(
         self,
         tls: ssl.SSLContext | None = None,
-        headers: dict[str, str] | None = None,
+        headers: Callable[[], dict[str, str]] = dict,
         opener: Opener | None = None,
         within_s: float = HELLO_WITHIN_S,
     ) -> None:
@@ -160,7 +160,7 @@ class WebSocketNetwork:
                     lambda: link,
                     url,
                     ssl_context=self._tls,
-                    extra_headers=self._headers,
+                    extra_headers=self._headers(),
                     max_frame_size=BETWEEN_SERVERS_BYTES,
                     max_redirects=0,
                     websocket_handshake_timeout=None,
@@ -182,8 +182,12 @@ async def listen(
     tls: ssl.SSLContext | None = None,
     most_bytes: int = BETWEEN_SERVERS_BYTES,
     authorized: Callable[[str], bool] = lambda header: True,
+    page_allowed: Callable[[str], bool] = lambda origin: False,
 ) -> asyncio.Server:
-    """Accept links whose Authorization header passes, and whose messages have `most_bytes` at most."""
+    """Accept links whose Authorization header passes, and whose messages have `most_bytes` at most.
+
+    A web page, which its browser marks with an Origin header, must also pass `page_allowed`.
+    """
     gate = Gate(host, port)
 
     def attach(link: WebSocketLink) -> Receiver:
@@ -191,9 +195,13 @@ async def listen(
         return accept(link)
 
     def upgrade(request: picows.WSUpgradeRequest) -> WebSocketLink | picows.WSUpgradeResponseWithListener:
-        if authorized(request.headers.get("Authorization", "")):
+        if (origin := request.headers.get("Origin")) is not None and not page_allowed(origin):
+            status, reason = HTTPStatus.FORBIDDEN, "web pages of this origin may not use this port"
+        elif not authorized(request.headers.get("Authorization", "")):
+            status, reason = HTTPStatus.UNAUTHORIZED, "credentials needed"
+        else:
             return WebSocketLink(attach, most_bytes)
-        refusal = picows.WSUpgradeResponse.create_error_response(HTTPStatus.UNAUTHORIZED, b"credentials needed\n")
+        refusal = picows.WSUpgradeResponse.create_error_response(status, f"{reason}\n".encode())
         return picows.WSUpgradeResponseWithListener(refusal, None)
 
     return await picows.ws_create_server(

@@ -1,16 +1,14 @@
 """Who may call the admin port, and what a browser may do with it."""
 
-import re
-
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from draftcell.errors import UserError
 from draftcell.net.credentials import Audience, Credentials
+from draftcell.net.origins import LOCAL_HOST
 from draftcell.server.node import Node
 
 READERS: tuple[Audience, ...] = ("metrics", "admin")
-LOCAL_HOST = re.compile(r"(localhost|127(\.[0-9]{1,3}){3}|\[::1\])(:[0-9]+)?")
 
 
 class Access:
@@ -29,8 +27,14 @@ class Access:
 
     def guard(self, handler: Handler, *audiences: Audience) -> Handler:
         async def guarded(request: web.Request) -> web.StreamResponse:
+            if self._foreign_page(request):
+                raise web.HTTPForbidden(text="only this fleet's own pages may call this port\n")
             if not self.allows(request, audiences):
-                text = f"this call needs a token for {' or '.join(audiences)}\n"
+                header = request.headers.get("Authorization", "")
+                # A token has one audience, so the reason that does not name it is the telling one.
+                reasons = [self._credentials.objection(audience, header) for audience in audiences]
+                reason = min(reasons, key=lambda reason: "aud" in reason)
+                text = f"this call needs a token for {' or '.join(audiences)}{reason and ': '}{reason}\n"
                 raise web.HTTPUnauthorized(text=text, headers={"WWW-Authenticate": "Bearer"})
             try:
                 return await handler(request)
@@ -52,6 +56,10 @@ class Access:
             headers["Access-Control-Allow-Origin"] = origin
             headers["Access-Control-Allow-Headers"] = "Authorization"
             headers["Access-Control-Max-Age"] = "600"
+
+    def _foreign_page(self, request: web.Request) -> bool:
+        origin = request.headers.get("Origin")
+        return origin is not None and origin.partition("://")[2] != request.host and origin not in self._origins()
 
     def _origins(self) -> list[str]:
         """The servers that share a cell with this one."""

@@ -5,9 +5,11 @@ from typing import Protocol
 
 import msgspec
 
+from draftcell.errors import TokenError
 from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
-from draftcell.protocol.phone import DENIED, VERSION, FromPhone, Hello, from_phone
+from draftcell.protocol.access import Grant, Tokens
+from draftcell.protocol.phone import DENIED, VERSION, Ask, FromPhone, Hello, from_phone
 
 
 class Host(Protocol):
@@ -23,12 +25,10 @@ class Host(Protocol):
 class Door:
     """Lets phones in. A link that has not said hello is a stranger, and strangers are few and short-lived."""
 
-    def __init__(
-        self, clock: Clock, identify: Callable[[str], str | None], tokenizer: int, find: Callable[[int], Host | None]
-    ) -> None:
+    def __init__(self, clock: Clock, tokens: Tokens, tokenizer: int, find: Callable[[int], Host | None]) -> None:
         self.clock = clock
         self.strangers: dict[Caller, float] = {}
-        self._identify = identify
+        self._tokens = tokens
         self._tokenizer = tokenizer
         self._find = find
 
@@ -50,23 +50,37 @@ class Door:
         host = self._find(hello.cell)
         if hello.version != VERSION:
             caller.close(f"{DENIED}this server speaks version {VERSION} of the protocol")
-        elif (phone := self._identify(hello.credential)) is None:
-            caller.close(f"{DENIED}the token is missing, expired or not signed by this operator")
-        elif hello.tokenizer not in (0, self._tokenizer):
+            return
+        try:
+            caller.grant = self._tokens.grant("phone", hello.credential)
+        except TokenError as error:
+            caller.close(f"{DENIED}{error}")
+            return
+        if hello.tokenizer not in (0, self._tokenizer):
             caller.close(f"{DENIED}the phone's tokenizer is not the one that this server's model uses")
         elif host is None:
             caller.close(f"this server does not hold cell {hello.cell}")
         else:
             del self.strangers[caller]
-            caller.phone, caller.host = phone, host
+            caller.phone, caller.host = caller.grant.name, host
             host.arrived(caller)
+
+    def confirm(self, caller: "Caller") -> bool:
+        """Close the link if its token is no longer good. A reply may outlast its token, but no new one may start."""
+        try:
+            self._tokens.confirm(caller.grant)
+        except TokenError as error:
+            caller.close(f"{DENIED}{error}")
+            return False
+        return True
 
 
 class Caller:
-    __slots__ = ("_allowance", "_counted_at", "_door", "_link", "host", "phone", "quiet")
+    __slots__ = ("_allowance", "_counted_at", "_door", "_link", "grant", "host", "phone", "quiet")
 
     def __init__(self, door: Door, link: Link) -> None:
         self.phone = ""
+        self.grant = Grant("", 0)
         self.host: Host | None = None
         self.quiet = False  # nothing has been sent since the last round of heartbeats
         self._door = door
@@ -97,7 +111,8 @@ class Caller:
             self.close(f"malformed message: {error}")
             return
         if self.host is not None:
-            self.host.heard(self, message, len(data), now)
+            if not isinstance(message, Ask) or self._door.confirm(self):
+                self.host.heard(self, message, len(data), now)
         elif isinstance(message, Hello):
             self._door.greet(self, message)
         else:

@@ -5,9 +5,9 @@ from functools import partial
 from draftcell.control.cost import VerifierCost
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
-from draftcell.net.credentials import Credentials
 from draftcell.ports import Clock, Disk, Network, Records
 from draftcell.protocol import peer
+from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import ServerStatus, StoredSession
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.context import Context, logger
@@ -37,7 +37,7 @@ class Node:
         disk: Disk,
         records: Records,
         verifier: Verifier,
-        credentials: Credentials,
+        tokens: Tokens,
         on_batch: OnBatch | None = None,
     ) -> None:
         """`start` is positive, and differs between any two starts of a server."""
@@ -49,7 +49,7 @@ class Node:
         self._copies = {cell: Copy(cell, disk, clock, entries) for cell, entries in disk.load().items()}
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
-        self._door = Door(clock, partial(credentials.subject, "phone"), verifier.tokenizer, self.cells.get)
+        self._door = Door(clock, tokens, verifier.tokenizer, self.cells.get)
         cost = VerifierCost(verifier.max_batch)
         self.lender = Lender(cost, clock, self._send)
         self.premises = Premises(fleet, network, verifier, cost, Station(verifier, cost, clock, self.lender, on_batch))

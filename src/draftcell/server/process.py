@@ -17,6 +17,7 @@ from draftcell.history import History
 from draftcell.models.load import load_verifier
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
+from draftcell.net.origins import may_be_phone
 from draftcell.net.tls import client_context, server_context
 from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.ports import Link, Network, Receiver
@@ -68,12 +69,13 @@ async def run_server(launch: Launch) -> None:
         app = admin_app(node, credentials, lambda: node.reload(load_fleet(launch.fleet_file)))
         padding = max((cell.bytes_per_draft_token for cell in fleet.cells), default=0)
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * padding
-        is_peer = partial(credentials.allows, "peer")
+        peers = partial(listen, tls=tls, authorized=partial(credentials.allows, "peer"))
+        phones = partial(listen, tls=tls, most_bytes=most_bytes, page_allowed=partial(_page_allowed, node))
         try:
-            stack.callback((await listen(host, server.peer_port, node.accept_peer, tls=tls, authorized=is_peer)).close)
+            stack.callback((await peers(host, server.peer_port, node.accept_peer)).close)
             await stack.enter_async_context(admin_port(app, host, server.admin_port, tls))
             await _until_placed(node)
-            stack.callback((await listen(host, server.port, node.accept_phone, tls=tls, most_bytes=most_bytes)).close)
+            stack.callback((await phones(host, server.port, node.accept_phone)).close)
         except OSError as error:
             raise UserError(f"cannot listen on {host}: {error}") from error
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
@@ -87,7 +89,7 @@ def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, stack: c
     stack.callback(disk.close)
     records = open_records(fleet.records)
     stack.push_async_callback(records.close)
-    headers = credentials.headers("peer", launch.name)
+    headers = partial(credentials.headers, "peer", launch.name)
     detours = {fleet.peer_url(s): fleet.url(launch.via[s.name]) for s in fleet.servers if s.name in launch.via}
     network = Detour(WebSocketNetwork(client_context(fleet.tls), headers, within_s=DIAL_WITHIN_S), detours)
     on_batch = None
@@ -97,6 +99,11 @@ def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, stack: c
     verifier = load_verifier(fleet.model, clock)
     start = secrets.randbits(48) + 1
     return Node(launch.name, start, fleet, clock, network, disk, records, verifier, credentials, on_batch)
+
+
+def _page_allowed(node: Node, origin: str) -> bool:
+    fleet = node.premises.fleet
+    return may_be_phone(origin, fleet.origins, fleet.secret_file is not None)
 
 
 async def _until_placed(node: Node) -> None:

@@ -1,0 +1,46 @@
+"""A file of phone tokens, which the operator may replace while a command runs."""
+
+import contextlib
+from pathlib import Path
+
+import jwt
+
+from draftcell.client.credential import check_credential
+from draftcell.errors import UserError
+
+
+class TokenFile:
+    """Holds the newest token for each name that the file had at the start. Sessions belong to names, not to lines."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._text = ""
+        self._tokens: dict[str, str] = {}
+        self._read()
+        self._names = list(self._tokens)
+        if not self._names:
+            raise UserError(f"{path}: there is no token in it")
+
+    def __len__(self) -> int:
+        return len(self._names)
+
+    def current(self, number: int) -> str:
+        with contextlib.suppress(UserError):  # it is being replaced, and the token in hand may still be good
+            self._read()
+        return self._tokens[self._names[number]]
+
+    def _read(self) -> None:
+        try:
+            text = self._path.read_text(encoding="utf-8-sig")
+            if text != self._text:
+                self._tokens |= {_name(token): check_credential(token) for token in text.split()}
+                self._text = text
+        except (OSError, ValueError) as error:
+            raise UserError(f"{self._path}: cannot read the tokens: {error}") from error
+
+
+def _name(token: str) -> str:
+    try:
+        return str(jwt.decode(token, options={"verify_signature": False}).get("sub"))
+    except jwt.InvalidTokenError:
+        return token  # in a fleet with no secret, a credential is a name

@@ -1,0 +1,39 @@
+"""A phone's token, where the app can supply a newer one."""
+
+import asyncio
+import inspect
+import secrets
+from collections.abc import Awaitable, Callable
+
+LONGEST_CREDENTIAL = 1024
+
+TokenSource = Callable[[], str | Awaitable[str]]
+
+
+def check_credential(credential: str) -> str:
+    if not isinstance(credential, str) or not 0 < len(credential) <= LONGEST_CREDENTIAL:
+        raise ValueError(f"a credential must have from 1 to {LONGEST_CREDENTIAL} characters")
+    return credential
+
+
+class Renewable:
+    """Asks the app's function for the current token, once for each link that the phone dials."""
+
+    def __init__(self, source: TokenSource) -> None:
+        self.jitter_seed = secrets.token_hex(8)
+        self._source = source
+        self._fetching: set[asyncio.Task[None]] = set()
+
+    def fetch(self, done: Callable[[str], object], failed: Callable[[str], object]) -> None:
+        task = asyncio.create_task(self._fetch(done, failed))
+        self._fetching.add(task)
+        task.add_done_callback(self._fetching.discard)
+
+    async def _fetch(self, done: Callable[[str], object], failed: Callable[[str], object]) -> None:
+        try:
+            given = self._source()
+            token = check_credential(await given if inspect.isawaitable(given) else given)
+        except Exception as error:  # the app's own code, which may be calling a backend that is out of reach
+            failed(f"the token could not be fetched: {error!r}")
+        else:
+            done(token)
