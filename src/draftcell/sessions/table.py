@@ -36,6 +36,24 @@ class Table:
         self.clock = 0
         self.mark = 0
 
+    def __len__(self) -> int:
+        return len(self.sessions)
+
+    def get(self, session_id: bytes) -> Session | None:
+        """For reading. A session is changed only through `merge`, or after `open` or `hold`."""
+        return self.sessions.get(session_id)
+
+    def hold(self, session: Session) -> Session:
+        """Keep a session that `get` gave in memory, so that it can be served."""
+        return self.sessions.setdefault(session.id, session)
+
+    def listing(self, second: int) -> dict[bytes, int]:
+        """The length of each session that was last touched in that second."""
+        return {session.id: len(session.tokens) for session in self.sessions.values() if session.touched == second}
+
+    def touched_since(self, second: int) -> list[Session]:
+        return [session for session in self.sessions.values() if session.touched >= second]
+
     def open(self, session_id: bytes, head: Head) -> Session:
         session = self.sessions[session_id] = Session(session_id, head, array(TOKEN_TYPE), Finish.NOT_YET, 0)
         return session

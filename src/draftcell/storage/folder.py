@@ -38,7 +38,7 @@ class DataFolder:
         self.path = path
         self.problem = ""  # why writes fail, while they do
         self._loop = asyncio.get_running_loop()
-        self._lock = _lock(path)
+        self._lock = lock(path)
         try:
             self._file, self._loaded = self._open()
         except (OSError, sqlite3.Error, UserError) as error:
@@ -143,7 +143,7 @@ class DataFolder:
                 write.done()
 
 
-def _lock(path: Path) -> int:
+def lock(path: Path) -> int:
     """Make the folder durably and lock it. The lock goes when the process does, however it ends."""
     try:
         if not path.exists():
