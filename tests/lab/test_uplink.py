@@ -1,6 +1,7 @@
 import random
 from collections import deque
 from functools import partial
+from itertools import pairwise
 
 import msgspec
 import pytest
@@ -224,3 +225,38 @@ def test_shares_outlive_their_link_and_garbage_closes_it(table):
     primary.receiver.closed("gone")
     table.radio.send("m", 950)
     assert table.radio.until(5) == pytest.approx({"m": 1})
+
+
+def fading_arrivals(seed):
+    """Of a phone that always has something to send."""
+    radio = Radio({"a": 400_000})
+    pipe = radio.uplink.open("a", 0.5, 0, fading=0.8, seed=seed)
+    for label in range(8000):
+        radio.send(label, 950, pipe=pipe)
+    return radio.until(40)
+
+
+def test_a_fading_channel_is_drawn_again_every_two_seconds_on_its_own_phase():
+    def changes(seed):
+        times = list(fading_arrivals(seed).values())
+        parts = [(after, 1000 / (after - before) / 200_000) for before, after in pairwise(times)]
+        assert all(0.2 <= part <= 1 for _, part in parts)
+        assert min(part for _, part in parts) < 0.4 < 0.8 < max(part for _, part in parts)
+        steady = [now for now, then in pairwise(parts) if now[1] == pytest.approx(then[1])]
+        return [now[0] for then, now in pairwise(steady) if now[1] != pytest.approx(then[1])]
+
+    first, second = changes(1), changes(2)
+    assert [after - before for before, after in pairwise(first)] == pytest.approx([2] * 19, abs=0.06)
+    assert first == changes(1)
+    assert abs(first[0] - second[0]) > 0.1
+
+
+def test_fading_changes_the_speed_of_a_packet_that_is_on_the_air():
+    def last_arrival(sizes):
+        radio = Radio({"a": 200})
+        pipe = radio.uplink.open("a", 1, 0, fading=0.9, seed=3)
+        for label, size in enumerate(sizes):
+            radio.send(label, size, pipe=pipe)
+        return radio.until(100)[len(sizes) - 1]
+
+    assert 7 < last_arrival([1350]) == pytest.approx(last_arrival([50] * 14))

@@ -6,6 +6,8 @@ from math import inf
 
 from draftcell.lab import events
 from draftcell.lab.checks.batches import Batches
+from draftcell.lab.checks.caches import Caches
+from draftcell.lab.checks.primaries import Primaries
 from draftcell.lab.checks.replies import Reply, check_ack, check_saved, check_stored
 from draftcell.lab.checks.shares import ShareTables
 from draftcell.lab.checks.verdicts import Verdicts
@@ -34,6 +36,9 @@ class Checker:
         self.loads: list[events.Load] = []
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
         self._batches = Batches(self.verdicts, scenario.verifier, clock_slack_s)
+        self._has_cache = scenario.verifier.prefill_token_ms > 0
+        self._caches = Caches(self.verdicts, scenario.verifier, self.replies)
+        self._primaries = Primaries(self.verdicts, self.waits, scenario.lend, self.replies)
         self._waiting: dict[int, Reply] = {}  # by phone, the admitted reply that has not ended
         self._latest: dict[int, Reply] = {}  # by phone
         self._reads_s: defaultdict[int, list[float]] = defaultdict(list)  # by cell
@@ -55,9 +60,15 @@ class Checker:
             case events.Batch():
                 self._batches.add(event)
                 self.tally.batch(event)
+                if self._has_cache:
+                    self._caches.add(event)
+                    self._primaries.add(event)
             case events.Shares():
                 self._shares.apply(event)
+                self._primaries.shares(event)
                 self.tally.cells_with_shares.add(event.cell)
+            case events.Prefix():
+                self._prefix(event)
             case events.Ask():
                 self._ask(event)
             case events.Admit():
@@ -65,16 +76,19 @@ class Checker:
                     self._admit(reply, event.t)
             case events.Refuse():
                 if reply := self._reply(event):
-                    self.tally.refused(reply)
+                    self.tally.refused(reply, event.t)
             case events.Leave():
                 self._stop_waiting(event.phone, event.t)
                 self.tally.left_s[event.phone] = event.t
             case events.Move():
                 self._move(event)
+                self._primaries.moved(event.phone)
             case events.Fault():
                 self.waits.fault(event)
+                self._caches.fault(event)
             case events.Repair():
                 self.waits.repair(event)
+                self._caches.repair(event)
                 if event.kind == "restart_shaper":
                     self._shares.restart(event.cell, event.t)
             case events.Load():
@@ -93,7 +107,10 @@ class Checker:
         end_s = self.scenario.duration_s
         for phone in list(self._waiting):
             self._stop_waiting(phone, end_s)
-        self._batches.settle(inf)
+        self._batches.finish(end_s)
+        if self._has_cache:
+            self._caches.finish(end_s)
+            self._primaries.finish(end_s)
         for reply in self.replies.values():
             reads_s = (*self._reads_s[reply.cell], self._now_s)
             if any(reply.progress_s <= t <= self._kept_until_s(reply) for t in reads_s):
@@ -134,11 +151,21 @@ class Checker:
             return None
         return reply
 
+    def _prefix(self, prefix: events.Prefix) -> None:
+        if len(prefix.text.encode()) != self.scenario.prefix_bytes.get(prefix.name):
+            self.verdicts.broken("bench", prefix.t, f"the prefix {prefix.name} is not of the scenario's length")
+        self._caches.prefix(prefix)
+
     def _ask(self, ask: events.Ask) -> None:
         if ask.session in self.replies or ask.seed in self._seeds:
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} used a session or a seed a second time")
         self._seeds.add(ask.seed)
-        self._latest[ask.phone] = self.replies.setdefault(ask.session, Reply(ask, self.scenario.seed))
+        if ask.prefix is not None and ask.prefix not in self._caches.prefixes:
+            self.verdicts.broken("bench", ask.t, f"phone {ask.phone} used the prefix {ask.prefix} before it was given")
+        if 0 <= ask.phone < len(self.phones) and ask.prefix != self.phones[ask.phone].group.prefix:
+            self.verdicts.broken("bench", ask.t, f"phone {ask.phone} did not use its group's prefix")
+        reply = Reply(ask, self.scenario.seed, self._caches.prefixes.get(ask.prefix or "", ""))
+        self._latest[ask.phone] = self.replies.setdefault(ask.session, reply)
 
     def _admit(self, reply: Reply, t: float) -> None:
         if reply.admitted_s is not None:
@@ -163,6 +190,8 @@ class Checker:
             return
         self._batches.spend(ack.t, new)
         self.tally.shown(reply, ack.t, new, first)
+        if self._has_cache:
+            self._primaries.shown(reply, ack.t)
         if self._waiting.get(reply.phone) is reply:
             if reply.shown >= reply.length:
                 self._stop_waiting(reply.phone, ack.t)

@@ -23,6 +23,11 @@ class Base(Struct, tag_field="event", tag=str.lower, gc=False):
     t: float
 
 
+class Prefix(Base):
+    name: str
+    text: str
+
+
 class Ask(Base):
     phone: int
     cell: int
@@ -30,6 +35,7 @@ class Ask(Base):
     prompt: str
     seed: Annotated[int, Meta(ge=0)]
     max_tokens: int
+    prefix: str | None = None  # its name
 
 
 class Admit(Base):
@@ -66,11 +72,24 @@ class Shares(Base):
     set: dict[str, float]
 
 
+class BatchJob(Struct, array_like=True, gc=False):
+    name: str  # of a session or a prefix
+    prefilled: Annotated[int, Meta(ge=0)]
+    position: Annotated[int, Meta(ge=0)] | None  # if it was checked
+    yielded: Annotated[int, Meta(ge=0)]
+
+
 class Batch(Base):
     server: int
     end: float
     sequences: int
     drafted: int
+    cached: int | None = None  # these two if the verifier has a cache
+    jobs: list[BatchJob] | None = None
+
+    @property
+    def prefilled(self) -> int:
+        return sum(job.prefilled for job in self.jobs or ())
 
 
 class Fault(Base):
@@ -78,7 +97,7 @@ class Fault(Base):
     target: str
     cell: int
     server: int | None = None
-    leads: list[int] = []  # any other cells whose primary the server was at that moment
+    leads: list[int] = []  # the cells whose primary the server was at that moment
 
 
 class Repair(Base):
@@ -111,7 +130,7 @@ class Load(Base):
     of: str = "phones"  # or "shaper"
 
 
-Event = Ask | Admit | Refuse | Ack | Leave | Move | Shares | Batch | Fault | Repair | Read | Stored | Load
+Event = Prefix | Ask | Admit | Refuse | Ack | Leave | Move | Shares | Batch | Fault | Repair | Read | Stored | Load
 KNOWN = {kind.__name__.lower() for kind in get_args(Event)}
 
 

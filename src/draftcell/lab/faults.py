@@ -93,10 +93,10 @@ class Faults:
             server = f"s{fault.cell}"
         keys = {"kind": fault.kind, "target": fault.target, "cell": fault.cell, "server": int(server[1:])}
         alone = fault.kind not in WITHOUT_SERVER
-        others = [cell for cell, lead in leads.items() if alone and lead.server == server and cell != fault.cell]
+        led = sorted(cell for cell, lead in leads.items() if alone and lead.server == server)
         what = f"{fault.kind} of {server}, the {fault.target}" if alone else fault.kind
         struck = self._clock.time()
-        self._history.add(struck, "fault", **keys, leads=others)
+        self._history.add(struck, "fault", **keys, leads=led)
         self._say(f"{what} in cell {fault.cell}")
         async with self._damage.inflict(fault, server, copies):
             await self._until(struck + fault.for_s)

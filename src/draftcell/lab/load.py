@@ -39,7 +39,9 @@ async def run_phones(
     for spec in specs:
         name = str(spec.phone)
         credential = credentials.issue("phone", name)
-        opener = through_shaper(shapers[spec.cell], name, spec.channel, spec.round_trip_ms, credential)
+        opener = through_shaper(
+            shapers[spec.cell], name, spec.channel, spec.round_trip_ms, credential, spec.fading, spec.seed
+        )
         network = WebSocketNetwork(tls, opener=opener)
         riders.append(Rider(spec, scenario.seed, clock, network, urls[spec.cell], credential, history.add, start))
     gc.freeze()

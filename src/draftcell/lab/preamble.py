@@ -25,6 +25,8 @@ class Preamble(Struct, frozen=True, omit_defaults=True):
     server: str  # host:port, as in the fleet file
     credential: str = ""  # the phone's own, if the fleet has a secret
     confirm: bool = False  # asks for CONNECTED once the server has accepted
+    fading: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    seed: Annotated[int, Meta(ge=0, lt=2**63)] = 0  # for the fading
 
 
 preamble_decoder = msgspec.json.Decoder(Preamble)
@@ -37,12 +39,22 @@ def parse_address(text: str) -> Address:
     return host.strip("[]"), int(port)
 
 
-def through_shaper(shaper: Address, phone: str, channel: float, round_trip_ms: float, credential: str = "") -> Opener:
+def through_shaper(
+    shaper: Address,
+    phone: str,
+    channel: float,
+    round_trip_ms: float,
+    credential: str = "",
+    fading: float = 0.0,
+    seed: int = 0,
+) -> Opener:
     """An opener for `WebSocketNetwork` whose connections all pass through the shaper."""
 
     async def open_socket(host: str, port: int) -> socket.socket:
         loop = asyncio.get_running_loop()
-        preamble = Preamble(phone, channel, round_trip_ms, f"{host}:{port}", credential, confirm=True)
+        preamble = Preamble(
+            phone, channel, round_trip_ms, f"{host}:{port}", credential, True, fading, seed if fading else 0
+        )
         connection = socket.socket(socket.AF_INET6 if ":" in shaper[0] else socket.AF_INET)
         try:
             connection.setblocking(False)

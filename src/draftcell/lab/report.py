@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from draftcell.lab.checker import Checker
 from draftcell.lab.checks.verdicts import Promise, Verdict
+from draftcell.lab.checks.waits import LONGEST_WAIT_S, RESUME_WITHIN_S
 from draftcell.lab.events import Event, Load
 from draftcell.lab.resumes import FaultReport, Worst, fault_reports, worst_by_group
 from draftcell.lab.scenario import PhoneSpec, Scenario
@@ -36,12 +37,15 @@ class PhoneReport(Struct):
 class CellReport(Struct):
     cell: int
     goodput_tokens_s: float
+    goodput_before_fault_tokens_s: float | None  # from the warm-up to the run's first fault, if that comes later
     phones: int
     slowest_5_percent_tokens_s: float
     longest_wait_s: float
     first_token_s: Times
+    first_token_outside_faults_s: Times
     reply_s: Times
     refusals: int
+    refusals_before_fault: int
     seats_least: int  # admitted phones, looked at every second after the warm-up
     seats_mean: float
     seats_most: int
@@ -52,6 +56,8 @@ class VerifierReport(Struct):
     batches: int
     batch_fill: float
     drafted_per_sequence: float
+    prefilled_tokens_s: float
+    most_cached_tokens: int
     busy: float
 
 
@@ -66,14 +72,17 @@ class Report(Struct, kw_only=True):
     held: bool
     policy: str
     goodput_tokens_s: float
+    goodput_before_fault_tokens_s: float | None
     slowest_5_percent_tokens_s: float  # the 5th percentile of the phones' rates
     longest_wait_s: float
     longest_wait_without_fault_s: float
     baseline_waits_over_2_s: int  # which only a baseline is allowed
     first_token_s: Times  # from the first attempt
+    first_token_outside_faults_s: Times
     reply_s: Times
     sessions: int
     refusals: int
+    refusals_before_fault: int
     refused_phones: int
     promises: dict[Promise, Verdict]
     goodput_by_5_s: list[float]  # from the start, with the warm-up
@@ -98,20 +107,24 @@ def assess(history: Iterable[Event], scenario: Scenario, policy: str, clock_slac
     by_cell = defaultdict(list)
     for phone in phones:
         by_cell[phone.cell].append(phone)
-    cells = [_cell(cell, by_cell[cell], checker) for cell in scenario.cells]
+    calm_s = _first_tokens_outside_faults_s(checker)
+    cells = [_cell(cell, by_cell[cell], calm_s[cell], checker) for cell in scenario.cells]
     faults = fault_reports(waits.outages, checker.phones)
     return Report(
         held=all(verdict.held for verdict in verdicts.values()),
         policy=policy,
         goodput_tokens_s=round(tally.cell_tokens.total() / _measured_s(scenario), 2),
+        goodput_before_fault_tokens_s=_before_fault(tally.tokens_before_fault.total(), checker),
         slowest_5_percent_tokens_s=_slowest(phones),
         longest_wait_s=round(max(waits.longest_s.values(), default=0), 4),
         longest_wait_without_fault_s=round(waits.longest_without_fault_s, 4),
         baseline_waits_over_2_s=waits.excused,
-        first_token_s=Times.of([time for times in tally.first_token_s.values() for time in times]),
+        first_token_s=Times.of([end - start for spans in tally.first_tokens_s.values() for start, end in spans]),
+        first_token_outside_faults_s=Times.of([time for times in calm_s.values() for time in times]),
         reply_s=Times.of([time for times in tally.reply_times_s.values() for time in times]),
         sessions=len(checker.replies),
         refusals=tally.refusals.total(),
+        refusals_before_fault=tally.refusals_before_fault.total(),
         refused_phones=len(tally.refusals),
         promises=dict(verdicts),
         goodput_by_5_s=[
@@ -135,6 +148,30 @@ def write_report(report: Struct, path: Path) -> None:
 
 def _measured_s(scenario: Scenario) -> float:
     return scenario.duration_s - scenario.warmup_s
+
+
+def _before_fault(tokens: int, checker: Checker) -> float | None:
+    measured_s = checker.tally.first_fault_s - checker.scenario.warmup_s
+    return round(tokens / measured_s, 2) if measured_s > 0 else None
+
+
+def _first_tokens_outside_faults_s(checker: Checker) -> defaultdict[int, list[float]]:
+    """By cell, for the requests that met no fault anywhere, nor the time to resume after its repair.
+
+    One that was kept waiting and never answered counts with the time that it had waited.
+    """
+    tally = checker.tally
+    spans = [(cell, *span) for cell, spans in tally.first_tokens_s.items() for span in spans]
+    for reply in checker.replies.values():
+        end_s = min(tally.left_s.get(reply.phone, inf), checker.scenario.duration_s)
+        if not reply.shown and end_s - reply.asked_s > LONGEST_WAIT_S:
+            spans.append((reply.cell, reply.asked_s, end_s))
+    faults = [(outage.fault.t, outage.repaired_s + RESUME_WITHIN_S) for outage in checker.waits.outages]
+    times_s = defaultdict(list)
+    for cell, start_s, end_s in spans:
+        if not any(start_s <= over_s and struck_s <= end_s for struck_s, over_s in faults):
+            times_s[cell].append(end_s - start_s)
+    return times_s
 
 
 def _lateness(loads: list[Load]) -> Times | None:
@@ -165,19 +202,22 @@ def _phone(spec: PhoneSpec, checker: Checker) -> PhoneReport:
     )
 
 
-def _cell(cell: int, phones: list[PhoneReport], checker: Checker) -> CellReport:
+def _cell(cell: int, phones: list[PhoneReport], calm_s: list[float], checker: Checker) -> CellReport:
     tally = checker.tally
     seats = list(accumulate(tally.seat_changes[cell]))
     seats = seats[ceil(checker.scenario.warmup_s) :] or seats[-1:]
     return CellReport(
         cell=cell,
         goodput_tokens_s=round(tally.cell_tokens[cell] / _measured_s(checker.scenario), 2),
+        goodput_before_fault_tokens_s=_before_fault(tally.tokens_before_fault[cell], checker),
         phones=len(phones),
         slowest_5_percent_tokens_s=_slowest(phones),
         longest_wait_s=round(checker.waits.longest_s[cell], 4),
-        first_token_s=Times.of(tally.first_token_s[cell]),
+        first_token_s=Times.of([end - start for start, end in tally.first_tokens_s[cell]]),
+        first_token_outside_faults_s=Times.of(calm_s),
         reply_s=Times.of(tally.reply_times_s[cell]),
         refusals=sum(phone.refusals for phone in phones),
+        refusals_before_fault=tally.refusals_before_fault[cell],
         seats_least=min(seats),
         seats_mean=round(sum(seats) / len(seats), 1),
         seats_most=max(seats),
@@ -190,5 +230,7 @@ def _verifier(server: int, work: Work, scenario: Scenario) -> VerifierReport:
         batches=work.batches,
         batch_fill=round(work.sequences / max(work.batches * scenario.verifier.max_batch, 1), 4),
         drafted_per_sequence=round(work.drafted / max(work.sequences, 1), 3),
+        prefilled_tokens_s=round(work.prefilled / _measured_s(scenario), 1),
+        most_cached_tokens=work.most_cached,
         busy=round(work.busy_s / _measured_s(scenario), 4),
     )

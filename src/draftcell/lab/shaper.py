@@ -99,7 +99,10 @@ class Shaper:
         server = self._servers.get(preamble.server)
         if not server or self._credentials.subject("phone", preamble.credential or preamble.phone) != preamble.phone:
             return None
-        return self._uplink.open(preamble.phone, preamble.channel, preamble.round_trip_ms), server, preamble.confirm
+        pipe = self._uplink.open(
+            preamble.phone, preamble.channel, preamble.round_trip_ms, preamble.fading, preamble.seed
+        )
+        return pipe, server, preamble.confirm
 
     def _record(self, epoch: int, shares: dict[str, float], whole: bool) -> None:
         if self._history:

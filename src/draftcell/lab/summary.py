@@ -40,13 +40,17 @@ def print_summary(report: Report, console: Console | None = None) -> None:
 def _figures(report: Report) -> Table:
     table = Table.grid(padding=(0, 2))
     table.add_row("Goodput", f"[bold]{report.goodput_tokens_s:,.0f} tokens/s[/] under {report.policy}")
+    if report.faults and report.goodput_before_fault_tokens_s is not None:
+        before = f"{report.goodput_before_fault_tokens_s:,.0f} tokens/s, {report.refusals_before_fault:,} refusals"
+        table.add_row("Before any fault", before)
     if len(report.cells) > 1:
         worst, mean = report.worst_cell, report.goodput_tokens_s / len(report.cells)
         table.add_row("Worst cell", f"{worst.goodput_tokens_s:,.0f} tokens/s in cell {worst.cell}; mean {mean:,.0f}")
     table.add_row("Slowest 5%", f"{report.slowest_5_percent_tokens_s:.2f} tokens/s")
     calm = f" ({report.longest_wait_without_fault_s:.2f} s outside failovers)" if report.faults else ""
     table.add_row("Longest wait", f"{report.longest_wait_s:.2f} s{calm}")
-    table.add_row("First token", _times(report.first_token_s))
+    calm = f" ({report.first_token_outside_faults_s.p99:.2f} s outside faults)" if report.faults else ""
+    table.add_row("First token", _times(report.first_token_s) + calm)
     table.add_row("Whole reply", _times(report.reply_s))
     seats = sum(cell.seats_mean for cell in report.cells)
     table.add_row(

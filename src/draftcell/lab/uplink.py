@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable
 from heapq import heapify, heappop, heappush
 from math import inf
+from random import Random
 
 from draftcell.ports import Clock, Timer
 from draftcell.protocol.limits import WHOLE_UPLINK
@@ -18,17 +19,40 @@ from draftcell.settings import CellSettings
 
 PACKET_BYTES = 1400
 MOST_WITHOUT_SHARE = 0.01
+FADE_S = 2.0
 
 Arrival = Callable[[], object]
+
+
+class Fading:
+    """The part of its own channel that a phone has. It is drawn again every 2 s, on the phone's own phase."""
+
+    __slots__ = ("_depth", "_first_s", "_seed", "part", "until_s")
+
+    def __init__(self, depth: float, seed: int, start_s: float) -> None:
+        self._depth = depth
+        self._seed = seed
+        self._first_s = start_s - Random(seed).random() * FADE_S
+        self.part = 1.0
+        self.until_s = -inf
+
+    def move_to(self, now: float) -> None:
+        if now >= self.until_s:
+            period = int((now - self._first_s) / FADE_S + 1e-6)
+            self.part = 1 - self._depth * Random(self._seed << 32 | period).random()
+            self.until_s = self._first_s + (period + 1) * FADE_S
 
 
 class Pipe:
     """One connection of one phone. Arrivals keep their order in each direction."""
 
-    __slots__ = ("airtime_per_byte_s", "closed", "delay_s", "phone", "queue", "sent_bytes", "uplink")
+    __slots__ = ("airtime_per_byte_s", "closed", "delay_s", "fading", "phone", "queue", "sent_bytes", "uplink")
 
-    def __init__(self, uplink: "Uplink", phone: str, airtime_per_byte_s: float, delay_s: float) -> None:
+    def __init__(
+        self, uplink: "Uplink", phone: str, airtime_per_byte_s: float, delay_s: float, fading: Fading | None
+    ) -> None:
         self.uplink = uplink
+        self.fading = fading
         self.phone = phone
         self.airtime_per_byte_s = airtime_per_byte_s
         self.delay_s = delay_s
@@ -52,11 +76,12 @@ class Pipe:
 class _Sender:
     """A phone while it has something to send. The first of its pipes has a packet on the air."""
 
-    __slots__ = ("end", "pipes", "share", "turn")
+    __slots__ = ("end", "part", "pipes", "share", "turn")
 
     def __init__(self, share: int, pipe: Pipe) -> None:
         self.share = share
         self.pipes = deque((pipe,))
+        self.part = 1.0  # of its channel, for the packet on the air
         self.end = 0.0  # a time, or without a share a mark on the meter
         self.turn = 0  # names its one live entry in the heaps
 
@@ -67,7 +92,9 @@ class Uplink:
         self._clock = clock
         self._shares: dict[str, int] = {}
         self._senders: dict[str, _Sender] = {}
-        self._now = clock.time()
+        self._start = self._now = clock.time()
+        self._fades: list[tuple[float, str]] = []  # when the channels of phones that have been sending change
+        self._fading: set[str] = set()  # the phones in that heap
         self._turn = 0
         self._ends: list[tuple[float, int, _Sender]] = []
         self._marks: list[tuple[float, int, _Sender]] = []
@@ -78,8 +105,9 @@ class Uplink:
         self._timer: Timer | None = None
         self._wake_at = inf
 
-    def open(self, phone: str, channel: float, round_trip_ms: float) -> Pipe:
-        return Pipe(self, phone, 8 / (self._cell.capacity_mbit_s * 1e6 * channel), round_trip_ms / 2000)
+    def open(self, phone: str, channel: float, round_trip_ms: float, fading: float = 0.0, seed: int = 0) -> Pipe:
+        fade = Fading(fading, seed, self._start) if fading else None
+        return Pipe(self, phone, 8 / (self._cell.capacity_mbit_s * 1e6 * channel), round_trip_ms / 2000, fade)
 
     def set_shares(self, changes: dict[str, int]) -> None:
         """Take effect now, also for packets on the air. `ShareTable` has checked that the shares fit."""
@@ -91,10 +119,7 @@ class Uplink:
                 self._shares.pop(phone, None)
             sender = self._senders.get(phone)
             if sender is not None and sender.share != share:
-                if sender.share:
-                    left_s = (sender.end - self._now) * sender.share / WHOLE_UPLINK
-                else:
-                    left_s = sender.end - self._meter_s
+                left_s = self._left_s(sender)
                 self._count(sender, -1)
                 sender.share = share
                 self._count(sender, 1)
@@ -137,6 +162,25 @@ class Uplink:
         self._sweep()
         self._arm()
 
+    def _left_s(self, sender: _Sender) -> float:
+        """The airtime that its packet still needs."""
+        return (sender.end - self._now) * sender.share / WHOLE_UPLINK if sender.share else sender.end - self._meter_s
+
+    def _channel_part(self, pipe: Pipe) -> float:
+        if pipe.fading is None:
+            return 1.0
+        pipe.fading.move_to(self._now)
+        if pipe.phone not in self._fading:
+            self._fading.add(pipe.phone)
+            heappush(self._fades, (pipe.fading.until_s, pipe.phone))
+        return pipe.fading.part
+
+    def _fade(self, phone: str) -> None:
+        self._fading.remove(phone)
+        if sender := self._senders.get(phone):
+            before, sender.part = sender.part, self._channel_part(sender.pipes[0])
+            self._schedule(sender, self._left_s(sender) * before / sender.part)
+
     def _count(self, sender: _Sender, sign: int) -> None:
         if sender.share:
             self._in_use += sign * sender.share
@@ -156,7 +200,8 @@ class Uplink:
         if sender.pipes:
             pipe = sender.pipes[0]
             size_bytes = min(pipe.queue[0][0] - pipe.sent_bytes, PACKET_BYTES) + self._cell.packet_overhead_bytes
-            self._schedule(sender, size_bytes * pipe.airtime_per_byte_s)
+            sender.part = self._channel_part(pipe)
+            self._schedule(sender, size_bytes * pipe.airtime_per_byte_s / sender.part)
         else:
             sender.turn = 0
             self._count(sender, -1)
@@ -181,10 +226,13 @@ class Uplink:
         return self._now + max(self._marks[0][0] - self._meter_s, 0) / spare if spare else inf
 
     def _advance(self) -> None:
-        """End every packet that is due, in order."""
+        """End every packet and change every channel that is due, in order."""
         now, ends = self._clock.time(), self._ends
+        heap: list[tuple[float, int, _Sender]] | None
         while True:
             heap, when = ends, ends[0][0] if ends else inf
+            if self._fades and self._fades[0][0] < when:
+                heap, when = None, self._fades[0][0]
             if self._without_share:
                 spare = self._spare()
                 if (mark := self._next_mark(spare)) < when:
@@ -194,6 +242,9 @@ class Uplink:
                 self._now = now
                 return
             self._now = when
+            if heap is None:
+                self._fade(heappop(self._fades)[1])
+                continue
             _, turn, sender = heappop(heap)
             if turn == sender.turn:
                 self._packet_sent(sender)
@@ -209,6 +260,8 @@ class Uplink:
         when = self._arrivals[0][0] if self._arrivals else inf
         if self._ends and self._ends[0][0] < when:
             when = self._ends[0][0]
+        if self._fades and self._fades[0][0] < when:
+            when = self._fades[0][0]
         if self._without_share:
             when = min(when, self._next_mark(self._spare()))
         if when < self._wake_at:

@@ -2,9 +2,11 @@
 
 The figures assume one cell on one verifier, phones that are always asking, constant agreement and no faults.
 They charge a draft for its token ids, its padding and one packet's overhead, which is a little less than the wire.
+They are for plain chains, and charge for prefilling each prompt once. Jitter, fading and the token limits are left out.
 """
 
 from collections.abc import Sequence
+from itertools import pairwise
 from math import ceil
 from typing import Protocol
 
@@ -15,9 +17,10 @@ from scipy.sparse import coo_array
 from draftcell.control.crowd import FLOOR, Crowd, Floats, Uplink
 from draftcell.control.windows import LENGTHS, Round, one_length, own_lengths
 from draftcell.errors import UserError
-from draftcell.lab.scenario import Scenario
+from draftcell.lab.scenario import Scenario, Spread, points
 
 TOKEN_ID_BYTES = 2
+PROMPT_TOKEN_BYTES = 4
 PROMISED_WAIT_S = 2.0
 LONGEST_WINDOW_S = 30.0
 
@@ -25,6 +28,8 @@ LONGEST_WINDOW_S = 30.0
 class TruePhone(Protocol):
     """A phone as drawn from a scenario, or as listed in a report."""
 
+    @property
+    def cell(self) -> int: ...
     @property
     def draft_tokens_s(self) -> float: ...
     @property
@@ -43,12 +48,14 @@ def figures(scenario: Scenario, phones: Sequence[TruePhone]) -> dict[str, float]
     crowd = _crowd(phones)
     rounds = Round(crowd, _uplink(scenario), verify_s, verifier.per_token_ms / 1000, verify_s + LONGEST_WINDOW_S)
     batch = min(verifier.max_batch, len(phones))
-    return {
-        "ceiling": ceiling(scenario, phones),
+    without_prefill = {
         "rounds_own_lengths": rounds.goodput(own_lengths(rounds, np.geomspace(_least_window_s(crowd), 4.0, 60))),
         "rounds_one_length": rounds.goodput(one_length(rounds)),
         "verifier_only": batch / max(verifier.fixed_ms / 1000 + batch * per_sequence_s, 1e-9),
     }
+    prefill_s = _prefill_s(scenario, phones[0].cell)
+    rest = {name: rate / (1 + rate * prefill_s) for name, rate in without_prefill.items()}
+    return {"ceiling": ceiling(scenario, phones), **rest}
 
 
 def ceiling(
@@ -76,7 +83,9 @@ def ceiling(
     turns, shares = np.arange(tokens.size), tokens.size + np.arange(count)
     whole_cell = len(each_phone) * count
     entries = [(kind * count + turns % count, turns, use) for kind, (use, _) in enumerate(each_phone)]
-    entries.append((np.full(tokens.size, whole_cell), turns, verifier_ms / 1000))
+    entries.append(
+        (np.full(tokens.size, whole_cell), turns, verifier_ms / 1000 + _prefill_s(scenario, phones[0].cell) * tokens)
+    )
     entries = [(rows, columns, np.broadcast_to(use, tokens.shape).ravel()) for rows, columns, use in entries]
     entries.append((np.arange(count), shares, np.full(count, -1.0)))
     entries.append((np.full(count, whole_cell + 1), shares, np.ones(count)))
@@ -90,6 +99,18 @@ def ceiling(
     if not answer.success:
         raise UserError(f"there is no ceiling: this verifier and uplink cannot keep the promises for {count} phones")
     return float(-answer.fun)
+
+
+def _prefill_s(scenario: Scenario, cell: int) -> float:
+    """The verifier's time spent on prompts, for each token of a reply."""
+    groups = [group for place, group in scenario.placed() if place == cell]
+    prompt_tokens = sum(group.count * _mean(group.prompt_bytes) for group in groups) / PROMPT_TOKEN_BYTES
+    reply_tokens = sum(group.count * _mean(group.reply_tokens) for group in groups)
+    return scenario.verifier.prefill_token_ms / 1000 * prompt_tokens / max(reply_tokens, 1)
+
+
+def _mean(spread: Spread) -> float:
+    return sum((x1 - x0) * (y0 + y1) for (x0, y0), (x1, y1) in pairwise(points(spread))) / 200
 
 
 def _crowd(phones: Sequence[TruePhone]) -> Crowd:

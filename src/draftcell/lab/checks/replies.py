@@ -8,6 +8,11 @@ from draftcell.lab.checks.verdicts import Verdicts
 from draftcell.lab.events import Ack, Ask, Stored
 
 VOCABULARY = 32_000
+TOKEN_BYTES = 4
+
+
+def text_tokens(text: str) -> int:
+    return -(-len(text.encode()) // TOKEN_BYTES)
 
 
 class Reply:
@@ -15,13 +20,15 @@ class Reply:
 
     __slots__ = (
         "_state", "_target", "admitted_s", "asked_s", "cell", "length", "moved_s",
-        "phone", "progress_s", "session", "shown", "stored", "wrong",
+        "phone", "prefix", "progress_s", "prompt_tokens", "session", "shown", "stored", "wrong",
     )  # fmt: skip
 
-    def __init__(self, ask: Ask, model_seed: int) -> None:
+    def __init__(self, ask: Ask, model_seed: int, prefix_text: str = "") -> None:
         self.session = ask.session
         self.phone = ask.phone
         self.cell = ask.cell
+        self.prefix = ask.prefix
+        self.prompt_tokens = text_tokens(ask.prompt)
         self.asked_s = ask.t
         self.admitted_s: float | None = None
         self.progress_s = ask.t  # when the current wait began
@@ -31,7 +38,7 @@ class Reply:
         self.length = ask.max_tokens  # until an end token turns up
         self.wrong: dict[int, int] = {}  # by position, the tokens shown that were not the target's
         seeds = model_seed.to_bytes(8, "little") + (ask.seed % 2**64).to_bytes(8, "little")
-        self._state = sha256(seeds + ask.prompt.encode()).digest()
+        self._state = sha256(seeds + (prefix_text + ask.prompt).encode()).digest()
         self._target = array("H")
 
     def __str__(self) -> str:

@@ -50,7 +50,7 @@ class Station:
 
     def dial(self, spec: PhoneSpec, url: str, receiver: Receiver) -> End:
         world, port = self._backhaul.world, self._backhaul.ports.get(url)
-        pipe = self._uplink.open(str(spec.phone), spec.channel, spec.round_trip_ms)
+        pipe = self._uplink.open(str(spec.phone), spec.channel, spec.round_trip_ms, spec.fading, spec.seed)
         host, air = port.host if port else Host(world, url), self._air.name
         up, down = Retransmitter(self._backhaul, air, host.name), Retransmitter(self._backhaul, host.name, air)
         end = End(self._air, partial(_up, pipe, up), pipe.close)
