@@ -1,10 +1,10 @@
 """One seat under `flow`: the order that it is working to, and what it bids for a place in the next batch."""
 
 from draftcell.control.auction import Auction
+from draftcell.control.crowd import expected_tokens
 from draftcell.control.market import Market
 from draftcell.control.plans import Plan
-from draftcell.control.policy import NO_DRAFT
-from draftcell.protocol.phone import Order
+from draftcell.protocol.phone import NO_DRAFT, Order
 
 CREDIT_S = DEBT_S = 2.0  # the floor is a mean over about this long
 DEEP_DEBT_S = 0.4  # a phone this far behind the floor catches up before it is given another slow upload
@@ -98,7 +98,7 @@ class Bidder:
         if held > plan.useful:
             held = plan.useful
         survives = plan.agreement ** (held + 1)
-        tokens = (1 - survives) / (1 - plan.agreement) - market.token_price * held
+        tokens = expected_tokens(plan.agreement, held) - market.token_price * held
         if held >= wanted:
             self._auction.bid(self._seat, now, self._whole_bid(now, held, survives) if profit else tokens, 0.0, due_at)
             return
@@ -117,6 +117,6 @@ class Bidder:
             until_s = market.beat_s - (now - market.picked_at) % market.beat_s
             in_time = min(until_s // plan.token_s, coming)
             more = min((until_s + market.beat_s) // plan.token_s, coming) - in_time
-            bid -= survives * plan.agreement**in_time * (1 - plan.agreement**more) / (1 - plan.agreement)
+            bid -= survives * plan.agreement**in_time * expected_tokens(plan.agreement, more - 1)
             bid += market.token_price * more
         return bid

@@ -6,9 +6,9 @@ from draftcell.control.base import Outcome, Room
 from draftcell.control.cost import VerifierCost
 from draftcell.control.crowd import FLOOR, Ints
 from draftcell.control.grouping import Timetabler, groupings
-from draftcell.control.policy import LONGEST_WAIT_S, NO_DRAFT, Policy
+from draftcell.control.policy import LONGEST_WAIT_S, Policy
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.phone import Draft, Order
+from draftcell.protocol.phone import NO_DRAFT, Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
 
 PLAN_EVERY_S = 1.0

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from math import ceil
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +13,7 @@ from draftcell.settings import CellSettings
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]
 Flags = NDArray[np.bool_]
+Amount = TypeVar("Amount", float, Floats)
 
 FLOOR = FLOOR_SHARE / WHOLE_UPLINK
 PACKET_BYTES = 1400
@@ -66,8 +68,12 @@ class Crowd:
         return Crowd(self.agreement[which], self.pace_s[which], self.round_trip_s[which], self.channel[which])
 
     def tokens(self, length: Ints) -> Floats:
-        """Expected tokens from verifying drafts of these lengths, the verifier's own included."""
-        return (1 - self.agreement ** (length + 1)) / (1 - self.agreement)
+        return expected_tokens(self.agreement, length)
+
+
+def expected_tokens(agreement: Amount, length: Ints | float) -> Amount:
+    """From checking a chain of this length, the verifier's own token included."""
+    return (1 - agreement ** (length + 1)) / (1 - agreement)  # type: ignore[return-value]
 
 
 def fill_uplink(shares: Floats, stretch: float = 1.0) -> Floats:

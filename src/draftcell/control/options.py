@@ -37,9 +37,9 @@ class Options:
     def __init__(self, crowd: Crowd, uplink: Uplink, terms: Terms, longest: int) -> None:
         lengths = np.arange(1, longest + 1)[:, None]
         piece = np.minimum(lengths, uplink.piece_tokens)
-        survives = np.exp((lengths + 1) * np.log(crowd.agreement))
         self._terms = terms
-        self._tokens = (1 - survives) / (1 - crowd.agreement)
+        self._tokens = crowd.tokens(lengths)
+        survives = 1 - self._tokens * (1 - crowd.agreement)
         self._profit = self._tokens - terms.token_price * lengths - (terms.slot_price + terms.message_price)
         self._away_s = crowd.round_trip_s + terms.turn_s + terms.queue_s
         # A chain that survives its turn has gone on growing meanwhile, and loses only the verifier's own token.

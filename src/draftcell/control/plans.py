@@ -8,9 +8,8 @@ from msgspec import Struct
 from draftcell.control.crowd import Crowd, Flags, Floats, Ints, Uplink
 from draftcell.control.market import Market
 from draftcell.control.options import Choice
-from draftcell.control.policy import NO_DRAFT
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.protocol.phone import Order
+from draftcell.protocol.phone import NO_DRAFT, Order
 
 TOP_UP_BEATS = 1.0  # how long a phone goes on sending while it waits for a batch
 LEAST_GAP_S = 0.012  # between a phone's messages

@@ -11,10 +11,9 @@ from draftcell.control.crowd import FLOOR, Floats, Ints, Uplink, fill_uplink
 from draftcell.control.estimates import Estimates
 from draftcell.control.uploads import Uploads
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.phone import Draft, Order
+from draftcell.protocol.phone import NO_DRAFT, Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
 
-NO_DRAFT = Order()
 EQUALISE_EVERY_S = 0.25
 LONGEST_WAIT_S = 1.3  # leaves room within the promised 2 s to replace a standby
 FAILED_OVER_S, RESUMED_S = 0.02, 0.3  # after such a wait a session goes first, on a new seat and on an old one

@@ -8,10 +8,10 @@ import numpy as np
 from draftcell.control.base import Outcome, Room
 from draftcell.control.cost import VerifierCost
 from draftcell.control.crowd import FLOOR, Ints
-from draftcell.control.policy import NO_DRAFT, Policy
+from draftcell.control.policy import Policy
 from draftcell.control.windows import Plan, Round, one_length, own_lengths
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
-from draftcell.protocol.phone import Draft, Order
+from draftcell.protocol.phone import NO_DRAFT, Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
 
 LONGEST_ROUND_S = 1.35

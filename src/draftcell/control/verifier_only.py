@@ -4,8 +4,8 @@ import numpy as np
 
 from draftcell.control.base import Outcome, Room
 from draftcell.control.crowd import Ints
-from draftcell.control.policy import NO_DRAFT, Policy
-from draftcell.protocol.phone import Order
+from draftcell.control.policy import Policy
+from draftcell.protocol.phone import NO_DRAFT, Order
 
 
 class VerifierOnly(Policy):

@@ -53,6 +53,9 @@ class Order(Struct, array_like=True, frozen=True, gc=False):
     draft_max: int = 0  # keep drafting up to this length
 
 
+NO_DRAFT = Order()
+
+
 class Message(Struct, array_like=True, omit_defaults=True, gc=False):
     pass
 

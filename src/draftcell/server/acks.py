@@ -1,11 +1,10 @@
 """Writing acks. A phone that is not drafting does not need each token at once, so its acks are gathered."""
 
-from draftcell.protocol.phone import Ack, Order, stamp
+from draftcell.protocol.phone import NO_DRAFT, Ack, Order, stamp
 from draftcell.server.outbox import Outbox
 from draftcell.server.seats import Seat
 
 GATHER_S = 0.05  # shorter than anyone can see, and ten batches of a fast verifier
-NO_DRAFT = Order()
 
 
 class Acks:

@@ -5,7 +5,7 @@ from functools import partial
 from draftcell.control.base import Controller, Outcome, Room
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job, Verdict, Verifier
-from draftcell.protocol.phone import Admit, Draft, Order, stamp
+from draftcell.protocol.phone import NO_DRAFT, Admit, Draft, stamp
 from draftcell.replication.primary import Primary
 from draftcell.server.acks import Acks
 from draftcell.server.metrics.meter import CellMeter
@@ -50,7 +50,7 @@ class Desk:
         self.stop(seat, now)
         seat.session, seat.chain = session, Chain()
         self.touch(session)
-        order = Order()
+        order = NO_DRAFT
         if not session.finish:
             seat.running = True
             self.running += 1

@@ -3,11 +3,11 @@
 from collections import defaultdict
 from math import fsum
 
+from draftcell.control.crowd import FLOOR
 from draftcell.lab.checks.verdicts import Verdicts
 from draftcell.lab.checks.waits import IN_FLIGHT_S, RESUME_WITHIN_S, Waits
 from draftcell.lab.events import Shares
 
-FLOOR = 0.001
 ROUNDING = 1e-9
 # A phone speaks at least every 3 s and keeps its seat for 10 s, so being cut off for longer than this may cost it.
 SEAT_AT_RISK_S = 7.0
