@@ -26,7 +26,7 @@ class Preamble(Struct, frozen=True, omit_defaults=True):
     credential: str = ""  # the phone's own, if the fleet has a secret
     confirm: bool = False  # asks for CONNECTED once the server has accepted
     fading: Annotated[float, Meta(ge=0, le=1)] = 0.0
-    seed: Annotated[int, Meta(ge=0, lt=2**63)] = 0  # for the fading
+    seed: Annotated[int, Meta(ge=0)] = 0  # for the fading
 
 
 preamble_decoder = msgspec.json.Decoder(Preamble)
