@@ -14,6 +14,7 @@ from draftcell.protocol.phone import Finish
 from draftcell.settings import ModelSettings
 
 SMOL = "HuggingFaceTB/SmolLM2-135M-Instruct"
+TEMPLATE = "<s>{% for m in messages %}{{ m.role }}:{{ m.content | trim }}</s>{% endfor %}"
 _numbers = itertools.count()
 
 
@@ -76,7 +77,7 @@ class Bench:
         return self.finish([Session(request)])[0]
 
 
-def save_tiny_model(folder, seed=0, twins=False, family="Llama", extra_word=None):
+def save_tiny_model(folder, seed=0, twins=False, family="Llama", extra_word=None, added=(), template=TEMPLATE, **shape):
     """A random model that runs in a millisecond, with a SentencePiece-style vocabulary of bytes and short words.
 
     With `twins`, tokens come in pairs whose logits differ by less than rounding does, so every choice is a near tie.
@@ -91,14 +92,20 @@ def save_tiny_model(folder, seed=0, twins=False, family="Llama", extra_word=None
     core.normalizer = normalizers.Replace(" ", "▁")
     core.post_processor = processors.TemplateProcessing(single="<s> $A", special_tokens=[("<s>", 0)])
     tokenizer = transformers.PreTrainedTokenizerFast(tokenizer_object=core, bos_token="<s>", eos_token="</s>")
-    tokenizer.chat_template = "<s>{% for m in messages %}{{ m.role }}:{{ m.content | trim }}</s>{% endfor %}"
+    tokenizer.add_tokens(list(added))
+    tokenizer.chat_template = template
     tokenizer.save_pretrained(folder)
 
     torch.manual_seed(seed)
-    config = getattr(transformers, f"{family}Config")(
-        vocab_size=len(spellings), bos_token_id=0, eos_token_id=1, pad_token_id=None, initializer_range=0.2,
-        hidden_size=64, intermediate_size=96, num_hidden_layers=2, num_attention_heads=4, num_key_value_heads=2,
-    )  # fmt: skip
+    shape = {
+        "vocab_size": len(tokenizer), "bos_token_id": 0, "eos_token_id": 1, "pad_token_id": None,
+        "initializer_range": 0.2, "hidden_size": 64, "intermediate_size": 96, "num_hidden_layers": 2,
+        "num_attention_heads": 4, "num_key_value_heads": 2,
+    } | shape  # fmt: skip
+    if family == "Gemma3":  # it also sees pictures, so the text model's settings are a level down
+        vision = {"hidden_size": 12, "intermediate_size": 8, "num_hidden_layers": 1, "image_size": 32}
+        shape = {"text_config": shape, "vision_config": vision, "mm_tokens_per_image": 1, "initializer_range": 0.2}
+    config = getattr(transformers, f"{family}Config")(**shape)
     model = transformers.AutoModelForCausalLM.from_config(config)
     head = model.get_output_embeddings().weight.data
     head *= 5  # as sure of itself as a trained model, so that near ties are rare

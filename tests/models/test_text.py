@@ -16,6 +16,9 @@ from draftcell.protocol.phone import Finish, Request
 class Spelled:
     """A vocabulary in which each token is its own bytes."""
 
+    controls = Words.controls
+    stop_strings = ()
+
     @staticmethod
     def piece(token):
         return token

@@ -1,4 +1,4 @@
-"""Models by name: "hash" for the stand-in, or a Hugging Face model's name or folder.
+"""Models by name: "hash" for the stand-in, or a Hugging Face model's folder, `NAME` or `NAME@REVISION`.
 
 The libraries for real models are optional and slow to import, so they are imported only when one is named.
 """
@@ -29,7 +29,7 @@ def load_verifier(settings: ModelSettings, clock: Clock) -> Verifier:
     """Call inside the event loop that the verifier is to answer on."""
     if settings.name == STAND_IN:
         return HashVerifier(settings, clock)
-    model = load_model(settings.name, settings.threads, exact=True)
+    model = load_model(settings.name, settings.threads, exact=True, context_tokens=settings.context_tokens)
     from draftcell.models.real.verifier import RealVerifier
 
     return RealVerifier(model, settings, clock)
@@ -39,9 +39,10 @@ def load_text(name: str) -> Text:
     if name == STAND_IN:
         return Words()
     with _loading(name):
+        from draftcell.models.real.files import ModelFiles
         from draftcell.models.real.tokenizer import RealText
 
-        return RealText(name)
+        return RealText(ModelFiles(name))
 
 
 def load_drafter(name: str, threads: int = 1) -> Drafter:
@@ -56,11 +57,11 @@ def load_drafter(name: str, threads: int = 1) -> Drafter:
 
 
 @cache
-def load_model(name: str, threads: int, *, exact: bool) -> "Model":
+def load_model(name: str, threads: int, *, exact: bool, context_tokens: int = 32_768) -> "Model":
     with _loading(name):
         from draftcell.models.real.model import Model
 
-        return Model(name, threads, exact)
+        return Model(name, threads, exact, context_tokens)
 
 
 @contextmanager

@@ -2,10 +2,12 @@
 
 import codecs
 import copy
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Protocol
 
 from msgspec import Struct
+
+from draftcell.models.stops import Stops, text_bytes
 
 
 class ChatMessage(Struct, frozen=True):
@@ -17,6 +19,8 @@ class Text(Protocol):
     """A model's tokenizer and chat template."""
 
     tokenizer: int  # the vocabulary's fingerprint, as in a phone's hello
+    controls: Mapping[str, int]  # the tokens that show no text, by their spelling
+    stop_strings: tuple[str, ...]  # from the model's files; they end every reply
 
     def chat_prompt(self, messages: Sequence[ChatMessage]) -> str:
         """The prompt for the assistant's next turn. Nothing in a message can become a control token.
@@ -31,43 +35,43 @@ class Text(Protocol):
         """A token's bytes, which may be part of a character. Control tokens and unknown ids have none."""
 
 
+def stops_of(text: Text, requested: Iterable[str]) -> Stops:
+    """The request's stop strings and the model's own."""
+    return Stops((*requested, *text.stop_strings), text.piece, text.controls)
+
+
 class ReplyText:
     """Turns a reply's tokens into text that is safe to show: whole characters, and no part of a stop string."""
 
     def __init__(self, text: Text, stop: Iterable[str] = ()) -> None:
         self.stopped = False
-        self._piece = text.piece
-        self._stops = [string.encode() for string in stop]
-        self._held = b""
+        self._stops = stops_of(text, stop)
+        self._held = ""  # symbols that may begin a stop string
+        self._partial = b""  # before them, the start of a character
 
     def feed(self, tokens: Iterable[int]) -> str:
         """The text that these final tokens settle. It may be empty, and it ends before the first stop string."""
         for token in tokens:
             if self.stopped:
                 break
-            self._held += self._piece(token)
+            self._held += self._stops.symbols(token)
             # Token by token, as the verifier does, so that the cut does not depend on how the acks were split.
-            if starts := [self._held.index(stop) for stop in self._stops if stop in self._held]:
-                self._held = self._held[: min(starts)]
+            if (start := self._stops.find(self._held)) is not None:
+                self._held = self._held[:start]
                 self.stopped = True
         if self.stopped:
             return self.flush()
-        settled, used = codecs.utf_8_decode(self._held[: self._undecided_from()], "replace", False)
-        self._held = self._held[used:]
+        undecided = self._stops.undecided_from(self._held)
+        decided, self._held = self._partial + text_bytes(self._held[:undecided]), self._held[undecided:]
+        settled, used = codecs.utf_8_decode(decided, "replace", False)
+        self._partial = decided[used:]
         return settled
 
     def flush(self) -> str:
         """What is still held back, once the reply has ended. An unfinished character becomes U+FFFD."""
-        rest, self._held = self._held, b""
+        rest, self._partial, self._held = self._partial + text_bytes(self._held), b"", ""
         return rest.decode(errors="replace")
 
     def preview(self, draft: Iterable[int]) -> str:
         """The text that would follow if the draft were right. Nothing is remembered."""
         return copy.copy(self).feed(draft)
-
-    def _undecided_from(self) -> int:
-        """Where the end of the held bytes could still grow into a stop string."""
-        held = self._held
-        earliest = max(len(held) - max(map(len, self._stops), default=0), 0)
-        starts = (at for at in range(earliest, len(held)) if any(stop.startswith(held[at:]) for stop in self._stops))
-        return next(starts, len(held))

@@ -1,7 +1,7 @@
 """The stand-in's tokenizer: every token id is a made-up word."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from draftcell.models.text import ChatMessage
 
@@ -18,6 +18,8 @@ _BYTES_PER_TOKEN = 4
 
 class Words:
     tokenizer = 1
+    controls: Mapping[str, int] = {}
+    stop_strings: tuple[str, ...] = ()
 
     def chat_prompt(self, messages: Sequence[ChatMessage]) -> str:
         return "".join(f"{message.role}: {message.content}\n" for message in messages) + "assistant:"

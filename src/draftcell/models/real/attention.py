@@ -4,7 +4,6 @@ Nothing is padded, and no cache is copied to make a batch.
 """
 
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any
 
 import torch
@@ -45,10 +44,10 @@ class Span:
     tokens: list[int]
     scored: int  # how many of the last tokens need logits
 
-    @cached_property
-    def mask(self) -> Tensor | None:
-        count = len(self.tokens)
-        return None if count == 1 else torch.full((count, self.start + count), -torch.inf).triu(self.start + 1)
+    def mask(self, window: int | None) -> Tensor:
+        places = torch.arange(self.start + len(self.tokens))
+        behind = places[self.start :, None] - places
+        return (behind >= 0) & (behind < (window or len(places)))
 
 
 def attend(
@@ -60,6 +59,7 @@ def attend(
     *,
     spans: list[Span],
     scaling: float | None = None,
+    sliding_window: int | None = None,
     **_: object,
 ) -> tuple[Tensor, None]:
     """Has the signature of the library's attention functions; `spans` comes from the call to the model."""
@@ -71,7 +71,7 @@ def attend(
         keys, values = span.cache.write(module.layer_idx, span.start, fresh).unbind()
         outputs.append(
             torch.nn.functional.scaled_dot_product_attention(
-                queries, keys, values, span.mask, scale=scaling, enable_gqa=True
+                queries, keys, values, span.mask(sliding_window), scale=scaling, enable_gqa=True
             ).transpose(1, 2)
         )
     return torch.cat(outputs, 1), None

@@ -9,7 +9,7 @@ from draftcell.models.real.choice import Logits, clear_winner, scores
 from draftcell.models.real.context import CHUNK_TOKENS, Context
 from draftcell.models.real.model import Model
 from draftcell.models.real.reader import Reader
-from draftcell.models.stops import cut_at_stop
+from draftcell.models.text import stops_of
 from draftcell.protocol.phone import Finish
 
 READING_S = 0.9  # a batch reads until a session that is ready has waited this long, and leaves the rest for the next
@@ -61,7 +61,7 @@ class Batches:
         self._advanced_at.pop(session, None)
 
     def _context(self, job: Job) -> Context:
-        context = self._contexts.pop(job.session, None) or Context(self._model.text.encode(job.request.prompt))
+        context = self._contexts.pop(job.session, None) or Context(self._model.text.encode(job.request.text))
         self._contexts[job.session] = context
         context.move_to(job.tokens[: job.position])
         if context.unread > 1 or context.tied:
@@ -127,7 +127,7 @@ class Batches:
             if token is None:
                 break
             verdict.tokens.append(token)
-            if token in self._model.end_tokens:
+            if token in self._model.text.end_tokens:
                 verdict.finish = Finish.END_TOKEN
             elif len(verdict.tokens) >= self._room(job):
                 verdict.finish = Finish.LENGTH
@@ -138,8 +138,7 @@ class Batches:
         if token is None:
             context.tied = True
             self.ties += 1
-        if job.request.stop:
-            verdict = cut_at_stop(job, verdict, self._model.text.piece)
+        verdict = stops_of(self._model.text, job.request.stop).cut(job, verdict)
         if verdict.finish:
             self.forget(job.session)
         return verdict

@@ -51,8 +51,8 @@ class RealDrafter:
 
     def _next_token(self, request: Request, reply: list[int]) -> int | None:
         """None if the step went on reading."""
-        if request.prompt != self._prompt:
-            self._prompt, self._context = request.prompt, Context(self._model.text.encode(request.prompt))
+        if request.text != self._prompt:
+            self._prompt, self._context = request.text, Context(self._model.text.encode(request.text))
         context = self._context
         # A target with a larger output layer may use ids that this model lacks.
         context.move_to([token if token < self._model.vocabulary else 0 for token in reply])

@@ -1,11 +1,13 @@
 """A causal model, with the one thread that may run it."""
 
+import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 from typing import Any, TypeVar
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from transformers import AttentionInterface, AutoModelForCausalLM
@@ -13,24 +15,29 @@ from transformers import AttentionInterface, AutoModelForCausalLM
 from draftcell.errors import UserError
 from draftcell.models.real.attention import KeysAndValues, Span, attend
 from draftcell.models.real.choice import TIE_MARGIN, Logits
+from draftcell.models.real.files import ModelFiles
+from draftcell.models.real.lengths import longest_text, turning_points
 from draftcell.models.real.tokenizer import RealText
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
 CORES = torch.get_num_threads()
-_TRIAL = "The 08:15 to Harrow leaves from platform 2, and the next one leaves from platform"
+TRIAL_TOKENS = 32  # beyond the last length at which the architecture changes its ways
 
 AttentionInterface.register("draftcell", attend)
 
 
 class Model:
-    def __init__(self, name: str, threads: int, exact: bool) -> None:
+    def __init__(self, name: str, threads: int, exact: bool, context_tokens: int) -> None:
         """A verifier must be `exact`, in fp32. A drafter only guesses, and is faster with weights in bf16."""
-        self.text = RealText(name)
+        files = ModelFiles(name)
+        self.text = RealText(files)
         self.threads = min(threads, CORES)
         self.moved_at = 0.0  # when a pass last got through a layer
         self.thread = ThreadPoolExecutor(1, "model", torch.set_num_threads, (self.threads,))
-        self.call(lambda: self._load(name, exact))
+        self.call(lambda: self._load(files, exact, context_tokens))
 
     def call(self, work: Callable[[], T]) -> T:
         """Run on the model's thread, and wait."""
@@ -55,25 +62,27 @@ class Model:
         ).logits[0]
         return [part.numpy() for part in logits.split([span.scored for span in spans])]
 
-    def _load(self, name: str, exact: bool) -> None:
-        network: Any = AutoModelForCausalLM.from_pretrained(name, dtype=torch.float32)
-        self._network = network
+    def _load(self, files: ModelFiles, exact: bool, context_tokens: int) -> None:
+        network = self._network = files.load_weights(AutoModelForCausalLM, dtype=torch.float32)
         self.vocabulary: int = network.get_input_embeddings().num_embeddings
-        self.context_tokens = _context_tokens(network.config)
-        ends = network.generation_config.eos_token_id
-        self.end_tokens = frozenset(ends if isinstance(ends, list) else [] if ends is None else [ends])
-        digest = sha256()
+        self.context_tokens = min(context_tokens, longest_text(network.config))
+        limits = {name: at for name, at in turning_points(network.config).items() if at < self.context_tokens}
+        digest = sha256(repr(sorted(limits.values())).encode())
         for key, weights in sorted(network.state_dict().items()):
             digest.update(key.encode())
             digest.update(weights.contiguous().numpy())
         self.digest = digest.hexdigest()
 
-        trial = self.text.encode(_TRIAL)
+        length = min(max(limits.values(), default=0) * exact + TRIAL_TOKENS, self.context_tokens)
+        trial = np.random.default_rng(0).integers(self.vocabulary, size=length).tolist()
         with torch.inference_mode():
             expected = network(torch.tensor([trial])).logits[0, -1].numpy()
         network.set_attn_implementation("draftcell")
         if not self._reproduces(trial, expected):
-            raise UserError(f"model {name}: its architecture ({network.config.model_type}) is not supported")
+            within = "".join(f", with {name} = {at}" for name, at in limits.items())
+            kind = network.config.model_type
+            raise UserError(f"model {files.name}: its architecture ({kind}{within}) is not supported")
+        log.info("loaded model %s", files.pinned_name)
         for layer in (layer for stack in network.modules() if isinstance(stack, nn.ModuleList) for layer in stack):
             layer.register_forward_hook(self._moved)
         if torch.backends.mkldnn.is_available():
@@ -114,15 +123,3 @@ def _pack_weights(module: nn.Module, dtype: torch.dtype) -> None:
             setattr(module, name, _PackedLinear(child, dtype))
         else:
             _pack_weights(child, dtype)
-
-
-def _context_tokens(config: Any) -> int:
-    """The longest text on which attention is plain: no window slides, and no position is rescaled by length."""
-    rope = getattr(config, "rope_parameters", None) or {}
-    limits = (
-        getattr(config, "max_position_embeddings", None),
-        getattr(config, "sliding_window", None),
-        getattr(config, "attention_chunk_size", None),
-        rope.get("original_max_position_embeddings"),
-    )
-    return min((int(limit) for limit in limits if limit), default=2048)

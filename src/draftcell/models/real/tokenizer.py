@@ -1,9 +1,11 @@
-"""A Hugging Face tokenizer and its chat template."""
+"""A Hugging Face tokenizer, its chat template, and what its model's files say ends a reply."""
 
 import json
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from hashlib import sha256
+from pathlib import Path
+from typing import Any
 
 from jinja2 import TemplateError
 from tokenizers import Tokenizer, decoders
@@ -11,56 +13,69 @@ from transformers import AutoTokenizer, PreTrainedTokenizerFast
 from transformers.convert_slow_tokenizer import bytes_to_unicode
 
 from draftcell.errors import UserError
+from draftcell.models.real.files import ModelFiles
+from draftcell.models.real.markers import Markers
 from draftcell.models.text import ChatMessage
 
-# A prompt travels as one string, in which a control token is spelled out. This noncharacter makes the next
-# character plain text, which is how a message that spells a control token stays a message.
-ESCAPE = "\ufdd0"
+# A prompt that begins with this noncharacter gets no opening token, as when a chat template has none.
+NO_OPENING = "\ufdd1"
 
 _BYTE_OF = {char: byte for byte, char in bytes_to_unicode().items()}
-_ESCAPED = re.compile(f"{ESCAPE}(.)", re.DOTALL)
 
 
 class RealText:
-    def __init__(self, name: str) -> None:
-        library = AutoTokenizer.from_pretrained(name)
-        if not isinstance(library, PreTrainedTokenizerFast):
-            raise UserError(f"model {name}: its tokenizer must have a tokenizer.json")
-        self._name = name
-        self._library = library
-        definition = library.backend_tokenizer.to_str()
-        self._whole, self._plain = Tokenizer.from_str(definition), Tokenizer.from_str(definition)
-        for tokenizer in (self._whole, self._plain):
-            tokenizer.no_truncation()
-            tokenizer.no_padding()
-        self._plain.encode_special_tokens = True
-        self._opening: list[int] = self._whole.encode("").ids
-        self._blank = library.bos_token_id or library.eos_token_id or 0
-        added = self._whole.get_added_tokens_decoder()
-        self._controls = {token.content: number for number, token in added.items() if token.special}
-        spellings = "|".join(map(re.escape, sorted(self._controls, key=len, reverse=True))) or "(?!)"
-        self._needs_escape = re.compile(f"(?={ESCAPE}|{spellings})")
-        self._escape_or_control = re.compile(f"{ESCAPE}.|({spellings})", re.DOTALL)
+    """Owns the mapping between a model's text and its tokens, in both directions."""
 
-        vocabulary = sorted(self._whole.get_vocab().items())
-        byte_level = isinstance(self._whole.decoder, decoders.ByteLevel)
+    def __init__(self, files: ModelFiles) -> None:
+        library = AutoTokenizer.from_pretrained(files.folder)
+        if not isinstance(library, PreTrainedTokenizerFast):
+            raise UserError(f"model {files.name}: its tokenizer must have a tokenizer.json")
+        self._name = files.name
+        self._library = library
+        definition = json.loads(library.backend_tokenizer.to_str()) | {"truncation": None, "padding": None}
+        core = Tokenizer.from_str(json.dumps(definition))
+        self._markers = Markers(core, str(library.chat_template))
+        framed = core.encode("a")
+        self._opening: list[int] = framed.ids[: framed.sequence_ids.index(0)] if 0 in framed.sequence_ids else []
+        self._blank = library.bos_token_id or library.eos_token_id or 0
+
+        added = core.get_added_tokens_decoder()
+        self.controls: Mapping[str, int] = {token.content: number for number, token in added.items() if token.special}
+        vocabulary = sorted(core.get_vocab().items())
+        byte_level = isinstance(core.decoder, decoders.ByteLevel)
         self._pieces = {
             number: _bytes_of(spelling, byte_level and number not in added)
             for spelling, number in vocabulary
-            if spelling not in self._controls
+            if spelling not in self.controls
         }
-        # A drafter need only mean the same by each id. Servers must also split prompts in the same way.
+
+        generation, config = (_read(files.folder / name) for name in ("generation_config.json", "config.json"))
+        ends = [table.get("eos_token_id") for table in (generation, config, config.get("text_config") or {})]
+        self.end_tokens = frozenset(token for named in (*ends, library.eos_token_id) for token in _listed(named))
+        self.stop_strings: tuple[str, ...] = tuple(filter(None, _listed(generation.get("stop_strings"))))
+
+        # A drafter need only mean the same by each id. Servers must also split prompts and end replies alike.
         self.tokenizer = int.from_bytes(sha256(json.dumps(vocabulary).encode()).digest()[:6]) + 2
-        self.digest = sha256(json.dumps(json.loads(definition), sort_keys=True).encode()).hexdigest()
+        splitting = [definition[part] for part in ("added_tokens", "normalizer", "pre_tokenizer", "model")]
+        rules = [splitting, self._opening, self._blank, sorted(self.end_tokens), sorted(self.stop_strings)]
+        self.digest = sha256(json.dumps(rules, sort_keys=True).encode()).hexdigest()
 
     def chat_prompt(self, messages: Sequence[ChatMessage]) -> str:
         if not self._library.chat_template:
             raise UserError(f"model {self._name} has no chat template; send it plain prompts")
-        turns = [{"role": self._escape(turn.role), "content": self._escape(turn.content)} for turn in messages]
+        escape = self._markers.escape
+        turns = [
+            {"role": escape(turn.role), "content": escape(turn.content, by_model=turn.role == "assistant")}
+            for turn in messages
+        ]
         try:
-            return str(self._library.apply_chat_template(turns, tokenize=False, add_generation_prompt=True))
+            prompt = str(self._library.apply_chat_template(turns, tokenize=False, add_generation_prompt=True))
         except (TemplateError, ValueError) as error:
             raise UserError(f"the chat template of {self._name} refuses these messages: {error}") from error
+        as_it_is = not prompt.startswith(NO_OPENING) and (
+            not self._opening or self._opens(self._markers.encode(prompt))
+        )
+        return prompt if as_it_is else NO_OPENING + prompt
 
     def count(self, prompt: str) -> int:
         return len(self.encode(prompt))
@@ -70,32 +85,26 @@ class RealText:
 
     def encode(self, prompt: str) -> list[int]:
         """At least one token, since a model needs something to continue."""
-        if ESCAPE in prompt:
-            tokens = self._encode_escaped(prompt)
-        else:
-            tokens = self._whole.encode(prompt, add_special_tokens=False).ids
-        if tokens[: len(self._opening)] != self._opening:  # a chat template spells the opening token itself
+        tokens = self._markers.encode(prompt.removeprefix(NO_OPENING))
+        if not prompt.startswith(NO_OPENING) and not self._opens(tokens):
             tokens = self._opening + tokens
         return tokens or [self._blank]
 
-    def _escape(self, text: str) -> str:
-        return self._needs_escape.sub(ESCAPE, text)
+    def _opens(self, tokens: list[int]) -> bool:
+        return tokens[: len(self._opening)] == self._opening
 
-    def _encode_escaped(self, prompt: str) -> list[int]:
-        tokens, done = [], 0
-        for match in self._escape_or_control.finditer(prompt):
-            if match[1]:
-                tokens += [*self._encode_plain(prompt[done : match.start()]), self._controls[match[1]]]
-                done = match.end()
-        return tokens + self._encode_plain(prompt[done:])
 
-    def _encode_plain(self, text: str) -> list[int]:
-        return list(self._plain.encode(_ESCAPED.sub(r"\1", text), add_special_tokens=False).ids)
+def _read(path: Path) -> Any:
+    return json.loads(path.read_bytes()) if path.exists() else {}
+
+
+def _listed(value: Any) -> list[Any]:
+    return value if isinstance(value, list) else [] if value is None else [value]
 
 
 def _bytes_of(spelling: str, byte_level: bool) -> bytes:
     """Vocabularies spell bytes in one of two ways: GPT-2's printable alphabet, or SentencePiece's."""
-    if byte_level:
+    if byte_level and _BYTE_OF.keys() >= set(spelling):
         return bytes(_BYTE_OF[char] for char in spelling)
     if byte := re.fullmatch(r"<0x([0-9A-F]{2})>", spelling):
         return bytes.fromhex(byte[1])

@@ -32,7 +32,7 @@ class RealVerifier:
         self._model = model
         self._clock = clock
         self._loop = asyncio.get_running_loop()
-        self._context_tokens = min(settings.context_tokens, model.context_tokens)
+        self._context_tokens = model.context_tokens
         self._batches = model.call(lambda: Batches(model, self._context_tokens, settings.cache_mb * 2**20))
         self._backlog = Backlog()
         self._count = lru_cache(256)(model.text.count)
@@ -40,8 +40,8 @@ class RealVerifier:
         self.max_batch = min(settings.max_batch, BATCH_A_THREAD * model.threads)
         self.tokenizer = model.text.tokenizer
         self.fingerprint = (
-            f"weights {model.digest[:12]}, tokenizer {model.text.digest[:12]}, ends {sorted(model.end_tokens)}, "
-            f"context {self._context_tokens}, threads {model.threads}, arithmetic {self._reader.arithmetic[:12]}"
+            f"weights {model.digest[:12]}, tokenizer {model.text.digest[:12]}, "
+            f"context {self._context_tokens}, arithmetic {self._reader.arithmetic[:12]}"
         )
         self._timing: Future[None] | None = None
         self._warned = False
@@ -51,7 +51,7 @@ class RealVerifier:
         return SLOW_PATIENCE_S if time.monotonic() - self._model.moved_at < STILL_S else PATIENCE_S
 
     def objection(self, request: Request) -> str:
-        tokens = self._count(request.prompt)
+        tokens = self._count(request.text)
         if tokens >= self._context_tokens:
             return f"the prompt has {tokens} tokens, and prompt and reply must fit in {self._context_tokens}"
         if self._reader.fresh and tokens > (readable := int(LONE_PROMPT_S * self._reader.best_tokens_s)):
@@ -102,7 +102,7 @@ class RealVerifier:
         self._model.thread.submit(self._batches.forget, session)
 
     def _claim(self, request: Request) -> tuple[int, int]:
-        tokens = self._count(request.prompt)
+        tokens = self._count(request.text)
         return tokens, min(tokens + request.max_tokens, self._context_tokens)
 
     def _verify(self, jobs: list[Job]) -> Verified:

@@ -1,0 +1,92 @@
+"""Keeps what a user types apart from the tokens that give a prompt its structure."""
+
+import json
+import re
+import secrets
+from functools import cached_property
+
+from tokenizers import AddedToken, Tokenizer
+from tokenizers.models import WordLevel
+
+# A prompt travels as one string, in which a marker is spelled out. This noncharacter makes the next character plain
+# text, which is how a message that spells a marker stays a message.
+ESCAPE = "\ufdd0"
+
+_BRACKETED = re.compile(r"\s*(<.+>|\[.+\])\s*")
+_ESCAPED = re.compile(f"{ESCAPE}(.)", re.DOTALL)
+
+
+class Markers:
+    """Owns a vocabulary's markers: its control tokens, and added tokens such as `<tool_call>` that are in brackets
+    or that the chat template spells. Other added tokens, such as runs of spaces, are ordinary text.
+    """
+
+    def __init__(self, tokenizer: Tokenizer, template: str) -> None:
+        self._tokenizer = tokenizer
+        self._markers: dict[int, AddedToken] = {
+            number: token
+            for number, token in tokenizer.get_added_tokens_decoder().items()
+            if token.special or _BRACKETED.fullmatch(token.content) or _spelled_by(template, token.content)
+        }
+        self._nonce = secrets.token_hex(16)
+        # It has the added tokens and no vocabulary, so it only searches.
+        self._finder = Tokenizer(WordLevel({self._nonce: 0}, self._nonce))
+        self._finder.normalizer = tokenizer.normalizer
+        self._finder.add_tokens(list(tokenizer.get_added_tokens_decoder().values()))
+        self._found_ids = {self._finder.token_to_id(token.content): number for number, token in self._markers.items()}
+
+    def escape(self, text: str, by_model: bool = False) -> str:
+        """The model may write markers that show, such as `<think>`, so its own turns keep those."""
+        text = text.replace(ESCAPE, 2 * ESCAPE)
+        while True:  # the tokenizer's own search finds overlapping and normalised spellings, a layer at a time
+            starts = [
+                end - len(text[start:end].lstrip())
+                for number, start, end in self._find(text)
+                if self._markers[number].special or not by_model
+            ]
+            if not starts:
+                return text
+            ends = [*starts[1:], len(text)]
+            text = text[: starts[0]] + "".join(
+                ESCAPE + text[start:end] for start, end in zip(starts, ends, strict=True)
+            )
+
+    def encode(self, prompt: str) -> list[int]:
+        """An escaped spelling is split as ordinary text, and all else as the library would split it."""
+        if ESCAPE not in prompt:
+            return list(self._tokenizer.encode(prompt, add_special_tokens=False).ids)
+        parts, done = [], 0
+        for number, start, end in self._find(prompt):
+            parts += [_ESCAPED.sub(r"\1", prompt[done:start]), self._alias(number)]
+            done = end
+        parts.append(_ESCAPED.sub(r"\1", prompt[done:]))
+        tokenizer, numbers = self._aliased
+        return [numbers.get(token, token) for token in tokenizer.encode("".join(parts), add_special_tokens=False).ids]
+
+    def _find(self, text: str) -> list[tuple[int, int, int]]:
+        """The id, start and end of each marker that is not escaped."""
+        found = self._finder.encode(_ESCAPED.sub(2 * ESCAPE, text))
+        return [
+            (self._found_ids[number], start, end)
+            for number, (start, end) in zip(found.ids, found.offsets, strict=True)
+            if number in self._found_ids
+        ]
+
+    def _alias(self, number: int) -> str:
+        return f"<{self._nonce}{number}>"
+
+    @cached_property
+    def _aliased(self) -> tuple[Tokenizer, dict[int, int]]:
+        """A tokenizer that knows each marker only by a name that nobody can guess, and the true id of each new one."""
+        definition = json.loads(self._tokenizer.to_str())
+        true_ids = {}
+        for token in definition["added_tokens"]:
+            if token["id"] in self._markers:
+                token |= {"content": self._alias(token["id"]), "normalized": False, "single_word": False}
+            true_ids[token["content"]] = token["id"]
+        tokenizer = Tokenizer.from_str(json.dumps(definition))
+        return tokenizer, {new: true_ids[token.content] for new, token in tokenizer.get_added_tokens_decoder().items()}
+
+
+def _spelled_by(template: str, spelling: str) -> bool:
+    return spelling in template and bool(spelling.strip()) and not spelling.strip().isalnum()
