@@ -11,9 +11,9 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 
 from draftcell.cli.main import main
-from draftcell.models.base import Job, Verified
 from draftcell.models.hashed import HashVerifier
 from draftcell.storage.entries import EntryFile
 
@@ -22,7 +22,7 @@ JUMP_S = 3600
 POLL_S = 0.01
 
 _in_force: set[str] = set()
-_write, _submit, _time, _time_ns = EntryFile.write, HashVerifier.submit, time.time, time.time_ns
+_write, _time, _time_ns = EntryFile.write, time.time, time.time_ns
 
 
 def _failing_write(file: EntryFile, values: list[str]) -> None:
@@ -33,13 +33,18 @@ def _failing_write(file: EntryFile, values: list[str]) -> None:
     _write(file, values)
 
 
-_stuck: list[tuple[HashVerifier, list[Job], Callable[[Verified], object]]] = []
+_stuck: list[Callable[[], object]] = []
 
 
-def _hanging_submit(verifier: HashVerifier, jobs: list[Job], done: Callable[[Verified], object]) -> None:
-    _stuck.append((verifier, jobs, done))
-    if len(_stuck) == 1:
-        _release()
+def _hanging(call: Callable[..., None]) -> Callable[..., None]:
+    """The verifier's calls wait while it hangs, and keep their order."""
+
+    def held(*arguments: object) -> None:
+        _stuck.append(partial(call, *arguments))
+        if len(_stuck) == 1:
+            _release()
+
+    return held
 
 
 def _release() -> None:
@@ -47,7 +52,7 @@ def _release() -> None:
         asyncio.get_running_loop().call_later(POLL_S, _release)
     else:
         while _stuck:
-            _submit(*_stuck.pop(0))
+            _stuck.pop(0)()
 
 
 def _jump_s() -> int:
@@ -63,7 +68,8 @@ def _obey() -> None:
 
 if __name__ == "__main__":
     setattr(EntryFile, "write", _failing_write)  # noqa: B010
-    setattr(HashVerifier, "submit", _hanging_submit)  # noqa: B010
+    for name in ("submit", "forget"):
+        setattr(HashVerifier, name, _hanging(getattr(HashVerifier, name)))
     time.time = lambda: _time() + _jump_s()
     time.time_ns = lambda: _time_ns() + _jump_s() * 10**9
     threading.Thread(target=_obey, daemon=True).start()

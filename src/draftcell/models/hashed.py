@@ -1,9 +1,13 @@
 """The stand-in target: a hash chain, and a verifier that makes a batch take as long as an accelerator would."""
 
+from collections import deque
 from collections.abc import Callable, Iterable
 from functools import partial
 from hashlib import sha256
+from random import Random
 
+from draftcell.errors import BrokenPromiseError
+from draftcell.models import hashed_cache
 from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verified
 from draftcell.models.stops import cut_at_stop
 from draftcell.models.words import END_TOKEN as END_TOKEN
@@ -35,22 +39,26 @@ def advance(state: bytes, tokens: Iterable[int]) -> bytes:
 class HashVerifier:
     patience_s = 0.7
     tokenizer = TOKENIZER
-    max_batch_tokens = NO_LIMIT
-    cache_tokens = 0
+    context_tokens = NO_LIMIT
 
     def __init__(self, settings: ModelSettings, clock: Clock) -> None:
         self.max_batch = settings.max_batch
+        self.max_batch_tokens = settings.max_batch_tokens or NO_LIMIT
+        self.cache_tokens = (settings.cache_tokens or NO_LIMIT) if settings.prefill_token_ms else 0
         self.fingerprint = f"hash, seed {settings.seed}"
         self._settings = settings
         self._clock = clock
         self._busy_until = 0.0
-        self._states: dict[bytes, tuple[int, bytes]] = {}  # position and state, as a KV cache would hold them
+        self._states: dict[bytes, tuple[int, bytes]] = {}  # position and state, to save hashing a text again
+        self._cache = hashed_cache.CountingCache()
+        self._drops: deque[list[bytes]] = deque()  # for each batch submitted, the keys to drop after it
+        self._jitter = Random(f"jitter {settings.seed}")
 
     def objection(self, request: Request) -> str:
         return ""
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
-        return ()
+        return hashed_cache.parts(session, request)
 
     def reserve(self, session: bytes, request: Request) -> bool:
         return True
@@ -64,19 +72,44 @@ class HashVerifier:
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         cost = self._settings
         tokens = len(jobs) + sum(len(job.draft) for job in jobs)
+        prefilled = sum(job.prefill for job in jobs) if self.cache_tokens else 0
+        if tokens + prefilled > self.max_batch_tokens:
+            raise BrokenPromiseError(f"a batch has {tokens + prefilled} tokens, of {self.max_batch_tokens} at most")
+        took_ms = cost.fixed_ms + cost.per_sequence_ms * len(jobs) + cost.per_token_ms * tokens
+        took_ms += cost.prefill_token_ms * prefilled
         start = max(self._clock.time(), self._busy_until)
-        end = start + (cost.fixed_ms + cost.per_sequence_ms * len(jobs) + cost.per_token_ms * tokens) / 1000
-        self._busy_until = end
+        end = self._busy_until = start + took_ms * (1 + cost.jitter * self._jitter.random()) / 1000
+        self._drops.append([])
         self._clock.call_at(end, partial(self._finish, jobs, done, start, end))
 
     def forget(self, session: bytes) -> None:
         self._states.pop(session, None)
+        if self._drops:
+            self._drops[-1].append(session)
+        else:
+            self._cache.drop(session)
 
     def _finish(self, jobs: list[Job], done: Callable[[Verified], object], start: float, end: float) -> None:
-        verdicts = [self._check_to_stop(job) if job.request.stop else self._check(job) for job in jobs]
+        if self.cache_tokens:
+            verdicts = [self._run_cached(job) for job in jobs]
+        else:
+            verdicts = [self._check_to_stop(job) if job.request.stop else self._check(job) for job in jobs]
         while len(self._states) > CACHED_SESSIONS:
             del self._states[next(iter(self._states))]
-        done(Verified(verdicts, start, end))
+        cached = self._cache.tokens
+        if cached > self.cache_tokens:
+            raise BrokenPromiseError(f"a batch left {cached} tokens in a cache of {self.cache_tokens}")
+        for key in self._drops.popleft():
+            self._cache.drop(key)
+        done(Verified(verdicts, start, end, cached=cached))
+
+    def _run_cached(self, job: Job) -> Verdict:
+        self._cache.prefill(job)
+        if not job.check:
+            return Verdict([], Finish.NOT_YET)
+        verdict = self._check_to_stop(job) if job.request.stop else self._check(job)
+        self._cache.add(job.session, len(verdict.tokens))
+        return verdict
 
     def _check_to_stop(self, job: Job) -> Verdict:
         return cut_at_stop(job, self._check(job), Words().piece)

@@ -32,8 +32,8 @@ class RealVerifier:
         self._model = model
         self._clock = clock
         self._loop = asyncio.get_running_loop()
-        self._context_tokens = model.context_tokens
-        self._batches = model.call(lambda: Batches(model, self._context_tokens, settings.cache_mb * 2**20))
+        self.context_tokens = model.context_tokens
+        self._batches = model.call(lambda: Batches(model, self.context_tokens, settings.cache_mb * 2**20))
         self._backlog = Backlog()
         self._count = lru_cache(256)(model.text.count)
         self._reader = self._batches.reader
@@ -41,7 +41,7 @@ class RealVerifier:
         self.tokenizer = model.text.tokenizer
         self.fingerprint = (
             f"weights {model.digest[:12]}, tokenizer {model.text.digest[:12]}, "
-            f"context {self._context_tokens}, arithmetic {self._reader.arithmetic[:12]}"
+            f"context {self.context_tokens}, arithmetic {self._reader.arithmetic[:12]}"
         )
         self._timing: Future[None] | None = None
         self._warned = False
@@ -52,8 +52,8 @@ class RealVerifier:
 
     def objection(self, request: Request) -> str:
         tokens = self._count(request.text)
-        if tokens >= self._context_tokens:
-            return f"the prompt has {tokens} tokens, and prompt and reply must fit in {self._context_tokens}"
+        if tokens >= self.context_tokens:
+            return f"the prompt has {tokens} tokens, and prompt and reply must fit in {self.context_tokens}"
         if self._reader.fresh and tokens > (readable := int(LONE_PROMPT_S * self._reader.best_tokens_s)):
             return f"the prompt has {tokens} tokens, and this server reads only {readable} in time for a first token"
         return ""
@@ -103,7 +103,7 @@ class RealVerifier:
 
     def _claim(self, request: Request) -> tuple[int, int]:
         tokens = self._count(request.text)
-        return tokens, min(tokens + request.max_tokens, self._context_tokens)
+        return tokens, min(tokens + request.max_tokens, self.context_tokens)
 
     def _verify(self, jobs: list[Job]) -> Verified:
         start = self._clock.time()

@@ -1,0 +1,56 @@
+"""The stand-in's KV cache. It holds only counts, and refuses any job that a real cache could not run."""
+
+from functools import lru_cache
+from hashlib import sha256
+
+from draftcell.errors import BrokenPromiseError
+from draftcell.models.base import Job, Part
+from draftcell.protocol.phone import Request
+
+TOKEN_BYTES = 4
+
+
+def count_tokens(text: str) -> int:
+    return -(-len(text.encode()) // TOKEN_BYTES)
+
+
+@lru_cache(maxsize=4096)
+def shared_parts(prefix: tuple[str, ...]) -> tuple[Part, ...]:
+    parts, key = [], b""
+    for block in prefix:
+        key = sha256(key + block.encode()).digest()[:16]
+        parts.append(Part(key, count_tokens(block)))
+    return tuple(parts)
+
+
+def parts(session: bytes, request: Request) -> tuple[Part, ...]:
+    return (*shared_parts(request.prefix), Part(session, count_tokens(request.prompt)))
+
+
+class CountingCache:
+    """Owns the number of tokens held under each key."""
+
+    def __init__(self) -> None:
+        self.tokens = 0
+        self._held: dict[bytes, int] = {}
+
+    def prefill(self, job: Job) -> None:
+        """Raises unless all that comes before the job's tokens is held, and the whole text if it is checked."""
+        for part in parts(job.session, job.request):
+            held = self._held.get(part.key, 0)
+            if part.key == job.session:
+                length, end = part.tokens + job.position, job.cached + job.prefill
+                if job.cached > held or end > length or (job.check and end < length):
+                    break
+                self.add(part.key, end - held)
+                return
+            if held < part.tokens:
+                break
+        raise BrokenPromiseError(f"a job for {job.session.hex()} needs text that this verifier does not hold")
+
+    def add(self, key: bytes, tokens: int) -> None:
+        self._held[key] = self._held.get(key, 0) + tokens
+        self.tokens += tokens
+
+    def drop(self, key: bytes) -> None:
+        self.tokens -= self._held.pop(key, 0)
