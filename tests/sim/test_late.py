@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, events, running, target
 
+from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
 
 OLDER = replace(LONG, seed=7)
@@ -130,3 +131,27 @@ def test_a_late_final_answer_does_not_settle_a_later_visit():
     repair()
     away.wait_for(wire.Admit)
     assert not away.all(wire.Error)
+
+
+@pytest.mark.parametrize("name", ["s0", "s1"])
+def test_old_links_that_wake_up_beside_new_ones_change_nothing(name):
+    sim = running(8, 8, servers=4, lend=True)
+    repair = sim.faults.inject("stall_links", sim.machines[name])
+    sim.run_for(14)
+    sim.settle()
+    repair()
+    records = [sim.record(cell) for cell in (0, 1)]
+    sim.run_for(15)
+    assert [sim.record(cell) for cell in (0, 1)] == records
+    sim.conclude(waits_from_s=14)
+
+
+def test_a_link_between_servers_that_opens_late_does_not_displace_a_newer_one():
+    sim = running()
+    primary, standby, _ = sim.members()
+    record = sim.record(0)
+    late = sim.backhaul.dial(primary.host, sim.fleet.peer_url(sim.fleet.server(standby.name)), Probe(sim))
+    late.send(peer.encode(peer.Greeting(peer.VERSION, primary.member, primary.verifier.fingerprint)))
+    sim.run_for(2)
+    assert not late.open
+    assert sim.record(0) == record

@@ -71,6 +71,14 @@ class Greeting(Struct, array_like=True):
     version: int
     sender: Member
     model: str
+    link: int = 0  # counts the sender's links, so that one that opens late cannot displace a newer one
+
+
+class Echo(Struct, array_like=True, gc=False):
+    """All that goes back along a link."""
+
+    received: int  # messages, so that the sender can time the last of them
+    settings: dict[str, int] | None  # checksums of the fleet file's parts, whenever they have changed
 
 
 class Message(Struct, array_like=True, tag=True, gc=False):
@@ -214,5 +222,6 @@ FromStandby = Join | Holdings | Filled | Confirm | Decline
 PeerMessage = FromPrimary | FromStandby | Canvass | Witness | Fetch | Fetched | Need | Offer | Borrow | Lent
 
 encode = msgspec.msgpack.Encoder().encode
+echoes: msgspec.msgpack.Decoder[Echo | None] = msgspec.msgpack.Decoder(Echo | None)
 greetings = msgspec.msgpack.Decoder(Greeting)
 messages: msgspec.msgpack.Decoder[PeerMessage] = msgspec.msgpack.Decoder(PeerMessage)

@@ -25,6 +25,7 @@ class Context:
     records: Records
     send: Callable[[str, PeerMessage], object]
     condition: Callable[[], Condition]
+    round_trip_s: Callable[[str], float] = lambda name: 0.0  # to another server, as measured; 0 until it has answered
 
     def log(self, sentence: str) -> None:
         logger.info("%s, cell %d: %s", self.me.name, self.cell, sentence)

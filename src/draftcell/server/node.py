@@ -65,7 +65,8 @@ class Node:
         for key in FIXED_AT_START:
             if getattr(fleet, key) != getattr(premises.fleet, key):
                 raise UserError(f"{key}: changing this needs a restart; nothing was reloaded")
-        premises.fleet = self._peers.fleet = fleet
+        premises.fleet = fleet
+        self._peers.reload(fleet)
         wanted = {settings.id: settings for settings in fleet.cells}
         for cell_id in [cell_id for cell_id in self.cells if cell_id not in wanted]:
             self.cells.pop(cell_id).close()
@@ -144,6 +145,7 @@ class Node:
             clock=self._clock,
             records=self._records,
             send=self._send,
+            round_trip_s=self._peers.round_trips.seconds,
             condition=lambda: cell.condition(),
         )
         cell: Cell = Cell(settings, context, self.premises)
