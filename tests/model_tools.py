@@ -104,7 +104,7 @@ def save_tiny_model(folder, seed=0, twins=False, family="Llama", extra_word=None
     } | shape  # fmt: skip
     if family == "Gemma3":  # it also sees pictures, so the text model's settings are a level down
         vision = {"hidden_size": 12, "intermediate_size": 8, "num_hidden_layers": 1, "image_size": 32}
-        shape = {"text_config": shape, "vision_config": vision, "mm_tokens_per_image": 1, "initializer_range": 0.2}
+        shape = {"text_config": shape, "vision_config": vision, "mm_tokens_per_image": 1, "tie_word_embeddings": False}
     config = getattr(transformers, f"{family}Config")(**shape)
     model = transformers.AutoModelForCausalLM.from_config(config)
     head = model.get_output_embeddings().weight.data

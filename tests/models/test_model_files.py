@@ -46,7 +46,9 @@ def test_a_prompt_longer_than_the_sliding_window_gets_the_librarys_reply(runner,
     bench = Bench(runner, folder)
     sessions = [Session(Request(prompt, 0, 20)) for prompt in prompts]
     assert not any(bench.verifier.objection(session.request) for session in sessions)
-    assert [session.tokens for session in bench.finish(sessions)] == generate(folder, prompts, 20)
+    replies = generate(folder, prompts, 20)
+    assert len(set(replies[-1])) > 5, "a model that repeats itself would show nothing"
+    assert [session.tokens for session in bench.finish(sessions)] == replies
 
 
 def test_a_limit_that_shows_only_on_a_long_text_is_refused_at_the_start(runner, tmp_path):
