@@ -1,18 +1,15 @@
 """A phone that cannot be heard behind its draft, and one that asks again while it is in a batch."""
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, running
 
 from draftcell.control.base import Outcome, Room
 from draftcell.control.cost import VerifierCost
-from draftcell.control.crowd import Uplink
 from draftcell.control.policies import make_controller
-from draftcell.control.uploads import LONGEST_EXCUSE_S, Uploads
 from draftcell.lab.scenario import load_scenario
 from draftcell.lab.sim.run import simulate
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.phone import Refuse
 from draftcell.settings import CellSettings, ControlSettings
 
@@ -37,22 +34,46 @@ def test_a_floor_share_too_thin_for_a_light_message_costs_no_phone_its_seat():
     assert report.held and not report.refusals
 
 
-def test_a_phone_that_never_sends_its_heavy_draft_loses_its_seat_later():
+def silent_until_unseated(token_bytes, others):
+    """How long a phone that never speaks after its ask keeps its seat, among others that want the uplink."""
+    cost = VerifierCost(64)
+    cell = CellSettings(id=0, home="s0", bytes_per_draft_token=token_bytes)
+    control = make_controller(ControlSettings(), cell, cost)
+    for seat in range(others + 1):
+        control.seat(seat, str(seat), 0.0)
+    control.start(0, 0.0, 100, 0.0)
+    control.uploads.ordered(0, 1, 0.0)
+    ticks = 0
+    while (now := ticks / 20) < SEAT_KEPT_S + control.excused_s(0):
+        control.shares(now)
+        ticks += 1
+    return now
+
+
+@pytest.mark.parametrize(
+    ("token_bytes", "others", "least_s", "most_s"),
+    [(0, 0, 10, 10), (0, 999, 10, 10), (4000, 0, 10, 10), (4000, 599, 30, 60), (4000, 999, 130, 130)],
+)
+def test_a_silent_phone_keeps_its_seat_until_it_has_had_the_airtime_for_its_draft(token_bytes, others, least_s, most_s):
+    assert least_s <= silent_until_unseated(token_bytes, others) <= most_s
+
+
+def test_a_phone_that_never_sends_its_heavy_draft_loses_its_seat():
     sim = running(uplink={"capacity_mbit_s": 40, "bytes_per_draft_token": 4000}, for_s=1)
     probe = Probe(sim)
     probe.ask(LONG)
-    sim.run_for(21)
+    sim.run_for(SEAT_KEPT_S + 1)
     assert not probe.all(Refuse)
-    assert "silent" in probe.wait_for(Refuse, within_s=2).reason
+    assert "silent" in probe.wait_for(Refuse, within_s=60).reason
 
 
-@pytest.mark.parametrize(("token_bytes", "excused_s"), [(3, 0), (4003, 11.7), (64_000, LONGEST_EXCUSE_S)])
-def test_silence_is_excused_only_until_a_heavy_draft_is_heard_and_never_for_ever(token_bytes, excused_s):
-    uploads = Uploads(Uplink(5e6, token_bytes, 23, 52), np.zeros(MAX_SEATS, bool))
-    uploads.ordered(0, 1, 0.0, 0.3)
-    assert uploads.excused_s(0) == pytest.approx(excused_s, abs=0.1)
-    uploads.heard(0, 1.0, 1)
-    assert not uploads.excused_s(0)
+@pytest.mark.parametrize("weakest", [0.015, 0.002])
+def test_heavy_drafts_cost_no_phone_its_seat_however_weak_its_channel(weakest):
+    whole = load_scenario("heavy-drafts")
+    crowd = replace(whole.phones[0], count=590, join_s=(0, 2))
+    weak = replace(crowd, count=10, join_s=(2, 3), channel=(weakest, 2 * weakest), reply_tokens=1000)
+    report = simulate(replace(whole, duration_s=30, warmup_s=8, phones=(crowd, weak)), ControlSettings())
+    assert report.held and not report.refusals
 
 
 @pytest.mark.parametrize("policy", ["cohorts", "loose", "lockstep"])

@@ -51,6 +51,12 @@ export class Chain {
     };
   }
 
+  /** What lets the primary time a message: the latest ack's stamp, and how long ago that came. */
+  get timing() {
+    const order = this.#order;
+    return { stamp: order?.stamp ?? null, held_ms: order ? Math.round(performance.now() - order.arrivedAt) : 0 };
+  }
+
   /** The draft that the order wants now, or null. It then counts as sent. */
   takeDue() {
     const order = this.#order;
@@ -63,7 +69,6 @@ export class Chain {
     if (position >= end) return null;
     this.#sentTo = end;
     const tokens = this.draft.slice(position - start, end - start);
-    const held_ms = Math.round(performance.now() - order.arrivedAt);
-    return { position, tokens, follows: position > start, stamp: order.stamp, held_ms };
+    return { position, tokens, follows: position > start, ...this.timing };
   }
 }

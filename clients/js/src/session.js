@@ -55,7 +55,7 @@ export class Session extends EventTarget {
   tick() {
     const now = performance.now();
     if (this.#askAt !== null && now >= this.#askAt) this.ask();
-    else if (this.#admitted && now - this.#sentAt >= ALIVE_MS) this.#send({ type: "Alive" });
+    else if (this.#admitted && now - this.#sentAt >= ALIVE_MS) this.#send({ type: "Alive", ...this.chain.timing });
   }
 
   receive(message, fromPrimary) {

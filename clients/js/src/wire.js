@@ -49,7 +49,7 @@ const MESSAGES = [
   [1, "Ask", { ticket: count, request }],
   [2, "Resume", { ticket: count, session: bin, position: count, waited_ms: count, from_cell: countOrNil }],
   [3, "Draft", { position: count, tokens, follows: bool, stamp: count, held_ms: count, pace_us: count, padding: bin }],
-  [4, "Alive", {}],
+  [4, "Alive", { stamp: countOrNil, held_ms: count }],
   [5, "Leave", {}],
   [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }],
   [17, "Admit", { ticket: count, session: bin }],

@@ -7,7 +7,7 @@ from draftcell.client.links import Links
 from draftcell.models.base import Drafter
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.protocol.phone import Ack, Draft, Request, encode
+from draftcell.protocol.phone import Ack, Alive, Draft, Request, encode
 
 HEAD_START_TOKENS = 8  # drafted while the phone waits to be admitted
 PACE_WINDOW_TOKENS = 32
@@ -50,6 +50,7 @@ class Chain:
         self._draft_max = 0
         self._stamp = 0
         self._acked_at = 0.0
+        self._obeying = False  # the stamp is this primary's
         self._token_began_at = 0.0
         drafter.begin(request, (), self._add)
         self._run_to(HEAD_START_TOKENS)
@@ -66,6 +67,7 @@ class Chain:
 
     def obey(self, ack: Ack) -> None:
         order, origin = ack.order, ack.position + len(ack.tokens)
+        self._obeying = True
         self._stamp, self._acked_at, self._step = ack.stamp, self._clock.time(), order.step
         self._send_max = min(origin + min(order.send_max, MAX_DRAFT_TOKENS), self._request.max_tokens)
         self._send_at = min(origin + order.send_at, self._send_max) if order.send_at > 0 else NEVER
@@ -73,14 +75,20 @@ class Chain:
         if self._start + len(self.tokens) >= self._send_at:
             self._send(self._acked_at)
 
+    def alive(self, now: float) -> Alive:
+        return Alive(self._stamp, self._held_ms(now)) if self._obeying else Alive()
+
     def unsend(self) -> None:
         """The primary holds none of the chain. Send nothing until its next order."""
-        self._sent, self._send_at = 0, NEVER
+        self._sent, self._send_at, self._obeying = 0, NEVER, False
 
     def stop(self) -> None:
         self.tokens.clear()
         self._send_at = NEVER
         self._drafter.run_to(0)
+
+    def _held_ms(self, now: float) -> int:
+        return min(int((now - self._acked_at) * 1000), LARGEST_COUNT)
 
     def _run_to(self, position: int) -> None:
         if self._start + len(self.tokens) >= self._draft_max:
@@ -103,7 +111,7 @@ class Chain:
         if end > first:
             self._sent = end
             tokens = self.tokens[first - start : end - start]
-            held_ms = min(int((now - self._acked_at) * 1000), LARGEST_COUNT)
+            held_ms = self._held_ms(now)
             pace_us = min(round(self._pace.seconds * 1e6), LARGEST_COUNT)
             padding = bytes(self.links.padding * len(tokens))
             self.links.send(encode(Draft(first, tokens, first > start, self._stamp, held_ms, pace_us, padding)))

@@ -11,7 +11,6 @@ from draftcell.protocol import limits
 from draftcell.protocol.phone import (
     Ack,
     Admit,
-    Alive,
     Ask,
     Error,
     Finish,
@@ -25,8 +24,8 @@ from draftcell.protocol.phone import (
 
 ANSWER_WITHIN_S = 3.0
 SLOWEST_UPLINK_BYTES_S = 250
+MOST_DOUBLINGS = 3
 LEAST_RETRY_S = 0.05
-ALIVE = encode(Alive())
 
 
 class Listener:
@@ -80,6 +79,7 @@ class Session:
         self._links = links
         self._listener = to
         self._answer_by: float | None = None  # set while an ask or a resume is unanswered
+        self._repeats = 0
         self._retry: Timer | None = None
 
     def use(self, links: Links) -> None:
@@ -96,11 +96,11 @@ class Session:
             return
         if self._answer_by is not None:
             if now > self._answer_by:
-                self._ask()
+                self._ask(self._repeats + 1)
         elif now - self._links.sent_at > limits.SEAT_KEPT_S - 1:
             self._ask()  # this process was suspended for so long that the seat may be gone
         elif now - self._links.sent_at >= limits.ALIVE_EVERY_S - 0.5:
-            self._links.send(ALIVE)
+            self._links.send(encode(self.chain.alive(now)))
 
     def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None:
         if isinstance(message, Ack):
@@ -112,6 +112,7 @@ class Session:
         elif isinstance(message, Refuse):
             retry_s = max(message.retry_ms / 1000, LEAST_RETRY_S)
             self._cancel_retry()
+            self._links.flowing = True  # it has nothing better to do than open its spare links
             self._retry = self._clock.call_at(self._clock.time() + retry_s, self._ask)
             self._listener.refused(message.reason, retry_s)
         else:
@@ -127,7 +128,8 @@ class Session:
         self.chain.stop()
         self._links.need(False)
 
-    def _ask(self) -> None:
+    def _ask(self, repeats: int = 0) -> None:
+        """Each repeat waits twice as long, since on a thin uplink it only queues behind the one before."""
         self._cancel_retry()
         self.chain.unsend()
         now = self._clock.time()
@@ -136,7 +138,10 @@ class Session:
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
             data = encode(Resume(self.ticket, self.id, len(self.tokens), waited_ms, self.from_cell))
-        self._answer_by = now + ANSWER_WITHIN_S + len(data) / SLOWEST_UPLINK_BYTES_S
+        self._answer_by = now + (ANSWER_WITHIN_S + len(data) / SLOWEST_UPLINK_BYTES_S) * 2 ** min(
+            repeats, MOST_DOUBLINGS
+        )
+        self._repeats = repeats
         self._links.send(data)
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:

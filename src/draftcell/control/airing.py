@@ -24,11 +24,11 @@ class Airing:
             self.stretch = 1.0
             self.sends_at[:] = -np.inf  # nobody is known to rest, since uploads are not followed meanwhile
 
-    def shares(self, now: float, seats: Ints, planned: Floats, channel: Floats) -> Floats:
+    def shares(self, now: float, seats: Ints, planned: Floats, channel: Floats, least: Floats) -> Floats:
         # A phone that is wrongly thought to rest must still get its draft through before it loses its seat.
-        kept = (self._token_s / (channel * SAFE_S)).clip(FLOOR, planned)
+        kept = (self._token_s / (channel * SAFE_S)).clip(least, planned)
         wanted = np.where(self.sends_at[seats] < now + AHEAD_S, planned, kept)
         floors = FLOOR * len(seats)
         used = (float(wanted.sum()) - floors + 1e-6) / (float(planned.sum()) - floors + 1e-6)
         self.stretch += 0.02 * (1 / max(used, 1 / MOST_STRETCH) - self.stretch)
-        return fill_uplink(wanted)
+        return fill_uplink(wanted, least=least)

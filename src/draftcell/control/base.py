@@ -5,7 +5,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from draftcell.protocol.phone import Draft, Order
+from draftcell.protocol.phone import Alive, Draft, Order
 
 OWN_VERIFIER = 0
 
@@ -42,6 +42,12 @@ class Controller(Protocol):
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         """A draft message of `size` bytes arrived, and `held` usable tokens are now in hand (0 if it was stale)."""
+
+    def alive(self, seat: int, now: float, alive: Alive, size: int) -> None:
+        """A sign of life of `size` bytes arrived."""
+
+    def most_seats(self) -> int:
+        """How many phones the uplink can keep the promises for, given those that are seated."""
 
     def excused_s(self, seat: int) -> float:
         """How much longer than usual the phone may be silent, since its message may still be on the way."""

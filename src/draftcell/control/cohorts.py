@@ -101,7 +101,7 @@ class Cohorts(Policy):
         if length <= 0:
             return NO_DRAFT
         if self.uplink.padded:
-            self.uploads.ordered(seat, length - int(self.held[seat]), now, window_s)
+            self.uploads.ordered(seat, length - int(self.held[seat]), now)
         return Order(length, 0, length, 2 * length + 1)
 
     def _tick(self, now: float) -> None:

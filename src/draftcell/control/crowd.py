@@ -21,6 +21,7 @@ FRAME_BYTES = 6  # a masked WebSocket frame's header
 DRAFT_BYTES = 17  # a draft message without its tokens
 TOKEN_BYTES = 3
 PIECE_OVERHEADS = 3
+MOST_SHARES = 12  # no phone gets more than this many equal shares, whatever it claims about itself
 
 
 @dataclass(frozen=True)
@@ -32,8 +33,8 @@ class Uplink:
 
     @classmethod
     def of(cls, cell: CellSettings) -> "Uplink":
-        token_bytes = TOKEN_BYTES + cell.bytes_per_draft_token
-        return cls(cell.capacity_mbit_s * 1e6 / 8, token_bytes, FRAME_BYTES + DRAFT_BYTES, cell.packet_overhead_bytes)
+        bytes_s, token_bytes = cell.capacity_mbit_s * 1e6 / 8, TOKEN_BYTES + cell.bytes_per_draft_token
+        return cls(bytes_s, token_bytes, FRAME_BYTES + DRAFT_BYTES, cell.packet_overhead_bytes)
 
     @property
     def piece_tokens(self) -> int:
@@ -76,8 +77,13 @@ def expected_tokens(agreement: Amount, length: Ints | float) -> Amount:
     return (1 - agreement ** (length + 1)) / (1 - agreement)  # type: ignore[return-value]
 
 
-def fill_uplink(shares: Floats, stretch: float = 1.0) -> Floats:
-    """Scale what lies above the floor, so that the shares add up to the whole uplink, or overbook it by `stretch`."""
-    spare = max(1 - FLOOR * len(shares), 0.0) * stretch
-    extra = np.maximum(shares - FLOOR, 0.0) + 1e-12
-    return FLOOR + extra * (spare / max(float(extra.sum()), 1e-12))
+def fill_uplink(shares: Floats, stretch: float = 1.0, least: Floats | None = None) -> Floats:
+    """Scale what lies above the floor, so that the shares add up to the whole uplink, or overbook it by `stretch`.
+
+    `least` raises the floor for some phones, as far as it fits.
+    """
+    least = np.full(len(shares), FLOOR) if least is None else least
+    if (spare := (1 - float(least.sum())) * stretch) < -1e-9:
+        return fill_uplink(least) if FLOOR * len(least) < 1 else np.full(len(least), FLOOR)
+    extra = np.maximum(shares - least, 0.0) + 1e-12
+    return least + extra * (max(spare, 0.0) / max(float(extra.sum()), 1e-12))

@@ -6,7 +6,7 @@ from draftcell.control.airtime import Airtime
 from draftcell.control.base import Outcome
 from draftcell.control.crowd import FRAME_BYTES, Crowd, Floats, Ints, Uplink
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.phone import STAMP_MS, Draft
+from draftcell.protocol.phone import STAMP_MS, Alive, Draft
 
 PRIOR_AGREEMENT = 0.65
 PRIOR_TRIALS = 8.0  # how much the cell's mean counts for in a phone's agreement
@@ -21,7 +21,8 @@ STALL_MS = 20
 PRIOR_ROUND_TRIP_S, ROUND_TRIP_SPREAD_S = 0.04, 0.05
 PRIOR_SLOWNESS, SLOWNESS_SPREAD = 1.4, 1.5  # slowness is one over the channel
 JITTER_S, UPLOAD_JITTER = 0.005, 0.1
-LONGEST_TRANSIT_S = 10.0
+LONGEST_TRANSIT_S = STAMP_MS / 1000 - 1  # a longer one is a short one, rounded to below zero
+BOUND_FADE = 0.8  # at each message, since a channel may get worse
 SAMPLE_EVERY_S = 0.3  # of each phone's messages
 
 
@@ -31,6 +32,7 @@ class Estimates:
     def __init__(self, uplink: Uplink) -> None:
         self.crowd = Crowd(*np.zeros((4, MAX_SEATS)))
         self.timed = np.zeros(MAX_SEATS, dtype=bool)  # whether a draft has come from the seat
+        self.least_channel = np.zeros(MAX_SEATS)  # what a recent message proves, whatever its round trip; 0 if none
         self._uplink = uplink
         self._airtime = Airtime()
         self._prior = PRIOR_AGREEMENT
@@ -46,7 +48,7 @@ class Estimates:
     def reset(self, seat: int) -> None:
         self.timed[seat] = False
         self._sample_at[seat] = -np.inf
-        self._matches[seat] = self._trials[seat] = self._link[:, seat] = 0
+        self._matches[seat] = self._trials[seat] = self._link[:, seat] = self.least_channel[seat] = 0
         self.crowd.agreement[seat] = self._prior
         self.crowd.pace_s[seat] = PRIOR_PACE_S
         self.crowd.round_trip_s[seat] = PRIOR_ROUND_TRIP_S
@@ -55,13 +57,18 @@ class Estimates:
     def shared(self, now: float, shares: Floats) -> None:
         self._airtime.shared(now, shares)
 
-    def heard(self, seat: int, now: float, draft: Draft, size: int) -> None:
-        if now >= self._sample_at[seat]:
+    def heard(self, seat: int, now: float, message: Draft | Alive, size: int) -> None:
+        if now >= self._sample_at[seat] and message.stamp is not None:
             self._sample_at[seat] = now + SAMPLE_EVERY_S
-            transit_ms = (now * 1000 - draft.stamp - draft.held_ms) % STAMP_MS
-            # A phone cannot claim to draft faster than it has just sent, less a stall.
-            least_us = 0 if draft.follows else (draft.held_ms - STALL_MS) * 1000 / (len(draft.tokens) or 1)
-            self._messages += seat, now, transit_ms, now - self._heard_at[seat], size, max(draft.pace_us, least_us)
+            transit_ms = (now * 1000 - message.stamp - message.held_ms) % STAMP_MS
+            pace_us = -1.0
+            if isinstance(message, Draft):
+                # A phone cannot claim to draft faster than it has just sent, less a stall.
+                least_us = 0 if message.follows else (message.held_ms - STALL_MS) * 1000 / (len(message.tokens) or 1)
+                pace_us = max(message.pace_us, least_us)
+            else:
+                self._sample_at[seat] = now  # a draft that follows is needed for its pace
+            self._messages += seat, now, transit_ms, now - self._heard_at[seat], size, pace_us
         self._heard_at[seat] = now
 
     def checked(self, outcomes: list[Outcome]) -> None:
@@ -91,8 +98,9 @@ class Estimates:
         self._messages.clear()
         seat_column, heard_at, transit_ms, gap_s, size, pace_us = rows.T
         seats = seat_column.astype(np.int64)
-        self.timed[seats] = True
-        self.crowd.pace_s[seats] = np.clip(pace_us / 1e6, *PACE_LIMITS_S)
+        drafts = pace_us >= 0
+        self.timed[seats[drafts]] = True
+        self.crowd.pace_s[seats[drafts]] = np.clip(pace_us[drafts] / 1e6, *PACE_LIMITS_S)
 
         transit_s = transit_ms / 1000
         # A message that queued behind the one before shows the channel alone, in the gap between the two.
@@ -101,6 +109,8 @@ class Estimates:
         share = self._airtime.mean_share(seats, heard_at - took_s.clip(1e-3, LONGEST_TRANSIT_S), heard_at)
         upload_s = self._uplink.airtime_s(size + FRAME_BYTES) / share
         weight = (transit_s < LONGEST_TRANSIT_S) / (JITTER_S**2 + (UPLOAD_JITTER * upload_s) ** 2)
+        bound = np.minimum(upload_s / (np.minimum(transit_s, gap_s) + JITTER_S), 1.0)
+        self.least_channel[seats] = np.maximum(BOUND_FADE * self.least_channel[seats], bound)
         terms = (alone, alone * upload_s, upload_s**2, alone * took_s, upload_s * took_s)
         self._link *= np.exp(-np.bincount(seats, minlength=MAX_SEATS) / MEMORY_MESSAGES)
         self._link += [np.bincount(seats, weight * term, MAX_SEATS) for term in terms]
@@ -108,6 +118,8 @@ class Estimates:
         ones, cross, squares, times, products = self._link
         ones, times = ones + ROUND_TRIP_SPREAD_S**-2, times + PRIOR_ROUND_TRIP_S * ROUND_TRIP_SPREAD_S**-2
         squares, products = squares + SLOWNESS_SPREAD**-2, products + PRIOR_SLOWNESS * SLOWNESS_SPREAD**-2
-        slowness = np.clip((ones * products - cross * times) / (ones * squares - cross**2), 1, 100)
+        # Whatever else held a message up, such as a handshake on another link, the quickest shows what is possible.
+        slowest = 1 / np.maximum(BOUND_FADE * self.least_channel, 1e-6)
+        slowness = np.clip((ones * products - cross * times) / (ones * squares - cross**2), 1, slowest)
         self.crowd.channel[:] = 1 / slowness
         self.crowd.round_trip_s[:] = np.clip((times - cross * slowness) / ones, 0.0, 2.0)

@@ -88,7 +88,8 @@ class Flow(Policy):
         if not self._airing.on:
             return planned
         seats = np.flatnonzero(self.seated)
-        shares = self._airing.shares(now, seats, self.share[seats], self.estimates.crowd.channel[seats])
+        channel, least = self.estimates.crowd.channel[seats], self.least_share[seats]
+        shares = self._airing.shares(now, seats, self.share[seats], channel, least)
         return dict(zip(seats.tolist(), shares.tolist(), strict=True))
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
@@ -135,7 +136,7 @@ class Flow(Policy):
             now, held, remaining, uploads.may_order(seat, now) if slow else seat not in uploads.pending
         )
         if slow:
-            uploads.ordered(seat, bidder.wanted - held, now, bidder.plan.arrives_s, in_pieces=True)
+            uploads.ordered(seat, bidder.wanted - held, now, in_pieces=True)
         if self._airing.on and order.send_at:
             self._airing.sends_at[seat] = min(self._airing.sends_at[seat], now + bidder.plan.starts_s)
         return order

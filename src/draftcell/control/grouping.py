@@ -6,8 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from draftcell.control.cost import VerifierCost
-from draftcell.control.crowd import FLOOR, Crowd, Floats, Ints, Uplink
-from draftcell.control.options import MOST_SHARES
+from draftcell.control.crowd import FLOOR, MOST_SHARES, Crowd, Floats, Ints, Uplink
 from draftcell.control.windows import Round, bisect
 
 LONGEST_CYCLE_S = 1.2

@@ -9,9 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from draftcell.control.crowd import FLOOR, Crowd, Floats, Ints, Uplink
-
-MOST_SHARES = 12  # no phone gets more than this many equal shares, whatever it claims about itself
+from draftcell.control.crowd import FLOOR, MOST_SHARES, Crowd, Floats, Ints, Uplink
 
 
 @dataclass(frozen=True)

@@ -22,7 +22,9 @@ POLICIES: dict[str, type[Policy]] = {
 }
 
 
-def make_controller(settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> Controller:
+def make_controller(settings: ControlSettings, cell: CellSettings, cost: VerifierCost, tls: bool = False) -> Controller:
     if settings.policy not in POLICIES:
         raise UserError(f"policy: must be one of {', '.join(POLICIES)}")
-    return POLICIES[settings.policy](settings, cell, cost)
+    policy = POLICIES[settings.policy](settings, cell, cost)
+    policy.reserves.size_for(tls)
+    return policy

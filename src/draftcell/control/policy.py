@@ -9,9 +9,10 @@ from draftcell.control.base import OWN_VERIFIER, Outcome, Room
 from draftcell.control.cost import VerifierCost
 from draftcell.control.crowd import FLOOR, Floats, Ints, Uplink, fill_uplink
 from draftcell.control.estimates import Estimates
+from draftcell.control.reserves import Reserves
 from draftcell.control.uploads import Uploads
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.phone import NO_DRAFT, Draft, Order
+from draftcell.protocol.phone import NO_DRAFT, Alive, Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
 
 EQUALISE_EVERY_S = 0.25
@@ -25,7 +26,8 @@ class Policy(ABC):
         self.cost = cost
         self.uplink = Uplink.of(cell)
         self.estimates = Estimates(self.uplink)
-        self.uploads = Uploads(self.uplink, self.estimates.timed)
+        self.reserves = Reserves(self.uplink, self.estimates)
+        self.uploads = Uploads(self.uplink, self.estimates, self.reserves)
         self.seated = np.zeros(MAX_SEATS, dtype=bool)
         self.active = np.zeros(MAX_SEATS, dtype=bool)  # has a session under way
         self.waiting = np.zeros(MAX_SEATS, dtype=bool)  # active, and in no batch
@@ -33,6 +35,7 @@ class Policy(ABC):
         self.remaining = np.zeros(MAX_SEATS, dtype=np.int64)
         self.served_at = np.zeros(MAX_SEATS)
         self.share = np.full(MAX_SEATS, FLOOR)
+        self.least_share = np.full(MAX_SEATS, FLOOR)  # what each phone needs in order to be heard
         self._walked_out_after = np.full(MAX_SEATS, np.nan)  # the turn since which it has done so
         self._shares_changed = False
         self._equalised_at = -np.inf
@@ -40,7 +43,7 @@ class Policy(ABC):
     def seat(self, seat: int, phone: str, now: float) -> None:
         self.seated[seat] = True
         self.served_at[seat] = -np.inf
-        self.share[seat] = FLOOR
+        self.share[seat] = self.least_share[seat] = FLOOR
         self.estimates.reset(seat)
         self.uploads.reset(seat)
 
@@ -52,6 +55,7 @@ class Policy(ABC):
         self.active[seat] = self.waiting[seat] = True
         self.held[seat] = 0
         self.remaining[seat] = remaining
+        self.uploads.heard(seat, now)
         # The wait is the phone's word, so it cannot reach back beyond a turn that this server gave it.
         new_here = self.served_at[seat] == -np.inf
         self.served_at[seat] = max(self.served_at[seat], now - waited_s)
@@ -64,6 +68,13 @@ class Policy(ABC):
         self.held[seat] = held
         self.estimates.heard(seat, now, draft, size)
         self.uploads.heard(seat, now, len(draft.tokens))
+
+    def alive(self, seat: int, now: float, alive: Alive, size: int) -> None:
+        self.estimates.heard(seat, now, alive, size)
+        self.uploads.heard(seat, now)
+
+    def most_seats(self) -> int:
+        return self.reserves.most_seats
 
     def excused_s(self, seat: int) -> float:
         return self.uploads.excused_s(seat)
@@ -129,8 +140,8 @@ class Policy(ABC):
 
     def _set_shares(self, now: float, seats: Ints, shares: Floats, stretch: float = 1.0) -> None:
         """Hand out the whole uplink in about these proportions."""
-        least = self.uploads.review(now, self.share, len(seats))[seats]
-        shares = fill_uplink(np.maximum(fill_uplink(shares, stretch), least), stretch)
+        least = self.least_share[seats] = self.uploads.review(now, self.share, seats, self.active)
+        shares = fill_uplink(fill_uplink(shares, stretch), stretch, least)
         if (self.share[seats] != shares).any():
             self.share[seats] = shares
             self.estimates.shared(now, self.share)

@@ -156,7 +156,7 @@ class Planned(Rounds):
             return NO_DRAFT
         order = super()._order(seat, now)
         if self.uplink.padded:
-            self.uploads.ordered(seat, order.send_at, now, self._deadline - now)
+            self.uploads.ordered(seat, order.send_at, now)
         return order
 
     def _tick(self, now: float) -> None:

@@ -1,87 +1,90 @@
 """Slow uploads. All that a phone sends queues behind its draft, and a phone that is not heard loses its seat."""
 
 from dataclasses import dataclass
-from math import exp
 
 import numpy as np
 
-from draftcell.control.crowd import FLOOR, Flags, Floats, Uplink
-from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
+from draftcell.control.crowd import FLOOR, Flags, Floats, Ints, Uplink
+from draftcell.control.estimates import Estimates
+from draftcell.control.reserves import LARGEST_SHARE, Reserves
+from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_SEATS, SEAT_KEPT_S
 
-WEAKEST_CHANNEL = 0.05
-LATE_S = 0.4
-LONGEST_S = 1.5  # no draft is planned to take longer
-RESCUE_S = 3.0  # the time in which a late draft then gets through, over the weakest channel
-LARGEST_RESCUE = 0.05
-PROBES_PER_RESCUE = 4  # few probes need one
+SILENT_S = ALIVE_EVERY_S + 0.2  # a phone that has not been heard for this long is stuck in an upload, or gone
+RESCUE_DOUBLES_S = 0.5
+RESCUES = 0.5  # the part of the spare uplink that silent phones may take together
+MARGIN = 4.0  # a channel may have become this much worse than it was shown to be
 REPLANNED_S = 1.1  # by then, what a probe showed is in the plan
 PROBE_AGAIN_S = 20.0  # the phone may have no drafter
-LIGHT_BYTES = 80.0  # a long draft of bare ids
-HARMLESS_S = SEAT_KEPT_S / 2  # an upload this short leaves time to be heard
 LONGEST_EXCUSE_S = 120.0  # a phone that is really gone must give up its seat in the end
 
 
 @dataclass(slots=True)
 class Upload:
     tokens: int  # ordered, and not yet heard
-    late_at: float
-    airtime_s: float  # what it may still need, if its channel is the weakest
-    rescue_share: float
+    ordered_at: float
 
 
 class Uploads:
-    """Keeps each seat to one slow draft at a time, and gives a late one the share to finish with.
+    """Keeps each seat to one slow draft at a time, and gives a silent phone the airtime to be heard.
 
-    The first draft of a phone that has not been timed is a probe: nobody knows how long it will take.
-    No rescue is certain, since phones that join later can take all the spare uplink. So silence is also excused for as
-    long as the draft could take on the floor share.
+    The first draft of a phone that has not been timed is a probe: nobody knows how long it will take. No rescue is
+    certain, since phones that join later can take all the spare uplink. So a silent phone also keeps its seat until it
+    has had the airtime that its message could need.
     """
 
-    def __init__(self, uplink: Uplink, timed: Flags) -> None:
+    def __init__(self, uplink: Uplink, estimates: Estimates, reserves: Reserves) -> None:
         self.pending: dict[int, Upload] = {}
-        self._unheard_s: dict[int, float] = {}  # the airtime that a seat's next message may need
         self._uplink = uplink
-        self._timed = timed
-        self._token_airtime_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0]) / WEAKEST_CHANNEL
-        self._light_airtime_s = float(uplink.airtime_s(np.array([LIGHT_BYTES]))[0]) / WEAKEST_CHANNEL
+        self._estimates = estimates
+        self._reserves = reserves
+        self._token_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0])
+        self._heard_at = [0.0] * MAX_SEATS
+        self._unheard_s = [0.0] * MAX_SEATS  # the airtime of a heavy draft that may be under way, on a perfect channel
+        self._given_s = np.zeros(MAX_SEATS)  # the airtime that each has had while silent
         self._probe_at = np.full(MAX_SEATS, -np.inf)
-        self._probes_left = 0.0
-        self._reviewed_at = self._joins_s = 0.0
-        self._seated = 0
+        self._reviewed_at = 0.0
+        self._can_rescue = True
 
     def reset(self, seat: int) -> None:
         self.pending.pop(seat, None)
-        self._unheard_s.pop(seat, None)
+        self._unheard_s[seat] = self._given_s[seat] = 0.0
         self._probe_at[seat] = -np.inf
 
     def may_order(self, seat: int, now: float) -> bool:
         if seat in self.pending or now < self._probe_at[seat]:
             return False
-        return self._probes_left >= 1 or bool(self._timed[seat])
+        if self._can_rescue or self._estimates.timed[seat] or not self._uplink.padded:
+            return True
+        return bool(self._token_s < SEAT_KEPT_S * FLOOR * self._estimates.least_channel[seat])
 
     def unheard(self, now: float) -> Flags:
         """The seats whose last probe was never answered."""
         return self._probe_at > now + REPLANNED_S
 
-    def ordered(self, seat: int, tokens: int, now: float, within_s: float, in_pieces: bool = False) -> None:
+    def ordered(self, seat: int, tokens: int, now: float, in_pieces: bool = False) -> None:
         if tokens > 0:
-            airtime_s = self._token_airtime_s * (tokens if self._uplink.padded else 1)
-            late_at = now + min(within_s + LATE_S, LONGEST_S)
-            self.pending[seat] = Upload(tokens, late_at, airtime_s, min(airtime_s / RESCUE_S, LARGEST_RESCUE))
-            self._probes_left -= not self._timed[seat]
-            unheard_s = self._token_airtime_s if in_pieces else airtime_s  # each piece is a sign of life
-            self._unheard_s[seat] = max(self._unheard_s.get(seat, 0.0), unheard_s)
+            self.pending[seat] = Upload(tokens, now)
+            if self._uplink.padded:  # each piece is a sign of life
+                self._unheard_s[seat] = max(self._unheard_s[seat], self._token_s * (1 if in_pieces else tokens))
 
     def excused_s(self, seat: int) -> float:
-        """On a very narrow uplink, even a light message can outlast a seat."""
-        airtime_s = max(self._unheard_s.get(seat, 0.0), self._light_airtime_s)
-        return min(max(airtime_s / FLOOR - HARMLESS_S, 0.0), LONGEST_EXCUSE_S)
+        return LONGEST_EXCUSE_S if self._given_s[seat] < self._needed_s(seat) else 0.0
 
-    def heard(self, seat: int, now: float, tokens: int) -> None:
-        if seat in self.pending:
+    def heard(self, seat: int, now: float, tokens: int = 0) -> None:
+        """Any message came. One without tokens, long after an order, shows that no draft was sent ahead of it."""
+        self._heard_at[seat] = now
+        if (upload := self.pending.get(seat)) is None:
+            self._unheard_s[seat] = 0.0
+        elif tokens:
             self.settle(seat, now, tokens)
-        if seat not in self.pending:
-            self._unheard_s.pop(seat, None)
+            if seat not in self.pending:
+                self._unheard_s[seat] = 0.0
+        elif now > upload.ordered_at + ALIVE_EVERY_S / 2 and self._estimates.timed[seat]:
+            del self.pending[seat]
+            self._estimates.timed[seat] = False  # its pace may have changed
+        elif now > upload.ordered_at + ALIVE_EVERY_S:
+            del self.pending[seat]
+            self._probe_at[seat] = now + PROBE_AGAIN_S
 
     def settle(self, seat: int, now: float, tokens: int) -> None:
         """This many of the seat's tokens have been heard, or will never be sent."""
@@ -89,28 +92,26 @@ class Uploads:
         upload.tokens -= tokens
         if upload.tokens <= 0:
             del self.pending[seat]
-            if self._uplink.padded and not self._timed[seat]:
+            if self._uplink.padded and not self._estimates.timed[seat]:
                 self._probe_at[seat] = now + REPLANNED_S
 
-    def review(self, now: float, shares: Floats, seated: int) -> Floats:
-        """The least share that each seat needs. `shares` have been in force since the last review.
+    def review(self, now: float, shares: Floats, seats: Ints, active: Flags) -> Floats:
+        """The least share that each of the seats needs. `shares` have been in force since the last review."""
+        silent_s = (now - SILENT_S - np.array(self._heard_at)).clip(0) * active
+        had_s = shares * np.minimum(silent_s, now - self._reviewed_at)
+        self._given_s = np.where(silent_s > now - self._reviewed_at, self._given_s, 0.0) + had_s
+        self._reviewed_at = now
+        least = self._reserves.review(seats)
+        spare = max(1 - float(least.sum()), 0.0)
+        self._can_rescue = spare >= LARGEST_SHARE
+        rescues = np.zeros(MAX_SEATS)
+        for seat in np.flatnonzero(silent_s).tolist():
+            if self._given_s[seat] < self._needed_s(seat):
+                rescues[seat] = min(FLOOR * 2 ** min(2 + silent_s[seat] / RESCUE_DOUBLES_S, 10), LARGEST_SHARE)
+        return least + rescues[seats] * min(RESCUES * spare / max(float(rescues.sum()), 1e-12), 1.0)
 
-        A draft that has had all the airtime that it could need was never sent, and its phone must be timed afresh.
-        """
-        least = np.full(MAX_SEATS, FLOOR)
-        for seat, upload in [item for item in self.pending.items() if item[1].late_at < now]:
-            upload.airtime_s -= shares[seat] * (now - max(self._reviewed_at, upload.late_at))
-            least[seat] = upload.rescue_share
-            if upload.airtime_s <= 0:
-                del self.pending[seat]
-                self._probe_at[seat] = now + (REPLANNED_S if self._timed[seat] else PROBE_AGAIN_S)
-                self._timed[seat] = False
-        # Phones that are still arriving will take the spare uplink before a rescue is over.
-        elapsed_s = max(now - self._reviewed_at, 0.1)
-        self._joins_s = max((seated - self._seated) / elapsed_s, self._joins_s * exp(-elapsed_s))
-        spare = 1 - FLOOR * (seated + self._joins_s * RESCUE_S)
-        self._reviewed_at, self._seated = now, seated
-        extra = self._token_airtime_s / RESCUE_S - FLOOR
-        most = PROBES_PER_RESCUE * spare / min(extra, LARGEST_RESCUE) if extra > FLOOR else MAX_SEATS
-        self._probes_left = most - int(np.count_nonzero(~self._timed[list(self.pending)]))
-        return least
+    def _needed_s(self, seat: int) -> float:
+        """The airtime after which a phone that is still silent must be gone. It may be opening a link as well."""
+        reserves = self._reserves
+        channel = max(float(self._estimates.least_channel[seat]) / MARGIN, reserves.weakest_channel)
+        return self._unheard_s[seat] / channel + MARGIN * reserves.reconnect_s / reserves.channel(seat)

@@ -91,7 +91,10 @@ class Draft(Message, tag=3):
 
 
 class Alive(Message, tag=4):
-    pass
+    """It is timed as a draft is, so that the server knows the channel of a phone that is sending none."""
+
+    stamp: Count | None = None
+    held_ms: Count = 0
 
 
 class Leave(Message, tag=5):

@@ -6,7 +6,7 @@ from math import inf
 from draftcell.models.base import Verifier
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
-from draftcell.protocol.phone import Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode, session_id
+from draftcell.protocol.phone import Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode, session_id
 from draftcell.server.admission import Admission, Refusal, full, objection
 from draftcell.server.callers import Caller
 from draftcell.server.contests import ASK_AGAIN_S, Contests
@@ -57,6 +57,9 @@ class Reception:
         if isinstance(message, Draft):
             if seat is not None:
                 self._desk.drafted(seat, message, size, now)
+        elif isinstance(message, Alive):
+            if seat is not None and seat.running:
+                self._desk.controller.alive(seat.number, now, message, size)
         elif isinstance(message, Ask | Resume):
             self._withdraw(caller)
             self._contests.asked(caller, message.ticket, now)

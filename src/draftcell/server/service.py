@@ -8,7 +8,7 @@ from draftcell.control.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.models.base import Verifier
 from draftcell.ports import Network
-from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_SEATS
+from draftcell.protocol.limits import ALIVE_EVERY_S
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.server.borrower import Borrower
@@ -66,7 +66,7 @@ class Service:
         self.heard_at = clock.time()  # from any phone
         self._context = context
         self._premises = premises
-        controller = make_controller(fleet.control, settings, premises.cost)
+        controller = make_controller(fleet.control, settings, premises.cost, tls=fleet.tls is not None)
         shaper = fleet.url(settings.shaper) if settings.shaper else None
         self.shares = ShareTable(context, primary.epoch, premises.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
@@ -132,7 +132,7 @@ class Service:
 
     def _most_seats(self) -> int:
         others = self._premises.seats() - len(self.desk.seats)
-        return min(MAX_SEATS, self._premises.cost.seats() - others)
+        return min(self.desk.controller.most_seats(), self._premises.cost.seats() - others)
 
     def _shares_applied(self) -> None:
         self.reception.start_shared(self._context.clock.time())
