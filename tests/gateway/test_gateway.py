@@ -7,6 +7,7 @@ import pytest
 from client.stub_cell import StubCell, in_loop
 
 from draftcell.client import Client
+from draftcell.gateway.access import Access
 from draftcell.gateway.app import Gateway
 from draftcell.gateway.pool import Pool
 from draftcell.models.words import FIRST_HALVES, SECOND_HALVES, Words
@@ -21,13 +22,15 @@ def text_of(tokens):
 
 
 @asynccontextmanager
-async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None):
+async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None, origins=(), **options):
     async with StubCell(reply) as cell:
 
         def client(number):
             return Client(cell.urls, f"phone {number}", text=Words(), patience_s=patience_s)
 
-        gateway = Gateway(Pool(client, phones, queue, patience_s), Words(), "hash", 256, api_key)
+        gateway = Gateway(
+            Pool(client, phones, queue, patience_s), Words(), "hash", 256, Access(api_key, origins), **options
+        )
         async with (
             gateway.listening("127.0.0.1", 0) as port,
             openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key="right", max_retries=0) as sdk,

@@ -1,17 +1,20 @@
 """The library, `chat` and `gateway` as a user runs them, against real servers."""
 
 import asyncio
+import ssl
 from functools import partial
 
 import openai
 import pytest
-from client.real_cell import cell_in, primary, target_text
+from client.real_cell import cell_in, primary, target, target_text
 from client.stub_cell import in_loop
 
 from draftcell.client import Client, DeniedError, Request, phone_tls
 from draftcell.lab.cluster import FLEET_FILE
 from draftcell.lab.processes import running
 from draftcell.lab.rider import cell_urls
+from draftcell.net.admin_client import AdminClient
+from draftcell.net.credentials import Credentials
 
 pytestmark = pytest.mark.cluster
 PROMPT = "user: Next train?\nassistant:"
@@ -91,3 +94,53 @@ async def test_chat_prints_the_exact_reply_through_a_failover(tmp_path):
         (await primary(cluster)).kill()
         assert (beginning + await chat.stdout.read()).decode() == target_text(Request(PROMPT, 4, 150)) + "\n"
         assert await chat.wait() == 0
+
+
+async def pieces_of(sdk, seed, tokens):
+    messages = [{"role": "user", "content": "Next train?"}]
+    stream = await sdk.chat.completions.create(
+        model="hash", messages=messages, seed=seed, max_tokens=tokens, stream=True
+    )
+    async for chunk in stream:
+        yield chunk.choices[0].delta.content
+
+
+@in_loop
+async def test_sigterm_lets_a_stream_finish_and_refuses_new_ones(tmp_path):
+    async with (
+        cell_in(tmp_path) as cluster,
+        running_on(cluster, "gateway", "--port", "0", "--drafter", "none") as gateway,
+        openai.AsyncOpenAI(base_url=await url_of(gateway), api_key="unused", max_retries=0) as sdk,
+    ):
+        stream = pieces_of(sdk, 1, 100)
+        text = await anext(stream)
+        gateway.terminate()
+        for _ in range(5):
+            text += await anext(stream)
+        with pytest.raises(openai.InternalServerError, match="stopping"):
+            await anext(pieces_of(sdk, 2, 5))
+        assert text + "".join([piece async for piece in stream]) == target_text(Request(PROMPT, 1, 100))
+        assert await gateway.wait() == 0
+
+
+@in_loop
+async def test_the_gateway_moves_mid_stream_over_https_with_a_token_that_was_renewed_in_its_file(tmp_path):
+    async with cell_in(tmp_path, secure=True, cells=(0, 1)) as cluster:
+        issue, tls, tokens = Credentials(cluster.fleet.secret_file).issue, cluster.fleet.tls, tmp_path / "tokens"
+        tokens.write_text(issue("phone", "ann", -1))
+        options = "--port", "0", "--token-file", tokens, "--cert", tls.cert, "--key", tls.key, "--drafter", "none"
+        async with running_on(cluster, "gateway", *options) as gateway:
+            url, trust = await url_of(gateway), ssl.create_default_context(cafile=tls.ca)
+            http, station = openai.DefaultAsyncHttpxClient(verify=trust), url.replace("/v1", "/station")
+            async with openai.AsyncOpenAI(base_url=url, api_key="unused", max_retries=0, http_client=http) as sdk:
+                with pytest.raises(openai.InternalServerError, match="has expired"):
+                    await anext(pieces_of(sdk, 1, 100))
+                tokens.write_text(f"{issue('phone', 'bob')}\n{issue('phone', 'ann')}\n")
+                stream = pieces_of(sdk, 1, 100)
+                text = await anext(stream)
+                assert (await http.put(station, json={"cell": 9})).status_code == 400
+                assert (await http.put(station, json={"cell": 1})).json() == {"cell": 1, "cells": [0, 1]}
+                assert text + "".join([piece async for piece in stream]) == target_text(Request(PROMPT, 1, 100))
+        async with AdminClient(cluster.fleet) as admin:
+            (moved,) = await admin.sessions(cluster.fleet.servers[1], 1)
+        assert moved.tokens == target(Request(PROMPT, 1, 100))

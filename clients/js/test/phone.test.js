@@ -251,7 +251,13 @@ test("a reply that has begun waits for a renewed token", async (t) => {
   await script.run({ do: "close", url: denied.url, reason: "denied: the token has expired" }, wait(1000));
   const { url, hello } = script.dialled.at(-1);
   assert.equal(hello.credential, "new");
-  await script.run(status(url), admit(url), ack(url, 1, [11]), { check: "tokens", final: [10, 11] }, outcome("running"));
+  await script.run(
+    status(url),
+    admit(url),
+    ack(url, 1, [11]),
+    { check: "tokens", final: [10, 11] },
+    outcome("running"),
+  );
 });
 
 test("a token that cannot be fetched fails a reply that has not begun", (t) =>

@@ -1,6 +1,7 @@
 """The options that `chat` and `gateway` share: where the cell is, who is asking, and with which models."""
 
 import secrets
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -11,7 +12,9 @@ from cyclopts import Parameter, validators
 from draftcell.cli.fleet_option import LOCAL_FLEET
 from draftcell.cli.token_file import TokenFile
 from draftcell.client import Client, load_drafter, load_text, phone_tls
+from draftcell.client.phone import check_station
 from draftcell.errors import UserError
+from draftcell.gateway.stations import Stations
 from draftcell.lab.drafter import HashDrafter
 from draftcell.lab.rider import cell_urls
 from draftcell.models.base import Drafter
@@ -49,16 +52,22 @@ class Connection:
 class Phones:
     """The options, checked and filled in, as a source of clients."""
 
-    def __init__(self, options: Connection) -> None:
+    def __init__(self, options: Connection, stations: Sequence[str] = ()) -> None:
         path = options.fleet or (LOCAL_FLEET if not options.server and LOCAL_FLEET.exists() else None)
         fleet = None if path is None else load_fleet(path)
         self._options = options
         self._target = fleet.model if fleet else ModelSettings()
         self.model = options.model or self._target.name
         self.drafter = options.drafter or (STAND_IN if self.model == STAND_IN else "none")
-        self._servers = options.server or (cell_urls(fleet, options.cell) if fleet else LOCAL_SERVERS)
-        if not self._servers:
+        real = fleet is not None and self.model == fleet.model.name != STAND_IN
+        self.context_tokens = self._target.context_tokens if real else None
+        servers = (
+            {cell.id: cell_urls(fleet, cell.id) for cell in fleet.cells} if fleet else {options.cell: LOCAL_SERVERS}
+        )
+        servers |= dict(map(_station, stations)) | ({options.cell: options.server} if options.server else {})
+        if options.cell not in servers:
             raise UserError(f"{path}: cells: there is no cell {options.cell}")
+        self.stations = Stations(servers, options.cell)
         ca = options.ca or (fleet.tls.ca if fleet and fleet.tls else None)
         self._tls = phone_tls(ca) if ca else None
         self.tokens = None if options.token_file is None else TokenFile(options.token_file)
@@ -73,9 +82,9 @@ class Phones:
             credential = partial(self._issuer.issue, "phone", secrets.token_hex(4))
         try:
             return Client(
-                self._servers,
+                self.stations.servers[self.stations.cell],
                 credential,
-                cell=self._options.cell,
+                cell=self.stations.cell,
                 text=self.text,
                 drafter=self._new_drafter(number),
                 tls=self._tls,
@@ -88,3 +97,12 @@ class Phones:
         if self.drafter == STAND_IN:
             return HashDrafter(RealClock(), self._target.seed, number, STAND_IN_TOKENS_S, STAND_IN_AGREEMENT)
         return None if self.drafter == "none" else load_drafter(self.drafter)
+
+
+def _station(option: str) -> tuple[int, list[str]]:
+    cell, _, urls = option.partition("=")
+    try:
+        check_station(urls.split(","), int(cell))
+    except ValueError as error:
+        raise UserError(f"--station {option}: must be CELL=URL,URL: {error}") from None
+    return int(cell), urls.split(",")

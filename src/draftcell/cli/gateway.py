@@ -1,18 +1,26 @@
 """draftcell gateway"""
 
+import asyncio
+import contextlib
+import signal
+from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import uvloop
 from cyclopts import Parameter, validators
 
 from draftcell.cli.connection import Connection, Phones
 from draftcell.errors import UserError
+from draftcell.gateway.access import Access
 from draftcell.gateway.app import Gateway
 from draftcell.gateway.pool import Pool
 from draftcell.models.load import STAND_IN
-from draftcell.net.credentials import Credentials
+from draftcell.net.credentials import is_loopback
 from draftcell.net.process import prepare, stop_signal
+from draftcell.net.tls import server_context
 from draftcell.protocol.limits import MAX_REPLY_TOKENS, MAX_SEATS
+from draftcell.settings import Origin, TlsSettings
 
 PHONES = 256
 PHONES_WITH_REAL_DRAFTER = 2
@@ -24,9 +32,15 @@ def gateway(
     host: str = "127.0.0.1",
     port: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=65_535))] = 8000,
     api_key: Annotated[str | None, Parameter(env_var="DRAFTCELL_API_KEY")] = None,
+    allow_origin: Annotated[list[str] | None, Parameter(negative=())] = None,
+    cert: Path | None = None,
+    key: Path | None = None,
+    plaintext: Annotated[bool, Parameter(negative=())] = False,
+    station: Annotated[list[str] | None, Parameter(negative=())] = None,
     phones: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MAX_SEATS))] = None,
     queue: Annotated[int, Parameter(validator=validators.Number(gte=0))] = 256,
     max_tokens: Annotated[int, Parameter(validator=validators.Number(gte=1, lte=MAX_REPLY_TOKENS))] = 256,
+    drain_s: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=86_400))] = 60.0,
 ) -> None:
     """Serve an OpenAI-compatible endpoint that drafts on this device and hides failovers.
 
@@ -35,25 +49,39 @@ def gateway(
     Parameters
     ----------
     host
-        The address to listen on. Any but loopback needs an API key.
+        The address to listen on. Any but loopback needs an API key, and a certificate or --plaintext.
     port
         The port to listen on; 0 takes a free one.
     api_key
         The key that callers must present.
+    allow_origin
+        Let web pages of this origin call it, such as https://app.example; may be repeated.
+    cert
+        Serve HTTPS with this certificate chain.
+    key
+        Its private key, if that is in a file of its own.
+    plaintext
+        Serve plain HTTP beyond loopback, on a network that is encrypted or your own.
+    station
+        Another station that `PUT /station` may move to, as CELL=URL,URL; may be repeated. A fleet file gives them all.
     phones
         How many requests run at once. Default: one for each token, else 256, or 2 with a real drafter.
     queue
         How many more may wait for a phone.
     max_tokens
         The length limit for requests that set none.
+    drain_s
+        How long replies under way are given to finish after SIGTERM.
     """
     options = connection or Connection()
-    source = Phones(options)
-    if not api_key:
-        try:
-            Credentials(None).check_listening(host)
-        except UserError:
-            raise UserError(f"--host {host}: must be a loopback address, unless --api-key is set") from None
+    source = Phones(options, station or [])
+    access = Access(api_key or None, list(map(_origin, allow_origin or [])))
+    tls = server_context(TlsSettings(cert=str(cert), key=str(key) if key else None)) if cert else None
+    if not is_loopback(host):
+        if not api_key:
+            raise UserError(f"--host {host}: must be a loopback address, unless --api-key is set")
+        if not (tls or plaintext):
+            raise UserError(f"--host {host}: keys and prompts would travel unencrypted; give --cert, or --plaintext")
     most = len(source.tokens) if source.tokens else MAX_SEATS
     usual = PHONES if source.drafter in (STAND_IN, "none") else PHONES_WITH_REAL_DRAFTER
     count = phones or (most if source.tokens else usual)
@@ -63,9 +91,33 @@ def gateway(
 
     async def run() -> None:
         pool = Pool(source.client, count, queue, options.patience_s)
-        stop = stop_signal()
-        async with Gateway(pool, source.text, source.model, max_tokens, api_key or None).listening(host, port) as bound:
-            print(f"Serving {source.model} at http://{host}:{bound}/v1, {count} at a time", flush=True)
-            await stop.wait()
+        stop, drain = stop_signal(signal.SIGINT), stop_signal(signal.SIGTERM)
+        app = Gateway(
+            pool,
+            source.text,
+            source.model,
+            max_tokens,
+            access,
+            stations=source.stations,
+            context_tokens=source.context_tokens,
+        )
+        async with app.listening(host, port, tls) as bound:
+            url = f"http{'s' if tls else ''}://{host}:{bound}/v1"
+            print(f"Serving {source.model} at {url}, {count} at a time", flush=True)
+            waits = asyncio.create_task(stop.wait()), asyncio.create_task(_drain_when(drain, app, drain_s))
+            await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
 
     uvloop.run(run())
+
+
+async def _drain_when(asked: asyncio.Event, app: Gateway, within_s: float) -> None:
+    await asked.wait()
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(app.drain(), within_s)
+
+
+def _origin(text: str) -> str:
+    try:
+        return str(msgspec.convert(text, Origin))
+    except msgspec.ValidationError:
+        raise UserError(f"--allow-origin {text}: must be an origin like https://app.example, with no path") from None

@@ -39,6 +39,16 @@ def _is_server(url: str) -> bool:
         return False
 
 
+def check_station(servers: Sequence[str], cell: int) -> None:
+    if isinstance(servers, str) or not servers:
+        raise ValueError("servers must be a list with at least one URL")
+    for url in servers:
+        if not _is_server(url):
+            raise ValueError(f"{url}: a server must be ws://HOST:PORT or wss://HOST:PORT")
+    if not 0 <= cell <= LARGEST_COUNT:
+        raise ValueError(f"{cell}: a cell's number must be from 0 to {LARGEST_COUNT}")
+
+
 class Phone:
     def __init__(
         self,
@@ -151,13 +161,7 @@ class Phone:
             self.links.send(LEAVE)
 
     def _link_to(self, servers: Sequence[str], cell: int) -> Links:
-        if isinstance(servers, str) or not servers:
-            raise ValueError("servers must be a list with at least one URL")
-        for url in servers:
-            if not _is_server(url):
-                raise ValueError(f"{url}: a server must be ws://HOST:PORT or wss://HOST:PORT")
-        if not 0 <= cell <= LARGEST_COUNT:
-            raise ValueError(f"{cell}: a cell's number must be from 0 to {LARGEST_COUNT}")
+        check_station(servers, cell)
         credential = self._credential
         seed = check_credential(credential) if isinstance(credential, str) else credential.jitter_seed
         return Links(self._clock, self._network, servers, seed, self)

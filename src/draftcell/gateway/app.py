@@ -2,25 +2,26 @@
 
 import asyncio
 import contextlib
-import hmac
+import ssl
 import time
 from collections.abc import AsyncIterator
 from functools import partial
 from http import HTTPStatus
-from typing import Any
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from draftcell.client import ClientError, Reply
-from draftcell.client.session import check_request
+from draftcell.client import ClientError, Reply, UnavailableError
 from draftcell.errors import UserError
+from draftcell.gateway.access import Access, is_preflight
 from draftcell.gateway.answers import Answer, Json, count_usage
-from draftcell.gateway.bodies import ChatBody, CompletionBody, check_supported
-from draftcell.gateway.errors import ApiError, bad_request, from_client
+from draftcell.gateway.bodies import ChatBody, CompletionBody, Move, StreamOptions
+from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
 from draftcell.gateway.pool import Pool
+from draftcell.gateway.stations import Stations
 from draftcell.models.text import Text
+from draftcell.protocol.requests import TOO_LONG, objection
 
 MAX_BODY_BYTES = 256 << 10
 READER_PATIENCE_S = 30.0
@@ -30,29 +31,49 @@ STREAM_HEADERS = {"Content-Type": "text/event-stream", "Cache-Control": "no-cach
 
 
 class Gateway:
-    def __init__(self, pool: Pool, text: Text, model: str, max_tokens: int, api_key: str | None) -> None:
+    """Owns the HTTP server, and turns each completion request into one reply on a phone of the pool."""
+
+    def __init__(
+        self,
+        pool: Pool,
+        text: Text,
+        model: str,
+        max_tokens: int,
+        access: Access,
+        *,
+        stations: Stations | None = None,
+        context_tokens: int | None = None,
+    ) -> None:
         self._pool = pool
         self._text = text
         self._model = {"id": model, "object": "model", "created": int(time.time()), "owned_by": "draftcell"}
         self._name = model
         self._max_tokens = max_tokens
-        self._api_key = api_key
+        self._access = access
+        self._stations = stations
+        self._context_tokens = context_tokens
+        self._draining = False
+        self._under_way: set[asyncio.Future[None]] = set()
 
     @contextlib.asynccontextmanager
-    async def listening(self, host: str, port: int) -> AsyncIterator[int]:
+    async def listening(self, host: str, port: int, tls: ssl.SSLContext | None = None) -> AsyncIterator[int]:
         """Serve until the block ends. Gives the port, which matters if it was asked for as 0."""
         app = web.Application(middlewares=[self._guard], client_max_size=MAX_BODY_BYTES)
+        app.on_response_prepare.append(self._access.add_headers)
         app.router.add_post("/v1/chat/completions", partial(self._complete, ChatBody))
         app.router.add_post("/v1/completions", partial(self._complete, CompletionBody))
         app.router.add_get("/v1/models", self._models)
         app.router.add_get("/v1/models/{name:.+}", self._one_model)
         app.router.add_get("/health", self._health)
+        if self._stations is not None:
+            app.router.add_get("/station", partial(self._station, self._stations))
+            app.router.add_put("/station", partial(self._move, self._stations))
         # Cancelling a handler whose caller has gone is what gives its seat back.
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None, shutdown_timeout=SHUTDOWN_S)
         await runner.setup()
         try:
             try:
-                await web.TCPSite(runner, host, port, backlog=1024).start()
+                await web.TCPSite(runner, host, port, backlog=1024, ssl_context=tls).start()
             except OSError as error:
                 raise UserError(f"cannot listen on {host}:{port}: {error.strerror}") from error
             yield runner.addresses[0][1]
@@ -60,11 +81,17 @@ class Gateway:
             self._pool.close()
             await runner.cleanup()
 
+    async def drain(self) -> None:
+        """Refuse new completions, and return once those under way or queued have been answered."""
+        self._draining = True
+        if self._under_way:
+            await asyncio.wait(self._under_way)
+
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
-            self._check_caller(request)
-            return await handler(request)
+            self._access.check(request)
+            return web.Response(status=HTTPStatus.NO_CONTENT) if is_preflight(request) else await handler(request)
         except ApiError as error:
             return error.response()
         except ClientError as error:
@@ -72,16 +99,12 @@ class Gateway:
         except web.HTTPClientError as error:
             return ApiError(error.status, "bad_request", f"{request.path}: {error.text}").response()
 
-    def _check_caller(self, http: web.Request) -> None:
-        if self._api_key is None:
-            if "Origin" in http.headers:  # any page that the user opens can post to a loopback port
-                raise ApiError(HTTPStatus.FORBIDDEN, "forbidden", "web pages are served only with --api-key")
-        elif http.path != "/health":
-            given = http.headers.get("Authorization", "").encode(errors="replace")
-            if not hmac.compare_digest(given, f"Bearer {self._api_key}".encode()):
-                raise ApiError(HTTPStatus.UNAUTHORIZED, "invalid_api_key", "the API key is missing or wrong")
+    def _check_open(self) -> None:
+        if self._draining:
+            raise UnavailableError("the gateway is stopping")
 
     async def _health(self, http: web.Request) -> web.Response:
+        self._check_open()
         return web.Response(text="ok\n")
 
     async def _models(self, http: web.Request) -> web.Response:
@@ -92,33 +115,64 @@ class Gateway:
             raise ApiError(HTTPStatus.NOT_FOUND, "model_not_found", f"the only model here is {self._name}")
         return web.json_response(self._model)
 
-    async def _complete(self, kind: type[ChatBody | CompletionBody], http: web.Request) -> web.StreamResponse:
+    async def _station(self, stations: Stations, http: web.Request) -> web.Response:
+        return web.json_response({"cell": stations.cell, "cells": sorted(stations.servers)})
+
+    async def _move(self, stations: Stations, http: web.Request) -> web.Response:
         try:
-            fields = msgspec.json.decode(await http.read(), type=dict[str, Any])
-            check_supported(fields)
-            body = msgspec.convert(fields, kind)
+            cell = msgspec.json.decode(await http.read(), type=Move).cell
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise bad_field("cell", f'send {{"cell": NUMBER}}: {error}') from None
+        if cell not in stations.servers:
+            raise bad_field("cell", f"cell {cell} is not in the gateway's fleet file, nor named by --station")
+        if cell != stations.cell:
+            stations.cell = cell
+            self._pool.move(stations.servers[cell], cell)
+        return await self._station(stations, http)
+
+    async def _complete(self, kind: type[ChatBody | CompletionBody], http: web.Request) -> web.StreamResponse:
+        self._check_open()
+        answered = asyncio.get_running_loop().create_future()
+        self._under_way.add(answered)
+        try:
+            return await self._answer(kind, http)
+        finally:
+            self._under_way.remove(answered)
+            answered.set_result(None)
+
+    async def _answer(self, kind: type[ChatBody | CompletionBody], http: web.Request) -> web.StreamResponse:
+        try:
+            body = kind.parse(await http.read())
             request = body.request(self._text, self._max_tokens)
         except (msgspec.DecodeError, UnicodeError, RecursionError, UserError) as error:
-            raise bad_request(str(error)) from error
-        check_request(request)
+            raise bad_field(None, str(error)) from error
+        if reason := objection(request):
+            raise from_objection(reason)
+        prompt_tokens = self._text.count(request.text)
+        if (most := self._context_tokens) is not None and prompt_tokens >= most:
+            raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
         answer = Answer(self._name, chat=kind is ChatBody)
         async with self._pool.lease() as client:
             with client.ask(request, seat_within_s=SEAT_WITHIN_S) as reply:
                 # The status is held back until here, so that a refusal is one that the caller's library retries.
                 await reply.admission()
                 if body.stream:
-                    counted = body.stream_options is not None and body.stream_options.include_usage
-                    return await _stream(http, self._chunks(reply, answer, request.prompt if counted else None))
+                    return await _stream(http, _chunks(reply, answer, prompt_tokens, body.stream_options))
                 text = "".join([piece async for piece in reply.text()])
-        usage = count_usage(self._text.count(request.prompt), len(reply.tokens))
-        return web.json_response(answer.whole(text, reply.finish, usage))
+        return web.json_response(answer.whole(text, reply.finish, count_usage(prompt_tokens, len(reply.tokens))))
 
-    async def _chunks(self, reply: Reply, answer: Answer, prompt: str | None) -> AsyncIterator[Json]:
-        async for piece in reply.text():
-            yield answer.chunk(piece)
-        yield answer.chunk("", reply.finish)
-        if prompt is not None:
-            yield answer.usage_chunk(count_usage(self._text.count(prompt), len(reply.tokens)))
+
+async def _chunks(reply: Reply, answer: Answer, prompt_tokens: int, options: StreamOptions) -> AsyncIterator[Json]:
+    def counted(chunk: Json) -> Json:
+        if options.include_usage and options.continuous_usage_stats:
+            chunk["usage"] = count_usage(prompt_tokens, len(reply.tokens))
+        return chunk
+
+    async for piece in reply.text():
+        yield counted(answer.chunk(piece))
+    yield counted(answer.chunk("", reply.finish))
+    if options.include_usage:
+        yield answer.usage_chunk(count_usage(prompt_tokens, len(reply.tokens)))
 
 
 async def _stream(http: web.Request, chunks: AsyncIterator[Json]) -> web.StreamResponse:

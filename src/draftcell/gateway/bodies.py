@@ -1,64 +1,77 @@
 """The bodies of completion requests, and their translation into a phone's request."""
 
+import re
 import secrets
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, Self
 
+import msgspec
 from msgspec import Meta, Struct
 
-from draftcell.gateway.errors import bad_request
+from draftcell.gateway.errors import bad_field
+from draftcell.gateway.fields import acted_on
 from draftcell.models.text import ChatMessage, Text
 from draftcell.protocol.phone import Request
 
-# Ignoring one of these would give a reply that differs from what was asked for, so only these values pass.
-UNSUPPORTED: dict[str, tuple[object, ...]] = {
-    "n": (1,),
-    "best_of": (1,),
-    "echo": (False,),
-    "suffix": ("",),
-    "logprobs": (False,),
-    "logit_bias": ({},),
-    "frequency_penalty": (0,),
-    "presence_penalty": (0,),
-    "tools": ([],),
-    "functions": ([],),
-    "response_format": ({"type": "text"},),
-}
+
+class Strict(Struct, kw_only=True, forbid_unknown_fields=True):
+    pass
 
 
-class StreamOptions(Struct):
+class Move(Strict):
+    cell: int
+
+
+class StreamOptions(Strict):
     include_usage: bool | None = None
+    continuous_usage_stats: bool | None = None
+    include_obfuscation: Literal[False] | None = None
 
 
-class Body(Struct, kw_only=True):
+class Body(Strict, kw_only=True):
     max_tokens: int | None = None
-    temperature: float | None = None
-    top_p: float | None = None
+    temperature: float = 0.0
+    top_p: Annotated[float, Meta(gt=0, le=1)] = 1.0
     seed: int | None = None
-    stop: str | list[str] | None = None
-    stream: bool | None = None
-    stream_options: StreamOptions | None = None
+    stop: str | list[str] = []
+    stream: bool = False
+    stream_options: StreamOptions = msgspec.field(default_factory=StreamOptions)
+
+    @classmethod
+    def parse(cls, data: bytes) -> Self:
+        fields = acted_on(msgspec.json.decode(data, type=dict[str, Any]), cls.__struct_fields__)
+        if isinstance(messages := fields.get("messages"), list):
+            fields["messages"] = list(map(_without_blanks, messages))
+        try:
+            return msgspec.convert(fields, cls)
+        except msgspec.ValidationError as error:
+            named = re.search(r"`\$\.(\w+)", str(error))
+            raise bad_field(named and named[1], str(error).replace("`$.", "`")) from None
 
     def _request(self, prompt: str, max_tokens: int) -> Request:
-        if self.temperature and self.top_p not in (None, 1):
-            raise bad_request("top_p is not supported; use temperature alone")
+        if self.temperature and self.top_p != 1:
+            raise bad_field("top_p", "top_p is not supported; use temperature alone")
         seed = secrets.randbits(63) if self.seed is None else self.seed % 2**64
-        stop = [self.stop] if isinstance(self.stop, str) else self.stop or []
+        stop = [self.stop] if isinstance(self.stop, str) else self.stop
         max_tokens = max_tokens if self.max_tokens is None else self.max_tokens
-        return Request(prompt, seed, max_tokens, self.temperature or 0.0, tuple(filter(None, stop)))
+        return Request(prompt, seed, max_tokens, self.temperature, tuple(filter(None, stop)))
 
 
-class Part(Struct):
+class Part(Strict):
     type: Literal["text"]
     text: str
 
 
-class Message(Struct):
+class Message(Strict):
     role: Literal["system", "developer", "user", "assistant"]
-    content: str | list[Part]
+    content: str | list[Part] | None = None
+
+    def __post_init__(self) -> None:
+        if self.content is None and self.role != "assistant":
+            raise ValueError(f"a message with the role {self.role} needs content")
 
     def plain(self) -> ChatMessage:
-        content = self.content if isinstance(self.content, str) else "\n".join(part.text for part in self.content)
-        return ChatMessage("system" if self.role == "developer" else self.role, content)
+        content = "\n".join(part.text for part in self.content) if isinstance(self.content, list) else self.content
+        return ChatMessage("system" if self.role == "developer" else self.role, content or "")
 
 
 class ChatBody(Body, kw_only=True):
@@ -78,7 +91,8 @@ class CompletionBody(Body, kw_only=True):
         return self._request(self.prompt if isinstance(self.prompt, str) else self.prompt[0], max_tokens)
 
 
-def check_supported(fields: dict[str, Any]) -> None:
-    for name, harmless in UNSUPPORTED.items():
-        if fields.get(name) is not None and fields[name] not in harmless:
-            raise bad_request(f"{name} is not supported; leave it out")
+def _without_blanks(message: object) -> object:
+    """Apps send an answer's message back as it came, with all the fields that their library left empty."""
+    if not isinstance(message, dict):
+        return message
+    return {name: value for name, value in message.items() if value not in (None, []) or name == "content"}

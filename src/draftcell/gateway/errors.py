@@ -1,30 +1,42 @@
 """Failures as the OpenAI API reports them."""
 
 import math
+import re
 from http import HTTPStatus
 
 from aiohttp import web
 
 from draftcell.client import ClientError, RefusedError, RequestError, UnavailableError
+from draftcell.protocol.requests import TOO_LONG
 
 RETRY_UNAVAILABLE_S = 2.0
 
 
 class ApiError(Exception):
-    def __init__(self, status: int, code: str, message: str, retry_s: float | None = None) -> None:
+    def __init__(
+        self, status: int, code: str, message: str, retry_s: float | None = None, param: str | None = None
+    ) -> None:
         super().__init__(message)
         self.status = status
         self.retry_s = retry_s
         kind = "rate_limit_error" if status == 429 else "invalid_request_error" if status < 500 else "server_error"
-        self.body = {"error": {"message": message, "type": kind, "param": None, "code": code}}
+        self.body = {"error": {"message": message, "type": kind, "param": param, "code": code}}
 
     def response(self) -> web.Response:
         headers = {} if self.retry_s is None else {"Retry-After": str(max(1, math.ceil(self.retry_s)))}
         return web.json_response(self.body, status=self.status, headers=headers)
 
 
-def bad_request(message: str) -> ApiError:
-    return ApiError(HTTPStatus.BAD_REQUEST, "bad_request", message)
+def bad_field(name: str | None, message: str) -> ApiError:
+    return ApiError(HTTPStatus.BAD_REQUEST, "bad_request", message, param=name)
+
+
+def from_objection(reason: str) -> ApiError:
+    """A reason that the limits or the cell's model gave for never taking a request."""
+    if reason.startswith(TOO_LONG):
+        return ApiError(HTTPStatus.BAD_REQUEST, "context_length_exceeded", reason)
+    field = re.match(r"(\w+) (must|may|is)\b", reason)
+    return bad_field(field and field[1], reason)
 
 
 def from_client(error: ClientError) -> ApiError:
@@ -33,5 +45,5 @@ def from_client(error: ClientError) -> ApiError:
     if isinstance(error, UnavailableError):
         return ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "cell_unavailable", str(error), RETRY_UNAVAILABLE_S)
     if isinstance(error, RequestError) and error.code == "bad_request":
-        return bad_request(str(error))
+        return from_objection(str(error))
     return ApiError(HTTPStatus.BAD_GATEWAY, "cell_error", str(error))

@@ -1,7 +1,7 @@
 """The gateway's phones. A credential holds one seat, so each request under way has a phone to itself."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from http import HTTPStatus
 
@@ -45,6 +45,11 @@ class Pool:
                 self._idle.append(client)
         finally:
             self._free.release()
+
+    def move(self, servers: Sequence[str], cell: int) -> None:
+        """Replies under way continue in that cell."""
+        for client in self._clients:
+            client.move(servers, cell)
 
     def close(self) -> None:
         """Replies under way end with an error, and so do the requests that were waiting."""

@@ -75,14 +75,16 @@ class Credentials:
 
     def check_listening(self, host: str) -> None:
         """Only loopback may be served without credentials."""
-        if self._secret is not None:
-            return
-        try:
-            addresses = [str(info[4][0]) for info in socket.getaddrinfo(host, None)]
-        except OSError as error:
-            raise UserError(f"cannot listen on {host}: {error}") from error
-        if not all(ipaddress.ip_address(address).is_loopback for address in addresses):
+        if self._secret is None and not is_loopback(host):
             raise UserError(f"listening on {host} needs credentials: set secret_file in the fleet file")
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        addresses = [str(info[4][0]) for info in socket.getaddrinfo(host, None)]
+    except (OSError, UnicodeError) as error:
+        raise UserError(f"cannot listen on {host}: {error}") from error
+    return all(ipaddress.ip_address(address).is_loopback for address in addresses)
 
 
 def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any]:

@@ -20,9 +20,9 @@ def prepare() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
 
 
-def stop_signal() -> asyncio.Event:
-    """An event that Ctrl-C or SIGTERM sets."""
+def stop_signal(*numbers: signal.Signals) -> asyncio.Event:
+    """An event that these signals set: Ctrl-C and SIGTERM, unless others are named."""
     stop = asyncio.Event()
-    for number in (signal.SIGINT, signal.SIGTERM):
+    for number in numbers or (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     return stop

@@ -1,0 +1,56 @@
+"""The fields that the gateway does not act on. Each passes only with a value that asks for nothing."""
+
+from collections.abc import Collection
+from typing import Any
+
+from draftcell.gateway.errors import bad_field
+
+# These say who is asking, or how to cache. A cell has one model, which every answer names.
+LABELS = {"model", "user", "metadata", "safety_identifier", "prompt_cache_key", "request_id", "service_tier"}
+
+# The defaults of OpenAI's and vLLM's other fields, which some libraries always send.
+DEFAULTS: dict[str, tuple[object, ...]] = {
+    "n": (1,),
+    "best_of": (1,),
+    "echo": (False,),
+    "suffix": ("",),
+    "store": (False,),
+    "modalities": (["text"],),
+    "logprobs": (False,),
+    "top_logprobs": (0,),
+    "logit_bias": ({},),
+    "frequency_penalty": (0,),
+    "presence_penalty": (0,),
+    "repetition_penalty": (1,),
+    "length_penalty": (1,),
+    "min_p": (0,),
+    "top_k": (0, -1),
+    "min_tokens": (0,),
+    "ignore_eos": (False,),
+    "use_beam_search": (False,),
+    "stop_token_ids": ([],),
+    "bad_words": ([],),
+    "include_stop_str_in_output": (False,),
+    "skip_special_tokens": (True,),
+    "add_generation_prompt": (True,),
+    "continue_final_message": (False,),
+    "chat_template_kwargs": ({},),
+    "priority": (0,),
+    "tools": ([],),
+    "tool_choice": ("none", "auto"),
+    "parallel_tool_calls": (True, False),
+    "functions": ([],),
+    "function_call": ("none", "auto"),
+    "response_format": ({"type": "text"},),
+}
+
+
+def acted_on(fields: dict[str, Any], obeyed: Collection[str]) -> dict[str, Any]:
+    """The obeyed fields. Any other that might ask for another reply, as an unknown one might, is refused by name."""
+    for name, value in fields.items():
+        if value is None or name in obeyed or name in LABELS:
+            continue
+        # To Python 0 is False, but `logprobs=0` asks for the chosen tokens' probabilities.
+        if not any(value == usual and (value is False) == (usual is False) for usual in DEFAULTS.get(name, ())):
+            raise bad_field(name, f"{name} is not supported; leave it out")
+    return {name: value for name, value in fields.items() if name in obeyed and value is not None}
