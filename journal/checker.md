@@ -25,3 +25,18 @@ the cell three times in each retention time, and recorded a session that had van
 would have hidden the loss of any finished session in the first ten minutes of a soak. I saw it on reading that the simulator had
 found a recovery which expired every session, and asking whether the soak would have. Each read is now an event, a vanished
 session is marked `gone`, and a session must be in every read that falls before it could have expired.
+
+## Checking a cache whose drops leave no event
+
+A server may drop any text at no cost, and the history shows only prefills, checks and the total that it says it holds.
+
+- **An upper bound for each text** (all that this process ever produced or prefilled) catches a check on a cold verifier. It
+  misses a server that keeps more than `cache_tokens` and reports less, since nothing ties the total to the texts.
+- **An event for each drop** would close that, but would take the server's word for it, and add an event for every reply.
+- **Chosen: trace each check backwards.** A check needs the whole text. Whatever its recent prefills do not explain must have stayed
+  in the cache since that server's last check of it. Summed over all texts, this is a lower bound on the cache after every batch,
+  and it must not pass the reported total. The planted case that understates the cache by one token is caught.
+
+The history does not name primaries either. "Only the primary checks" is judged by counting: each change of the server that checks a
+cell needs an epoch of its own. A deposed server is let off for 5 s, and for as long as a fault could have kept the news from it. So a
+standby that checked only during such a time would pass.

@@ -1,7 +1,7 @@
 """The two roles that a model can fill."""
 
 from collections.abc import Callable, Iterable, Sequence
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
 
@@ -105,3 +105,24 @@ class Drafter(Protocol):
 
     def run_to(self, position: int) -> None:
         """Draft until the chain reaches `position`, passing each token to `emit`. A lower position stops the work."""
+
+
+Guesses = Sequence[tuple[int, float]]  # different tokens, the likeliest first, each with a confidence from 0 to 1
+
+
+@runtime_checkable
+class RankedDrafter(Protocol):
+    """Gives a few guesses at the next token of a text, one step at a time, in the background."""
+
+    tokenizer: int
+
+    def guess(
+        self, request: Request, tokens: Sequence[int], path: Sequence[int], done: Callable[[Guesses], object]
+    ) -> None:
+        """Start a step after `tokens`, the reply so far, and `path`, a run of earlier guesses. `done` comes later.
+
+        Any step under way is abandoned. Until the request changes, `tokens` only grows, perhaps during the step.
+        """
+
+    def abandon(self) -> None:
+        """The step under way, if any, must not call `done`."""
