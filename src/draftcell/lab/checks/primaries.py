@@ -56,9 +56,9 @@ class Primaries:
 
     def finish(self, t: float) -> None:
         for cell, terms in self._terms.items():
-            epochs = self._epochs[cell]
-            if terms > (most := max(max(epochs, default=0), len(epochs), 1)):
-                what = f"{terms} servers in turn checked cell {cell}, which had {most} epochs and no lending"
+            epochs = len(self._epochs[cell])
+            if terms > max(epochs, 1) + len(self._waits.outages):  # a fault may end an epoch before the shaper sees it
+                what = f"{terms} servers in turn checked cell {cell}, which had {epochs} epochs and no lending"
                 self._verdicts.broken("bench", t, what)
 
     def _note_checker(self, cell: int, batch: Batch) -> None:
