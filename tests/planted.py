@@ -44,7 +44,7 @@ BUGS = {
         (Primary.receive, "known is not None and known.epoch >= self.epoch", "False"),
         (Replica._from_primary, "message.epoch > self.role.epoch", "False"),
     ],
-    "a takeover that keeps the epoch": [(claims._take_over, "record.epoch + 1", "record.epoch")],
+    "a takeover that keeps the epoch": [(claims._claim, "Record(epoch,", "Record(record.epoch,")],
     "a takeover by a standby that was unlisted": [
         (Election._read, "context.me.name not in names and", "known is None and context.me.name not in names and"),
         (claims.decide, '        return ""\n', f"        return _take_over(poll, {AS_IF_LISTED})\n"),

@@ -42,7 +42,8 @@ def verdict(me, answers, stored=RECORD, waited_s=0.0, **keys):
 )
 def test_a_claim(me, answers, keys, names, quorum):
     record = verdict(me, answers, **keys).record
-    assert (record.epoch, record.primary, "".join(record.names), record.quorum) == (6, me, names, quorum)
+    assert (record.primary, "".join(record.names), record.quorum) == (me, names, quorum)
+    assert record.epoch == {"b": 6, "c": 7, "a": 9}[me.name]
 
 
 @pytest.mark.parametrize(
@@ -79,4 +80,4 @@ def test_the_home_founds_a_cell_that_nobody_remembers():
 
 
 def test_the_new_epoch_exceeds_any_that_a_witness_has_seen():
-    assert verdict(B, {B: LOST, C: says(known=replace(RECORD, epoch=8))}).record.epoch == 9
+    assert verdict(B, {B: LOST, C: says(known=replace(RECORD, epoch=8))}).record.epoch == 10

@@ -27,7 +27,7 @@ def mustered(**states):
     for name, state in states.items():
         follower = crew.followers[name] = Follower(name, NOW)
         vars(follower).update({"member": Member(name, 1), "stage": Stage.IN_STEP, "in_step_at": 0.0} | state)
-    crew.muster(NOW, [B, C])
+    crew.muster(NOW, ["b", "c"])
     return crew
 
 

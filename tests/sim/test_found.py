@@ -1,5 +1,6 @@
 """The bugs that the simulator found, each as a script. A seed's run shifts with every change to the code."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, flowing, running, stored
@@ -86,6 +87,7 @@ def test_a_deposed_primary_cannot_write_a_damaged_record_again(damage):
     sim.run_for(6)
     assert set(sim.record(0).names) == {"s1", "s2", "s3"}
     assert old.status(0).role == "primary"
+    epoch = sim.record(0).epoch
     sim.faults.cut_from_records(sim.primary())
     sim.faults.lose_record(0)
     if damage == "roll back":
@@ -93,7 +95,7 @@ def test_a_deposed_primary_cannot_write_a_damaged_record_again(damage):
     reconnect()
     sim.run_for(4)
     assert not old.status(0).serving
-    assert sim.record(0).epoch == 2
+    assert sim.record(0).epoch == epoch
 
 
 def test_a_deposed_primary_saves_what_it_had_yet_to_write():
@@ -137,5 +139,51 @@ def test_a_phone_that_missed_its_last_ack_keeps_its_share_through_two_epochs():
     for for_s in (4, 1):
         sim.faults.inject("kill")
         sim.run_for(for_s)
-    assert sim.record(0).epoch == 3
+    assert len({msgspec.json.decode(value)["epoch"] for value in sim.store.versions[0]}) == 3
     assert "probe" in sim.stations[0].table.shares
+
+
+def test_a_swap_that_only_the_primary_knows_of_is_rolled_back():
+    """Seed 25110. The late standby's confirmations let acks out just as the swap is answered."""
+    sim = running(servers=4)
+    first, primary, late = sim.store.values[0], sim.primary(), sim.machines["s2"]
+    wake = sim.faults.pause(late)
+    sim.run_until(lambda: "s2" not in sim.record(0).names, 1, "the swap to land", step_s=0.0001)
+    sim.faults.mute(primary)
+    sim.run_for(0.1)
+    sim.faults.kill(primary)
+    sim.store.values[0], sim.store.tampered = first, True
+    sim.faults.cut([("s0", "s2")])
+    for end in list(late.host.ends):
+        end.broken()
+        end.far.broken()
+    sim.faults.full_disk(late)
+    wake()
+    sim.run_until(lambda: sim.record(0).epoch > 1, 3, "a takeover")
+    sim.conclude(waits_from_s=sim.now_s + 3)
+
+
+def test_many_jumps_of_the_clock_expire_nothing_early():
+    """Seed 20700."""
+    sim = running(1, retention_s=15)
+    probe = Probe(sim)
+    probe.ask(replace(LONG, max_tokens=3))
+    probe.finish()
+    probe.send(wire.Leave())
+    for _ in range(28):
+        sim.faults.inject("clock_jump")
+        sim.run_for(0.5)
+    assert stored(sim, replace(LONG, max_tokens=3)) == probe.tokens()
+
+
+def test_a_drain_that_was_given_up_kills_nobody_later():
+    """Seed 20358: the first of two drains of one server gave up, and the second went on to kill it."""
+    sim = running(servers=2, standbys=1)
+    primary = sim.primary()
+    sim.faults.drain(primary)()
+    sim.run_for(3)
+    sim.faults.drain(primary)()
+    process = primary.process
+    sim.run_for(30)
+    assert process.alive
+    assert not primary.node.premises.draining

@@ -23,6 +23,7 @@ class Record(Struct, frozen=True, gc=False):
     primary: Member
     standbys: tuple[Member, ...]
     quorum: int = 0  # during a recovery: the whole copies that the primary must merge, short of all
+    unmerged: tuple[str, ...] = ()  # servers whose disks may hold more than those of the listed processes
 
     @property
     def members(self) -> tuple[Member, ...]:
@@ -167,6 +168,7 @@ class Witness(Message):
     lost: bool  # it neither leads the cell nor hears a primary
     whole: bool  # its copy once completed a catch-up
     condition: Condition
+    holds: bool = True  # its copy has sessions
 
 
 class Fetch(Message):
@@ -176,6 +178,7 @@ class Fetch(Message):
     for_cell: int
     phone: str
     visit: int = 0  # repeated in each answer, so that a late one cannot settle a later visit
+    position: int = 0  # that the rider has reached
 
 
 class Fetched(Message):

@@ -108,7 +108,7 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
         reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
     listed = tuple(member for member in record.members if member != poll.me)
     alive = listed if poll.handover else tuple(member for member in listed if member in others)
-    return Claim(Record(record.epoch + 1, record.version + 1, poll.me, alive or listed), reason)
+    return _claim(poll, record, alive or listed, 0, record.unmerged, reason)
 
 
 def _recover(poll: Poll, record: Record) -> Claim | str:
@@ -130,4 +130,14 @@ def _recovery(poll: Poll, record: Record, quorum: int, reason: str) -> Claim:
     disks = tuple(Member(name, NO_PROCESS) for name in record.names if name != poll.me.name)
     if poll.me.name not in record.names:
         quorum += 1
-    return Claim(Record(record.epoch + 1, record.version + 1, poll.me, disks, quorum), reason)
+    unmerged = tuple(sorted({*record.unmerged, *record.names} - {poll.me.name}))
+    return _claim(poll, record, disks, quorum, unmerged, reason)
+
+
+def _claim(
+    poll: Poll, record: Record, standbys: tuple[Member, ...], quorum: int, unmerged: tuple[str, ...], reason: str
+) -> Claim:
+    """Epochs are dealt round the candidates, so two servers never share one, even if the store forgets a claim."""
+    names = list(dict.fromkeys([*poll.candidates, poll.me.name]))
+    epoch = record.epoch + 1 + (names.index(poll.me.name) - record.epoch) % len(names)
+    return Claim(Record(epoch, record.version + 1, poll.me, standbys, quorum, unmerged), reason)

@@ -30,14 +30,12 @@ class Crew:
         """The server has confirmed a write of this epoch that was sent after that time."""
         return name in self.followers and self.followers[name].fresh_at > since
 
-    def muster(self, now: float, bound: list[Member]) -> None:
-        """Follow the first candidates that answer, keep calling those before them, and keep all who are listed."""
+    def muster(self, now: float, needed: list[str]) -> None:
+        """Follow the first candidates that answer, keep calling those before them, and keep all who are needed."""
         context = self._context
         answering: list[Follower] = []
         leaving: list[str] = []
-        followers = {
-            name: self.followers.get(name) or Follower(name, now) for name in (member.name for member in bound)
-        }
+        followers = {name: self.followers.get(name) or Follower(name, now) for name in needed}
         for name in context.candidates:
             if name != context.me.name and len(answering) < context.standbys + RESERVES:
                 follower = followers.setdefault(name, self.followers.get(name) or Follower(name, now))
@@ -53,10 +51,9 @@ class Crew:
         self.preferred = keeping_up[: context.standbys] or leaving[:1]
         self.followers = followers
 
-    def wanted(self, follower: Follower, bound: list[Member]) -> bool:
+    def wanted(self, follower: Follower, needed: list[str]) -> bool:
         """A draining server gets no writes, unless the cell still depends on it."""
-        depended_on = follower.name in self.preferred or any(member.name == follower.name for member in bound)
-        return depended_on or not _draining(follower)
+        return follower.name in self.preferred or follower.name in needed or not _draining(follower)
 
     def choose(
         self, now: float, bound: list[Member], released: int, blocked: tuple[int, float] | None

@@ -34,7 +34,7 @@ class Listing:
         self._retry_at = 0.0
         self._audit_at = context.clock.time() + AUDIT_EVERY_S
 
-    def steer(self, now: float, standbys: tuple[Member, ...] | None) -> None:
+    def steer(self, now: float, standbys: tuple[Member, ...] | None, unmerged: tuple[str, ...]) -> None:
         """Work towards listing `standbys`. None means that no standby is confirming, so nothing may change."""
         if self._busy or now < self._retry_at:
             return
@@ -42,8 +42,9 @@ class Listing:
             self._busy = True
             self._audit_at = now + AUDIT_EVERY_S
             self._context.read_record(self._read, self._failed)
-        elif standbys and not self._settled(standbys):
-            self._swap(replace(self.record, version=self.record.version + 1, standbys=standbys, quorum=0))
+        elif standbys and not (self._settled(standbys) and unmerged == self.record.unmerged):
+            version = self.record.version + 1
+            self._swap(replace(self.record, version=version, standbys=standbys, quorum=0, unmerged=unmerged))
 
     def _settled(self, standbys: tuple[Member, ...]) -> bool:
         listed = set(self.record.standbys)

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple, Protocol
 
 from draftcell.protocol import peer
@@ -10,6 +11,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.crew import Crew
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.listing import Listing
+from draftcell.replication.survey import Survey
 
 HEARTBEAT_S = 0.1
 FRESH_S = 1.5  # a confirmation this old no longer shows that the cell is ours
@@ -18,6 +20,7 @@ GIVE_UP_S = 2.0  # on a silent standby's catch-up
 REST_S = 0.5  # before an evicted standby is called again
 STRAGGLER_S = 0.3  # that a recovery waits for further disks once it has enough
 MOST_HELD_HEARTBEATS = 100
+LONGEST_TICK_S = 0.5  # a longer one is a pause or a jump of the clock, and counts for nothing
 EXPIRY_STEPS = 15  # in one retention time
 
 
@@ -44,15 +47,16 @@ class Primary:
         self.epoch = record.epoch
         self.listing = Listing(context, record, self._relisted, self._depose)
         self.crew = Crew(context)
+        self.survey = Survey(context, record)
         self.fresh_at = -float("inf")  # when the newest released write was sent
         self._context = context
         self._owner = owner
         self._copy = copy = context.copy
         self._over = False
-        self._began_at = self._heard_at = now
+        self._began_at = self._heard_at = self._ticked_at = now
         self._next_second_at = now + 1
         self._wrote_at = -float("inf")
-        self._seq = self._released = self._syncs = self._second_seq = 0
+        self._seq = self._released = self._syncs = self._second_seq = self._relisted_seq = 0
         self._held: deque[Held] = deque()
         self._listed = record.standbys
         self._trusted = not record.quorum  # this copy holds all that any phone was shown
@@ -93,9 +97,16 @@ class Primary:
             self._held.append(Held(self._seq, now, written, release))
 
     def tick(self, now: float) -> None:
-        self.crew.muster(now, self.listing.bound)
+        elapsed_s, self._ticked_at = now - self._ticked_at, now
+        if elapsed_s > LONGEST_TICK_S:
+            self._next_second_at = now + 1
+            for follower in self.crew.followers.values():
+                follower.heard_at = min(follower.heard_at + elapsed_s, now)
+        self.survey.tick(now)
+        needed = self._needed()
+        self.crew.muster(now, needed)
         for follower in self.crew.followers.values():
-            gone = now - follower.heard_at > GIVE_UP_S or not self.crew.wanted(follower, self.listing.bound)
+            gone = now - follower.heard_at > GIVE_UP_S or not self.crew.wanted(follower, needed)
             if gone and follower.stage != Stage.CALLING:
                 self._restart(follower, now)
             if follower.stage == Stage.CALLING and now >= follower.call_at:
@@ -140,6 +151,9 @@ class Primary:
             else:
                 self._filled(follower, message.pieces, now)
 
+    def _needed(self) -> list[str]:
+        return [*(member.name for member in self.listing.bound), *sorted(self.survey.to_merge)]
+
     def _deaf(self, now: float) -> bool:
         return now - self._heard_at > DEAF_S and not self.serving(now + FRESH_S / 3)
 
@@ -160,7 +174,7 @@ class Primary:
             follower.member, follower.confirmed = sender, 0
         follower.condition, follower.lost_at = join.condition, None
         self._heard_at = follower.heard_at = now
-        if self.crew.wanted(follower, self.listing.bound):
+        if self.crew.wanted(follower, self._needed()):
             compare = follower.compare(self._context.cell, self.epoch, self._seq, self._copy.table)
             self._context.send(follower.name, compare)
 
@@ -191,6 +205,7 @@ class Primary:
             follower.stage = Stage.FILLED
             self._merged[follower.name] = holdings.whole
             self._expire(holdings.mark)
+            self.write([], partial(self.survey.merged, follower.name))
             self._promote(now)
 
     def _promote(self, now: float) -> None:
@@ -229,6 +244,8 @@ class Primary:
         for member in (*self.listing.bound, *self.crew.joining):
             follower = self.crew.of(member)
             confirmed = min(confirmed, follower.confirmed if follower else 0)
+        if confirmed < self._relisted_seq:
+            return
         held = self._held
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
             self._released, self.fresh_at, _, release = held.popleft()
@@ -240,7 +257,7 @@ class Primary:
         standbys = self.crew.choose(now, self.listing.bound, self._released, blocked)
         self._release()
         may_swap = self._copy.synced >= self._merged_write and not self._unaccounted()
-        self.listing.steer(now, standbys if may_swap else None)
+        self.listing.steer(now, standbys if may_swap else None, self.survey.unmerged)
 
     def _unaccounted(self) -> bool:
         """A lost or rolled-back record may have named a successor, which only the listed servers can rule out."""
@@ -252,13 +269,17 @@ class Primary:
             return
         now = self._context.clock.time()
         before, self._listed = self._listed, self.listing.record.standbys
-        self.write([])  # those who are dropped hear of it too, in case the store is later rolled back to list them
+        # The store may later be rolled back to list those who are dropped. So they are told, and nothing is shown
+        # without them until the others have synced the new record.
+        self.write([])
+        self._relisted_seq = self._seq
         for member in before:
             if member not in self._listed and (follower := self.crew.of(member)) is not None:
                 self._restart(follower, now + REST_S)
         gone = [m.name for m in before if m.name not in self.listing.record.names]
         dropped = f"; {', '.join(gone)} fell silent, left or gave way" if gone else ""
-        self._context.log(f"the standbys in step are {', '.join(m.name for m in self._listed)}{dropped}")
+        if before != self._listed:
+            self._context.log(f"the standbys in step are {', '.join(m.name for m in self._listed)}{dropped}")
         self._release()
 
     def _keep_time(self, now: float) -> None:

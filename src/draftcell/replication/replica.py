@@ -88,6 +88,8 @@ class Replica:
             self._from_primary(sender, message)
         elif isinstance(message, peer.Canvass):
             self.context.send(sender.name, self._testify(message.poll))
+        elif isinstance(message, Witness) and isinstance(role, Primary):
+            role.survey.witnessed(sender.name, message)
         elif isinstance(message, Witness) and self.election is not None:
             self.election.witnessed(sender, message)
 
@@ -122,7 +124,8 @@ class Replica:
     def _testify(self, poll: int) -> Witness:
         context = self.context
         lost = isinstance(self.role, Standby) and self.role.lost
-        return Witness(context.cell, poll, context.copy.record, lost, context.copy.whole, context.condition())
+        copy = context.copy
+        return Witness(context.cell, poll, copy.record, lost, copy.whole, context.condition(), bool(len(copy.table)))
 
     def _won(self, claim: Claim) -> None:
         known = self.context.copy.record

@@ -104,7 +104,7 @@ class Cell:
         if isinstance(message, peer.Fetch):
             self._answer(sender, message, final=False)
             if service is not None and self.serving:
-                service.desk.outbox.afterwards.append(partial(self._answer, sender, message, final=True))
+                self._answer_finally(service, sender, message)
         elif service is not None and isinstance(message, peer.Offer):
             service.borrower.offered(sender.name, message, now)
         elif service is not None and isinstance(message, peer.Lent):
@@ -113,6 +113,19 @@ class Cell:
             service.reception.fetched(message, now)
         else:
             self.replica.receive(sender, message)
+
+    def _answer_finally(self, service: Service, sender: Member, fetch: peer.Fetch) -> None:
+        """A copy that ends before the rider's position is the last word only if no other server may have more."""
+
+        def settled(suspects: list[str]) -> None:
+            if not suspects:
+                service.desk.outbox.afterwards.append(partial(self._answer, sender, fetch, final=True))
+
+        session = self.context.copy.table.get(fetch.session)
+        if session is not None and fetch.position <= len(session.tokens):
+            settled([])
+        else:
+            service.primary.survey.settle(settled)
 
     def _answer(self, sender: Member, fetch: peer.Fetch, final: bool) -> None:
         self.context.send(sender.name, visits.answer(fetch, self.context.copy.table, final))

@@ -1,13 +1,14 @@
 """A primary's answers to asks and resumes, and the life of the seats that they take."""
 
 from collections.abc import Callable
+from functools import partial
 from math import inf
 
 from draftcell.models.base import Verifier
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode, session_id
-from draftcell.server.admission import Admission, Refusal, full, objection
+from draftcell.server.admission import RETRY_RESUME_S, Admission, Refusal, full, objection
 from draftcell.server.callers import Caller
 from draftcell.server.contests import ASK_AGAIN_S, Contests
 from draftcell.server.desk import Desk
@@ -205,6 +206,19 @@ class Reception:
                 self._refuse(caller, resume.ticket, refusal, now)
             else:
                 self._seat(caller, resume, session, now)
+        else:
+            self._desk.primary.survey.settle(partial(self._missing, caller, resume, now))
+
+    def _missing(self, caller: Caller, resume: Resume, asked_at: float, suspects: list[str]) -> None:
+        """A reply ends in an error only if no server may still have its tokens."""
+        session = self._table.sessions.get(resume.session)
+        if session is not None and session.head.phone != caller.phone:
+            session = None
+        if suspects:
+            reason = f"the session may be saved on {' or '.join(suspects)}, whose copy has not been merged yet"
+            self._refuse(caller, resume.ticket, (RETRY_RESUME_S, reason), asked_at)
+        elif session is not None and resume.position <= len(session.tokens):
+            self._refuse(caller, resume.ticket, (0, "the session has just been merged"), asked_at)
         elif session is None:
             error = Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired")
             self._desk.outbox.post(caller, error)

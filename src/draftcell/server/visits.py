@@ -56,7 +56,7 @@ class Visits:
         visit = Visit(next(self._numbers), caller, resume, now + ANSWER_WITHIN_S)
         self._visits[visit.number] = self._by_caller[caller] = visit
         for name in holders:
-            self._send(name, Fetch(origin, resume.session, self._cell, caller.phone, visit.number))
+            self._send(name, Fetch(origin, resume.session, self._cell, caller.phone, visit.number, resume.position))
         return True
 
     def cancel(self, caller: Caller) -> None:

@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack
 from itertools import accumulate, pairwise
+from math import inf
 from typing import get_args
 from unittest.mock import patch
 
@@ -20,7 +21,7 @@ from msgspec.structs import replace
 from draftcell.lab.checker import BASELINES
 from draftcell.lab.checks.waits import RESUME_WITHIN_S
 from draftcell.lab.scenario import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec, draw_phones
-from draftcell.lab.sim.faults import Repair
+from draftcell.lab.sim.faults import LATE_DISK_S, Repair
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.world import ViolationError
@@ -29,11 +30,13 @@ from draftcell.settings import ControlSettings, PolicyName
 
 # Each of these loses state. The design rides out one at a time, so the next waits until every cell is whole again.
 FORGETFUL = ("wipe", "corrupt", "rollback", "lose_record", "rollback_record")
+# These can put a short copy in charge. Phones must then wait for the good one, and no more state is lost in that run.
+MISLEADING = ("restore_records", "one_good_disk")
 CRASHES = ("kill", "power_loss", "power_cut", "blackout", "etcd_leader", "drain")
 SILENCES = ("pause", "partition", "split", "mute", "deafen", "cut_one_way", "break_links")
 AILMENTS = ("full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper")
 OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records")
-KINDS = (*FORGETFUL, *CRASHES, *SILENCES, *AILMENTS, *OF_RECORDS, "move", "edit_fleet")
+KINDS = (*FORGETFUL, *MISLEADING, *CRASHES, *SILENCES, *AILMENTS, *OF_RECORDS, "move", "edit_fleet")
 ONE_AT_A_TIME = (
     *("wipe", "rollback", "kill", "power_loss", "power_cut", "blackout", "drain", "pause", "partition", "mute"),
     *("deafen", "full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "etcd_down"),
@@ -166,17 +169,19 @@ class Storm:
         for number in list(self._repairs):
             self._repair(number)
         # The cells get as long as after a power cut, and then a wait may still last its 2 s.
-        return trial.now_s + RESUME_WITHIN_S
+        return trial.now_s + RESUME_WITHIN_S + LATE_DISK_S * trial.watch.short_copies
 
     def _strike(self, trial: Trial, kind: str, for_s: float) -> None:
         rng = self._rng
         cell = rng.choice(trial.scenario.cells)
         members = trial.members(cell)
         machine: Machine = rng.choice((members[0], rng.choice(members), rng.choice(list(trial.machines.values()))))
-        if kind in FORGETFUL:
+        if kind in FORGETFUL or kind == "one_good_disk":
             if not trial.whole() or trial.now_s < self._may_forget_at:
                 return
             self._may_forget_at = trial.now_s + for_s
+        if kind in MISLEADING:
+            self._may_forget_at, trial.watch.short_copies = inf, True
         self.outcome.faults[kind] += 1
         if kind == "move":
             # Each cell's first rider stays, since the checker wants to see every cell serve somebody.
@@ -189,7 +194,8 @@ class Storm:
         self.say(f"* {what}")
         self._repairs[number] = what, trial.faults.inject(kind, machine, cell)
         trial.world.after(for_s, lambda: self._repair(number))
-        if kind in FORGETFUL and rng.random() < 0.3:  # a loss matters most when no running process can make up for it
+        # A loss matters most when no running process can make up for it.
+        if kind in (*FORGETFUL, "restore_records") and rng.random() < 0.3:
             self._strike(trial, "power_cut", for_s * rng.uniform(0.5, 1.5))
 
     def _repair(self, number: int) -> None:

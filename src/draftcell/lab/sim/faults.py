@@ -20,14 +20,15 @@ from draftcell.settings import Fleet, ServerSettings
 Repair = Callable[[], object]
 
 ROLLBACK_S = 5
+LATE_DISK_S = 3.0
 SLOW_SYNC_S = 0.5
 JUMP_S = 3600.0
 ELECTION_S = 1.5  # how long etcd goes without a leader
 LOOK_EVERY_S = 0.1
 MOST_SERVERS = 7
 ADDED_PORTS_FROM = 9200
-OF_A_CELL = ("drop_phones", "restart_shaper", "lose_record", "rollback_record")
-OF_THE_FLEET = ("power_cut", "blackout", "etcd_down", "vague_records")
+OF_A_CELL = ("drop_phones", "restart_shaper", "lose_record", "rollback_record", "one_good_disk")
+OF_THE_FLEET = ("power_cut", "blackout", "etcd_down", "vague_records", "restore_records")
 
 
 class Faults:
@@ -108,6 +109,9 @@ class Faults:
                 self._launch(machine)
 
         def look() -> None:
+            if process.alive and not process.paused and not node.premises.draining:
+                passed()  # an earlier drain of this server was given up, and this one with it
+                return
             idle = not process.paused and node.drained()
             if process.alive and not idle and self._world.now < give_up_at:
                 self._world.after(LOOK_EVERY_S, look)
@@ -239,6 +243,21 @@ class Faults:
         store.tampered = True
         store.values[cell] = self._world.rng.choice(store.versions[cell][:-1] or store.versions[cell])
         return _together([])
+
+    def restore_records(self) -> Repair:
+        """The whole store goes back to a snapshot, taken at any time since the fleet began. See `lose_record`."""
+        store = self._cluster.store
+        store.tampered = True
+        store.values = dict(self._world.rng.choice(store.snapshots))
+        return _together([partial(self._recover, cell) for cell in store.versions if cell not in store.values])
+
+    def one_good_disk(self, cell: int) -> Repair:
+        """A power cut that rolls back every disk of the cell but one, whose server is the last to start."""
+        members = self._cluster.members(cell)
+        good = self._world.rng.choice(members)
+        start_good = self.kill(good)
+        others = [(self.rollback if each in members else self.kill)(each) for each in self._servers() if each != good]
+        return _together([*others, partial(self._world.after, self._world.rng.uniform(0, LATE_DISK_S), start_good)])
 
     def _recover(self, cell: int) -> None:
         cluster = self._cluster

@@ -16,6 +16,7 @@ class RecordStore:
         self.delay_s = delay_s
         self.values: dict[int, bytes] = {}
         self.versions: defaultdict[int, list[bytes]] = defaultdict(list)  # all that each cell's record has been
+        self.snapshots: list[dict[int, bytes]] = []  # all that the whole store has been
         self.outages: Counter[str | None] = Counter()  # by the server that cannot reach it, or None for all
         self.vagueness = 0.0  # the chance that a call times out, though a swap may land all the same
         self.tampered = False  # a record has been lost or rolled back
@@ -32,6 +33,7 @@ class RecordStore:
             return False
         self.values[cell] = new
         self.versions[cell].append(new)
+        self.snapshots.append(dict(self.values))
         self.on_change(cell, new)
         return True
 

@@ -22,7 +22,6 @@ from draftcell.sessions.table import TOKEN_BYTES
 
 LEAST_COPIES = 2
 EXPIRY_MARGIN_S = 3.0  # the cell's clock counts whole seconds, and a token is shown a little after it is touched
-JUMP_GAINS_S = 1.1  # a jump of the primary's clock ends one second early, and the next a little
 
 Lengths = dict[bytes, int]  # by session; a session that is absent counts as -1
 _entries = msgspec.msgpack.Decoder(Entry)
@@ -31,6 +30,7 @@ _entries = msgspec.msgpack.Decoder(Entry)
 class Watch:
     def __init__(self, cluster: Cluster) -> None:
         self.checks = 0
+        self.short_copies = False  # more was rolled back than any listed process can know of
         self.listeners: list[Callable[[Machine, ToPhone], object]] = []
         self._cluster = cluster
         self._sessions: dict[tuple[str, int], bytes] = {}  # by phone and ticket
@@ -50,10 +50,8 @@ class Watch:
         on_disk = self._disk(machine, cell)
         _extend(on_disk, [body])
         ever = self._ever_synced[cell, machine.name]
-        entry, age_s, rows = _entries.decode(body), self._cluster.world.now - BIRTH_S, self._cluster.rows
-        ahead_s = entry.clock - age_s * (1 + self._cluster.hardware.clock_error)
-        jumps = (row.get("kind") == "clock_jump" and row["event"] == "fault" for row in rows)
-        if ahead_s > 0 and ahead_s > JUMP_GAINS_S * sum(jumps):
+        entry, age_s = _entries.decode(body), self._cluster.world.now - BIRTH_S
+        if entry.clock > age_s * (1 + self._cluster.hardware.clock_error):
             self._fail(f"the clock of cell {cell} on {machine} read {entry.clock} s in a fleet {age_s:.0f} s old")
         for piece in entry.pieces:
             ever[piece.session] = max(ever.get(piece.session, -1), on_disk.get(piece.session, -1))
@@ -110,7 +108,7 @@ class Watch:
     def _listed(self, cell: int) -> Iterator[Machine]:
         """During a recovery the record names disks to be merged, and vouches for none."""
         record = self._records[cell]
-        for member in () if record.quorum else record.members:
+        for member in () if record.quorum or self.short_copies else record.members:
             machine = self._cluster.machines[member.name]
             if machine.process.alive and machine.member == member:
                 yield machine

@@ -1,0 +1,138 @@
+"""Disks and record stores that come back old. A reply may wait, but never fails while its tokens exist."""
+
+import pytest
+from simulated import LONG, Probe, events, flowing, running, stored
+
+from draftcell.protocol import phone as wire
+
+EVERYONE = set(range(6))
+LONG_REPLIES = {"count": 6, "reply_tokens": [100, 400]}
+
+
+def cut_power(sim):
+    """Returns each server's repair. Listed copies may be short from here on, which only the phones must not notice."""
+    sim.watch.short_copies = True
+    sim.faults.inject("power_cut")
+    return {name: sim.faults.kill(machine) for name, machine in sim.machines.items()}
+
+
+def roll_back_two_disks(sim, good):
+    repairs = cut_power(sim)
+    for name in repairs.keys() - {good}:
+        sim.faults.rollback(sim.machines[name])
+    for name in sorted(repairs.keys() - {good}):
+        repairs[name]()
+    return repairs[good]
+
+
+@pytest.mark.parametrize("good", ["s0", "s1", "s2"])
+@pytest.mark.parametrize("late_s", [2, 20])
+def test_two_disks_are_rolled_back_and_the_good_one_is_late(good, late_s):
+    sim = running(LONG_REPLIES, for_s=8)
+    start_good = roll_back_two_disks(sim, good)
+    sim.run_for(late_s)
+    start_good()
+    sim.conclude(waits_from_s=sim.now_s + 3)
+    assert events(sim, "refuse")
+
+
+def test_the_next_primary_also_waits_for_the_late_disk():
+    sim = running(LONG_REPLIES, for_s=8)
+    start_good = roll_back_two_disks(sim, "s2")
+    sim.run_for(4)
+    epoch = sim.record(0).epoch
+    sim.faults.inject("kill")()
+    sim.run_for(5)
+    assert sim.record(0).epoch > epoch
+    start_good()
+    sim.conclude(waits_from_s=sim.now_s + 3)
+
+
+def move_on_from_a_snapshot(sim, stale_for_s=4):
+    """s0 and s1 die together, so neither knows that the cell went on without them. Returns the record before that."""
+    snapshot = sim.store.values[0]
+    sim.faults.inject("kill", sim.machines["s0"])
+    sim.faults.inject("kill", sim.machines["s1"])
+    sim.run_for(stale_for_s)
+    assert sim.record(0).names == ["s2", "s3", "s4"]
+    return snapshot
+
+
+@pytest.mark.parametrize("first", [("s0", "s1"), ("s0", "s1", "s5"), ("s1", "s3"), ("s3", "s4")])
+@pytest.mark.parametrize("late_s", [3, 10])
+def test_the_store_is_restored_and_some_servers_are_up_first(first, late_s):
+    sim = running(LONG_REPLIES, servers=6)
+    snapshot = move_on_from_a_snapshot(sim)
+    repairs = cut_power(sim)
+    sim.store.values[0], sim.store.tampered = snapshot, True
+    for name in first:
+        repairs.pop(name)()
+    sim.run_for(late_s)
+    for repair in repairs.values():
+        repair()
+    sim.conclude(waits_from_s=sim.now_s + 4)
+
+
+def test_no_two_servers_serve_one_epoch_after_the_store_is_restored():
+    sim = running(1, servers=5)
+    snapshot = move_on_from_a_snapshot(sim)
+    forgotten = sim.record(0)
+    repairs = cut_power(sim)
+    sim.store.values[0], sim.store.tampered = snapshot, True
+    repairs["s0"]()
+    repairs["s1"]()
+    sim.run_until(lambda: sim.primary().name != "s2" and sim.serving(), 5, "the former members to serve")
+    assert sim.record(0).epoch != forgotten.epoch
+
+
+def test_both_sides_of_a_split_serve_after_the_store_is_restored_and_then_merge():
+    sim = running(LONG_REPLIES, servers=5)
+    sim.watch.short_copies = True
+    snapshot, old = sim.store.values[0], sim.primary()
+    heal = sim.faults.cut([p for a in ("s0", "s1") for b in ("s2", "s3", "s4") for p in ((a, b), (b, a))])
+    wake = sim.faults.pause(old)
+    sim.run_until(lambda: sim.primary() is not old and sim.serving(), 5, "the other side to take over")
+    probe = Probe(sim)
+    probe.ask(LONG)
+    sim.run_for(1)
+    probe.link.close()
+    reconnect = [sim.faults.cut_from_records(sim.machines[name]) for name in ("s2", "s3", "s4")]
+    sim.store.values[0], sim.store.tampered = snapshot, True
+    wake()
+    sim.run_for(0.1)
+    sim.run_until(lambda: old.status(0).serving, 8, "the first primary to serve again")
+    back = Probe(sim, old)
+    back.resume(LONG, len(probe.tokens()))
+    assert "s2" in back.wait_for(wire.Refuse).reason
+    for repair in (heal, *reconnect):
+        repair()
+    sim.run_for(5)
+    sim.settle()
+    assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
+    assert flowing(sim) == EVERYONE
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+@pytest.mark.parametrize("servers", [3, 6])
+def test_one_dead_server_does_not_hold_up_the_error_for_a_session_that_never_was(servers):
+    sim = running(servers=servers)
+    sim.faults.inject("kill")
+    sim.run_for(2)
+    probe = Probe(sim)
+    probe.resume(LONG, 0)
+    assert probe.wait_for(wire.Error, within_s=0.2).code == "unknown_session"
+
+
+def test_a_resume_waits_for_a_lost_disk_only_until_its_sessions_would_have_expired():
+    sim = running(1, retention_s=15)
+    repairs = cut_power(sim)
+    repairs["s0"]()
+    repairs["s1"]()
+    sim.run_for(4)
+    early = Probe(sim)
+    early.resume(LONG, 0)
+    assert "s2" in early.wait_for(wire.Refuse).reason
+    sim.run_for(18)
+    late = Probe(sim)
+    late.resume(LONG, 0)
+    assert late.wait_for(wire.Error).code == "unknown_session"
