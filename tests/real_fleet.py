@@ -11,6 +11,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
+import aiohttp
 from msgspec.structs import replace
 
 from draftcell.client import Client, Request
@@ -20,6 +21,7 @@ from draftcell.lab.processes import DRAFTCELL, Children, Ports
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
 from draftcell.net.tls import client_context
+from draftcell.protocol import phone as wire
 from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
 
 
@@ -132,3 +134,32 @@ def riders(fleet, names):
         finally:
             stop.set()
         riding.result()
+
+
+def contents(folder):
+    return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def refusal(fleet, name):
+    """The one line with which a server refuses to start."""
+    done = fleet.run("serve", "--name", name, "--data", fleet.folder / name)
+    assert done.returncode == 2, done.stderr
+    return done.stderr.splitlines()[-1]
+
+
+async def resumed(fleet, name, phone, request, position):
+    """The rest of a reply, or the code of the error that resuming it got."""
+    url, tokens = fleet.settings.phone_url(fleet.settings.server(name)), []
+    async with aiohttp.ClientSession() as http, http.ws_connect(url) as link:
+        await link.send_bytes(wire.encode(wire.Hello(wire.VERSION, 0, phone)))
+        await link.send_bytes(wire.encode(wire.Resume(1, wire.session_id(phone, request), position)))
+        while True:
+            message = wire.to_phone.decode(await link.receive_bytes(timeout=30))
+            if isinstance(message, wire.Error):
+                return message.code
+            if isinstance(message, wire.Ack):
+                tokens += message.tokens
+                if message.finish:
+                    return tokens
+                if len(tokens) % 20 == 0:
+                    await link.send_bytes(wire.encode(wire.Alive()))

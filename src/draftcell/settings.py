@@ -68,7 +68,13 @@ class RecordSettings(Table, frozen=True, kw_only=True):
     etcd: tuple[HttpUrl, ...] = ()  # client URLs; without any, the records are in the SQLite file
     prefix: str = "draftcell/"
     tls: TlsSettings | None = None
+    user: str | None = None  # if etcd has authentication on
+    password_file: FileName | None = None
     sqlite: FileName = "records.sqlite"
+
+    def __post_init__(self) -> None:
+        if (self.user is None) != (self.password_file is None):
+            raise ValueError("user and password_file: give both, or neither")
 
 
 class ServerSettings(Table, frozen=True, kw_only=True):
@@ -155,6 +161,7 @@ def load_fleet(path: Path) -> Fleet:
         return tls and TlsSettings(ca=placed(tls.ca), cert=placed(tls.cert), key=placed(tls.key))
 
     records = replace(fleet.records, sqlite=placed(fleet.records.sqlite), tls=placed_tls(fleet.records.tls))
+    records = replace(records, password_file=placed(records.password_file))
     return replace(fleet, secret_file=placed(fleet.secret_file), tls=placed_tls(fleet.tls), records=records)
 
 

@@ -75,5 +75,6 @@ def test_every_command_is_listed_and_has_an_example(draftcell):
     listing = draftcell("--help").stdout
     for name in (name for group in COMMANDS.values() for name in group):
         assert re.search(rf"\b{name} +[A-Z]", listing)
-        assert f"draftcell {name}" in getattr(import_module(f"draftcell.cli.{name}"), name).__doc__
+        module = name.replace("-", "_")
+        assert f"draftcell {name}" in getattr(import_module(f"draftcell.cli.{module}"), module).__doc__
     assert "draftcell drain north" in draftcell("drain", "--help").stdout

@@ -19,7 +19,7 @@ from tools import need
 from draftcell.errors import UserError
 from draftcell.lab.etcd import LocalEtcd
 from draftcell.settings import RecordSettings, TlsSettings
-from draftcell.storage.records import open_records
+from draftcell.storage.records import CellRecords, open_store
 
 
 class FailedError(Exception):
@@ -28,7 +28,7 @@ class FailedError(Exception):
 
 class Client:
     def __init__(self, settings):
-        self.records = open_records(settings)
+        self.records = CellRecords(open_store(settings))
         self.aclose = self.records.close
 
     async def call(self, method, *arguments):
@@ -147,9 +147,9 @@ def test_a_locked_file_fails_in_time_and_a_killed_clerk_is_replaced(tmp_path):
 SWAPPER = """
 import asyncio, os, sys
 from draftcell.settings import RecordSettings
-from draftcell.storage.records import open_records
+from draftcell.storage.records import CellRecords, open_store
 async def main():
-    records = open_records(RecordSettings(sqlite=sys.argv[1]))
+    records = CellRecords(open_store(RecordSettings(sqlite=sys.argv[1])))
     def again(_):
         records.read(9, lambda old: records.swap(9, old, os.urandom(8), again, again), again)
     records.read(9, lambda _: (print(flush=True), again(None)), print)
@@ -226,7 +226,7 @@ def test_etcd_over_tls_checks_both_ends(tmp_path):
 
 @asynccontextmanager
 async def meddler(url, meddle):
-    """A way to etcd on which `meddle(forward)` decides what becomes of each transaction."""
+    """A way to etcd on which `meddle(forward)` decides what becomes of each write."""
 
     async def handle(request):
         body = await request.read()
@@ -235,7 +235,7 @@ async def meddler(url, meddle):
             async with ClientSession() as http, http.post(url + request.path, data=body) as response:
                 return web.Response(body=await response.read())
 
-        return await (meddle(forward) if request.path.endswith("txn") else forward())
+        return await (meddle(forward) if b"request_put" in body else forward())
 
     runner = web.ServerRunner(web.Server(handle))
     await runner.setup()

@@ -22,6 +22,8 @@ COMMANDS = {
         "drain": "Move a server's work to the others, or undo that.",
         "reload": "Make servers read the fleet file again.",
         "recover": "Rebuild a lost cell record.",
+        "switch-model": "Change the fleet's model, ending its saved sessions.",
+        "adopt-store": "Move the fleet to a new record store, after the old one was lost.",
         "secret": "Make the secret that signs tokens.",
         "token": "Print tokens for phones, operators and scrapers.",
     },
@@ -60,7 +62,8 @@ for title, commands in COMMANDS.items():
     group = Group.create_ordered(title)
     for place, (name, summary) in enumerate(commands.items()):
         shown = None if name in sys.argv[1:2] else summary  # a summary would hide the command's own help
-        app.command(f"draftcell.cli.{name}:{name}", name=name, help=shown, group=group, sort_key=place)
+        module = name.replace("-", "_")
+        app.command(f"draftcell.cli.{module}:{module}", name=name, help=shown, group=group, sort_key=place)
 
 
 def main() -> None:

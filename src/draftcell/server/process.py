@@ -25,9 +25,11 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
 from draftcell.server.node import Node
+from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, load_fleet
+from draftcell.storage.binding import Binding
 from draftcell.storage.folder import DataFolder
-from draftcell.storage.records import open_records
+from draftcell.storage.records import CellRecords, open_store
 
 DIAL_WITHIN_S = 2.0
 DRAIN_WITHIN_S = 25.0
@@ -65,7 +67,7 @@ async def run_server(launch: Launch) -> None:
     credentials.check_listening(host)
     asyncio.get_running_loop().set_exception_handler(_crash)
     async with contextlib.AsyncExitStack() as stack:
-        node = _build_node(launch, fleet, credentials, stack)
+        node = await _build_node(launch, fleet, credentials, stack)
         app = admin_app(node, credentials, lambda: node.reload(load_fleet(launch.fleet_file)))
         padding = max((cell.bytes_per_draft_token for cell in fleet.cells), default=0)
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * padding
@@ -83,12 +85,16 @@ async def run_server(launch: Launch) -> None:
         await _until_stopped(node, launch.fleet_file)
 
 
-def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, stack: contextlib.AsyncExitStack) -> Node:
+async def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, stack: contextlib.AsyncExitStack) -> Node:
     clock = RealClock()
+    verifier = load_verifier(fleet.model, clock)
+    store = open_store(fleet.records)
+    binding = Binding(store, fleet, launch.data, verifier.fingerprint)
+    records = CellRecords(store, binding)
+    stack.push_async_callback(records.close)
+    await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
     disk = DataFolder(launch.data)
     stack.callback(disk.close)
-    records = open_records(fleet.records)
-    stack.push_async_callback(records.close)
     headers = partial(credentials.headers, "peer", launch.name)
     detours = {fleet.peer_url(s): fleet.url(launch.via[s.name]) for s in fleet.servers if s.name in launch.via}
     network = Detour(WebSocketNetwork(client_context(fleet.tls), headers, within_s=DIAL_WITHIN_S), detours)
@@ -96,7 +102,6 @@ def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, stack: c
     if launch.history is not None:
         number = [server.name for server in fleet.servers].index(launch.name)
         on_batch = partial(_record_batch, History(launch.history), number)
-    verifier = load_verifier(fleet.model, clock)
     start = secrets.randbits(48) + 1
     return Node(launch.name, start, fleet, clock, network, disk, records, verifier, credentials, on_batch)
 

@@ -1,81 +1,73 @@
-"""Cell records in etcd, through its JSON gateway."""
+"""Cell records in etcd."""
 
 import asyncio
-import json
 from base64 import b64encode
-from typing import TypeVar
+from pathlib import Path
 
 import aiohttp
-import msgspec
-from msgspec import Struct
 
+from draftcell.errors import UserError
 from draftcell.net.tls import client_context
 from draftcell.settings import RecordSettings
-from draftcell.storage.store import TRY_FOR_S, StoreError
+from draftcell.storage.etcd_member import EtcdMember, Range, Transaction
+from draftcell.storage.store import LINEAGE, SERVERS, TRY_FOR_S, Identity, OtherStoreError, StoreError
 
 ASK_ANOTHER_AFTER_S = 0.15
 KEEP_CONNECTIONS_S = 600.0
-# With this, a member that has no leader refuses at once instead of holding the call through an election.
-HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
-
-
-# The gateway leaves out whatever is zero, false or empty, and sends numbers as strings.
-class Stored(Struct):
-    mod_revision: str
-    value: bytes = b""
-
-
-class Range(Struct):
-    header: dict[str, object]
-    kvs: list[Stored] = []
-
-    def value(self) -> bytes | None:
-        return self.kvs[0].value if self.kvs else None
-
-
-class Step(Struct):
-    response_range: Range | None = None
-
-
-class Transaction(Struct):
-    header: dict[str, object]
-    succeeded: bool = False
-    responses: list[Step] = []
-
-
-Reply = TypeVar("Reply", Range, Transaction)
+SILENT = "no answer in time"
+OTHER = "it is another cluster, or has been emptied or restored"
 
 
 class EtcdStore:
+    """Owns the choice of member. Every call also reads the store's identity, so no other cluster's answer counts."""
+
     name = "etcd"
 
     def __init__(self, settings: RecordSettings) -> None:
-        self._endpoints = [url.rstrip("/") for url in settings.etcd]
+        self.place = f"the prefix {settings.prefix}"
         self._preferred = 0
         self._prefix = settings.prefix
-        tls = client_context(settings.tls, identify=True)
+        tls, account = client_context(settings.tls, identify=True), _account(settings)
         connector = aiohttp.TCPConnector(ssl=tls or True, keepalive_timeout=KEEP_CONNECTIONS_S, limit=0)
-        self._http = aiohttp.ClientSession(connector=connector, headers=HEADERS)
+        self._http = aiohttp.ClientSession(connector=connector)
+        self._members = [EtcdMember(self._http, url, account) for url in settings.etcd]
 
-    async def read(self, cell: int) -> bytes | None:
-        return (await self._range(cell, _deadline())).value()
+    async def survey(self, patient: bool) -> dict[str, Identity | str]:
+        found: dict[str, Identity | str] = {member.url: SILENT for member in self._members}
 
-    async def swap(self, cell: int, old: bytes | None, new: bytes) -> bool:
+        async def ask(member: EtcdMember) -> None:
+            reply = await member.transact({"success": self._reads(LINEAGE)})
+            found[member.url] = reply if isinstance(reply, str) else _identity(reply)
+            if not patient and not isinstance(reply, str) and not limit.expired():
+                limit.reschedule(min(until, _deadline(ASK_ANOTHER_AFTER_S)))
+
+        until = _deadline()
+        try:
+            async with asyncio.timeout_at(until) as limit:
+                await asyncio.gather(*map(ask, self._members))
+        except TimeoutError:
+            pass
+        return found
+
+    async def read(self, cell: int, expected: Identity | None = None) -> bytes | None:
+        reply, _ = await self._call({"success": self._reads(cell)}, expected, _deadline())
+        return _record(reply).value()
+
+    async def swap(self, cell: int, old: bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """The write is tied to the revision that held `old`, so of all its tries one at most can ever land."""
-        until, key = _deadline(), self._key(cell)
-        before = await self._range(cell, until)
+        until, reads = _deadline(), self._reads(cell)
+        before = _record((await self._call({"success": reads}, expected, until))[0])
         if before.value() != old:
             return False
-        revision = before.kvs[0].mod_revision if before.kvs else "0"
-        transaction = {
-            "compare": [{"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}],
-            "success": [{"request_put": {"key": key, "value": b64encode(new).decode()}}],
-            "failure": [{"request_range": {"key": key}}],
-        }
-        reply, tries = await self._call("txn", transaction, Transaction, until)
+        compare = [self._equal(cell, "MOD", mod_revision=before.kvs[0].mod_revision if before.kvs else "0")]
+        if expected is not None and expected.lineage is not None:
+            compare.append(self._equal(LINEAGE, "VALUE", value=b64encode(expected.lineage).decode()))
+        put = {"request_put": {"key": self._key(cell), "value": b64encode(new).decode()}}
+        transaction = {"compare": compare, "success": [*reads, put], "failure": reads}
+        reply, tries = await self._call(transaction, expected, until)
         if reply.succeeded:
             return True
-        after = next((step.response_range.value() for step in reply.responses if step.response_range), old)
+        after = _record(reply).value()
         if tries == 1 and after != old:
             return False
         if tries > 1 and after == new:
@@ -83,58 +75,73 @@ class EtcdStore:
         raise StoreError("the record changed, perhaps after this swap landed")
 
     async def close(self) -> None:
+        for member in self._members:
+            member.close()
         await self._http.close()
 
     def _key(self, cell: int) -> str:
-        return b64encode(f"{self._prefix}cells/{cell}".encode()).decode()
+        name = {LINEAGE: "lineage", SERVERS: "servers"}.get(cell, f"cells/{cell}")
+        return b64encode(f"{self._prefix}{name}".encode()).decode()
 
-    async def _range(self, cell: int, until: float) -> Range:
-        reply, _ = await self._call("range", {"key": self._key(cell)}, Range, until)
-        return reply
+    def _reads(self, cell: int) -> list[object]:
+        return [{"request_range": {"key": self._key(key)}} for key in (LINEAGE, cell)]
 
-    async def _call(self, method: str, body: object, kind: type[Reply], until: float) -> tuple[Reply, int]:
+    def _equal(self, cell: int, target: str, **value: str) -> dict[str, str]:
+        return {"key": self._key(cell), "target": target, "result": "EQUAL", **value}
+
+    async def _call(self, transaction: object, expected: Identity | None, until: float) -> tuple[Transaction, int]:
         """The first good answer and the number of tries made. Members are asked in turn, without giving up on any."""
-        loop, count = asyncio.get_running_loop(), len(self._endpoints)
+        loop, count = asyncio.get_running_loop(), len(self._members)
         first, tries = self._preferred, 0
-        asking: dict[asyncio.Task[Reply | str], int] = {}
+        asking: dict[asyncio.Task[Transaction | str], int] = {}
         reasons: dict[int, str] = {}
         try:
-            while loop.time() < until:
+            while loop.time() < until and not (tries >= count and _most_are_other(reasons, count)):
                 member = (first + tries) % count
-                asking[loop.create_task(self._post(member, method, body, kind))] = member
-                reasons.setdefault(member, "no answer in time")
+                asking[loop.create_task(self._members[member].transact(transaction))] = member
+                reasons.setdefault(member, SILENT)
                 tries += 1
                 next_at = min(loop.time() + ASK_ANOTHER_AFTER_S, until)
                 while asking and (left_s := next_at - loop.time()) > 0:
                     answered, _ = await asyncio.wait(asking, timeout=left_s, return_when=asyncio.FIRST_COMPLETED)
                     for task in answered:
                         member, reply = asking.pop(task), task.result()
-                        if not isinstance(reply, str):
+                        if not isinstance(reply, str) and expected in (None, _identity(reply)):
                             self._preferred = member
                             return reply, tries
-                        reasons[member] = reply
+                        reasons[member] = reply if isinstance(reply, str) else OTHER
                     if tries % count:
                         break
                 else:
-                    if tries % count == 0:  # every member has been asked, so do not spin
+                    if tries % count == 0 and not _most_are_other(reasons, count):  # all were asked, so do not spin
                         await asyncio.sleep(next_at - loop.time())
         finally:
             for task in asking:
                 task.cancel()
-        raise StoreError("; ".join(f"{self._endpoints[member]}: {why}" for member, why in sorted(reasons.items())))
-
-    async def _post(self, member: int, method: str, body: object, kind: type[Reply]) -> Reply | str:
-        """The reply, or why there is none."""
-        url = f"{self._endpoints[member]}/v3/kv/{method}"
-        try:
-            async with self._http.post(url, data=json.dumps(body), allow_redirects=False) as response:
-                data = await response.read()
-            if response.status != 200:
-                return f"HTTP {response.status} " + " ".join(data[:120].decode(errors="replace").split())
-            return msgspec.json.decode(data, type=kind)
-        except (aiohttp.ClientError, OSError, msgspec.MsgspecError) as error:
-            return " ".join(str(error).split()) or type(error).__name__
+        kind = OtherStoreError if OTHER in reasons.values() else StoreError
+        raise kind("; ".join(f"{self._members[member].url}: {why}" for member, why in sorted(reasons.items())))
 
 
-def _deadline() -> float:
-    return asyncio.get_running_loop().time() + TRY_FOR_S
+def _most_are_other(reasons: dict[int, str], members: int) -> bool:
+    return 2 * list(reasons.values()).count(OTHER) >= members
+
+
+def _identity(reply: Transaction) -> Identity:
+    return Identity(f"etcd cluster {int(reply.header.cluster_id):x}", reply.responses[0].response_range.value())
+
+
+def _record(reply: Transaction) -> Range:
+    return reply.responses[1].response_range
+
+
+def _account(settings: RecordSettings) -> dict[str, str] | None:
+    if settings.user is None or settings.password_file is None:
+        return None
+    try:
+        return {"name": settings.user, "password": Path(settings.password_file).read_text().rstrip("\r\n")}
+    except (OSError, UnicodeError) as error:
+        raise UserError(f"records.password_file: {error}") from None
+
+
+def _deadline(after_s: float = TRY_FOR_S) -> float:
+    return asyncio.get_running_loop().time() + after_s

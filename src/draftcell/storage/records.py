@@ -1,27 +1,33 @@
 """The cell records, in etcd or in a SQLite file."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 from functools import partial
 from typing import TypeVar
 
-from draftcell.settings import RecordSettings
-from draftcell.storage.store import ANSWER_WITHIN_S, Store, StoreError
+from draftcell.errors import UserError
+from draftcell.settings import Fleet, RecordSettings
+from draftcell.storage.binding import Binding
+from draftcell.storage.registry import Registry
+from draftcell.storage.store import ANSWER_WITHIN_S, Identity, OtherStoreError, Store, StoreError
 
 T = TypeVar("T")
 
 
 class CellRecords:
-    """Fills `ports.Records` from a store."""
+    """Fills `ports.Records` from a store, which must go on being the one that `binding` expects."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, binding: Binding | None = None) -> None:
+        self._binding = binding
+        self._renewing = asyncio.Lock()
         self._store = store
         self._loop = asyncio.get_running_loop()
         self._calls: set[asyncio.Task[None]] = set()
         self._closed = False
 
     def read(self, cell: int, done: Callable[[bytes | None], object], failed: Callable[[str], object]) -> None:
-        self._start(partial(self._store.read, cell), done, failed)
+        self._start(partial(self._read, cell), done, failed)
 
     def swap(
         self,
@@ -31,7 +37,7 @@ class CellRecords:
         done: Callable[[bool], object],
         failed: Callable[[str], object],
     ) -> None:
-        self._start(partial(self._store.swap, cell, old, new), done, failed)
+        self._start(lambda: self._store.swap(cell, old, new, self._expected()), done, failed)
 
     async def close(self) -> None:
         self._closed = True
@@ -39,6 +45,22 @@ class CellRecords:
             call.cancel()
         await asyncio.gather(*self._calls, return_exceptions=True)
         await self._store.close()
+
+    def _expected(self) -> Identity | None:
+        return None if self._binding is None else self._binding.expected
+
+    async def _read(self, cell: int) -> bytes | None:
+        """Only reads look into a changed store, since a swap that fails is always followed by one."""
+        expected = self._expected()
+        try:
+            return await self._store.read(cell, expected)
+        except OtherStoreError:
+            if self._binding is None:
+                raise
+            async with self._renewing:
+                if self._expected() == expected:
+                    await self._binding.renew()
+        return await self._store.read(cell, self._expected())
 
     def _start(
         self, ask: Callable[[], Awaitable[T]], done: Callable[[T], object], failed: Callable[[str], object]
@@ -60,12 +82,24 @@ class CellRecords:
             call.add_done_callback(self._calls.discard)
 
 
-def open_records(settings: RecordSettings) -> CellRecords:
+def open_store(settings: RecordSettings) -> Store:
     """Call inside the loop. Only the chosen store is imported."""
     if settings.etcd:
         from draftcell.storage.etcd import EtcdStore
 
-        return CellRecords(EtcdStore(settings))
+        return EtcdStore(settings)
     from draftcell.storage.sqlite import SqliteStore
 
-    return CellRecords(SqliteStore(settings.sqlite))
+    return SqliteStore(settings.sqlite)
+
+
+@asynccontextmanager
+async def open_registry(fleet: Fleet) -> AsyncIterator[Registry]:
+    """For an operator's command."""
+    store = open_store(fleet.records)
+    try:
+        yield Registry(store, fleet)
+    except StoreError as error:
+        raise UserError(f"the record store does not answer, so run this again: {error}") from None
+    finally:
+        await store.close()

@@ -16,10 +16,11 @@ from pathlib import Path
 from typing import Any
 
 from draftcell.errors import UserError
-from draftcell.storage.store import TRY_FOR_S, StoreError
+from draftcell.storage.store import LINEAGE, TRY_FOR_S, Identity, OtherStoreError, StoreError
 
 CLERK = Path(__file__).with_name("sqlite_clerk.py")
 MOST_LINE_BYTES = 1 << 20
+CLUSTER = "a SQLite file"
 
 
 class SqliteStore:
@@ -28,25 +29,34 @@ class SqliteStore:
         file = Path(path).absolute()
         if file.is_dir() or not file.parent.is_dir():
             raise UserError(f"records.sqlite: {path} must be a file in a folder that exists")
+        self.place = str(file.resolve())
         self._clerk = Clerk(file)
 
-    async def read(self, cell: int) -> bytes | None:
-        value = await self._ask(cell=cell)
+    async def survey(self, patient: bool) -> dict[str, Identity | str]:
+        return {self.name: Identity(CLUSTER, await self.read(LINEAGE))}
+
+    async def read(self, cell: int, expected: Identity | None = None) -> bytes | None:
+        value = await self._ask(expected, cell=cell)
         return None if value is None else bytes.fromhex(value)
 
-    async def swap(self, cell: int, old: bytes | None, new: bytes) -> bool:
-        return bool(await self._ask(cell=cell, old=None if old is None else old.hex(), new=new.hex()))
+    async def swap(self, cell: int, old: bytes | None, new: bytes, expected: Identity | None = None) -> bool:
+        return bool(await self._ask(expected, cell=cell, old=_hex(old), new=new.hex()))
 
     async def close(self) -> None:
         await self._clerk.close()
 
-    async def _ask(self, **question: object) -> Any:
+    async def _ask(self, expected: Identity | None, **question: object) -> Any:
+        question["guards"] = [] if expected is None else [(LINEAGE, _hex(expected.lineage))]
         try:
             if self._clerk.listening.done():
                 self._clerk = Clerk(self._clerk.file)
             return await self._clerk.ask(question)
         except OSError as error:
             raise StoreError(f"cannot reach the clerk process: {error}") from error
+
+
+def _hex(value: bytes | None) -> str | None:
+    return None if value is None else value.hex()
 
 
 class Clerk:
@@ -76,6 +86,8 @@ class Clerk:
             answer = await waiting
         finally:
             del self._waiting[number]
+        if "other" in answer:
+            raise OtherStoreError("the file has been emptied or replaced")
         if "error" in answer:
             raise StoreError(answer["error"])
         return answer["value"]

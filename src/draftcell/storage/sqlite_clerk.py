@@ -14,6 +14,8 @@ from contextlib import closing
 
 BUSY_RETRY_S = 0.002
 
+Guards = list[tuple[int, str | None]]  # rows that must hold these values
+
 
 def current(db: sqlite3.Connection, cell: int) -> str | None:
     if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'records'").fetchone() is None:
@@ -22,25 +24,30 @@ def current(db: sqlite3.Connection, cell: int) -> str | None:
     return None if row is None else str(row[0])
 
 
-def transact(path: str, cell: int, old: str | None, new: str | None) -> str | bool | None:
+def transact(path: str, guards: Guards, cell: int, old: str | None, new: str | None) -> dict[str, object]:
     with closing(sqlite3.connect(path, isolation_level=None, timeout=0)) as db:
-        if new is None:
-            return current(db, cell)
         # EXTRA also syncs the folder after the journal is deleted, which is the moment of commit.
-        db.executescript("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; BEGIN EXCLUSIVE")
+        writing = "PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; BEGIN EXCLUSIVE"
+        db.executescript("BEGIN" if new is None else writing)
+        if any(current(db, key) != value for key, value in guards):
+            return {"other": True}
+        if new is None:
+            return {"value": current(db, cell)}
         if current(db, cell) != old:
-            return False
+            return {"value": False}
         db.execute("CREATE TABLE IF NOT EXISTS records (cell INTEGER PRIMARY KEY, value BLOB NOT NULL)")
         db.execute("INSERT OR REPLACE INTO records VALUES (?, ?)", (cell, bytes.fromhex(new)))
         db.execute("COMMIT")
-        return True
+        return {"value": True}
 
 
-def answer(path: str, until: float, cell: int, old: str | None = None, new: str | None = None) -> dict[str, object]:
+def answer(
+    path: str, until: float, guards: Guards, cell: int, old: str | None = None, new: str | None = None
+) -> dict[str, object]:
     # SQLite's own waiting backs off to 100 ms, which a takeover would feel.
     while time.monotonic() < until:
         try:
-            return {"value": transact(path, cell, old, new)}
+            return transact(path, guards, cell, old, new)
         except sqlite3.Error as error:
             if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY:
                 return {"error": str(error)}

@@ -1,21 +1,39 @@
 """What each home of the cell records provides."""
 
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 ANSWER_WITHIN_S = 2.0
 TRY_FOR_S = 1.8  # a store gives up a little early, so that it can say why
+LINEAGE, SERVERS = -1, -2  # kept beside the cells' records, in the place of a cell's id
 
 
 class StoreError(Exception):
     """No sure answer. A swap may have landed, or may still land."""
 
 
+class OtherStoreError(StoreError):
+    """What answered is not the store that was expected."""
+
+
+class Identity(NamedTuple):
+    """What tells one store from another."""
+
+    cluster: str
+    lineage: bytes | None  # the value at LINEAGE
+
+
 class Store(Protocol):
+    """A read or a swap with `expected` is answered only by a store that has that identity at that moment."""
+
     name: str
+    place: str  # which records these are, among all that the cluster holds
 
-    async def read(self, cell: int) -> bytes | None: ...
+    async def survey(self, patient: bool) -> dict[str, Identity | str]:
+        """Each endpoint's identity, or why it gave none. Unless `patient`, slow ones are not awaited."""
 
-    async def swap(self, cell: int, old: bytes | None, new: bytes) -> bool:
+    async def read(self, cell: int, expected: Identity | None = None) -> bytes | None: ...
+
+    async def swap(self, cell: int, old: bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """True: it landed, and cannot land again. False: it did not land, and never will."""
 
     async def close(self) -> None: ...

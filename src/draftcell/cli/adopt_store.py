@@ -1,0 +1,35 @@
+"""`draftcell adopt-store`"""
+
+import asyncio
+from pathlib import Path
+
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile
+from draftcell.errors import UserError
+from draftcell.settings import Fleet, load_fleet
+from draftcell.storage.lineage import Lineage, read_stamp
+from draftcell.storage.records import open_registry
+
+
+def adopt_store(*, data: Path, fleet: FleetFile = LOCAL_FLEET) -> None:
+    """Make the record store in the fleet file the fleet's own, after the old one was lost. No session is lost.
+
+    The new store may be empty or restored from a snapshot. The old one must be gone for good. Running servers follow
+    within seconds, and `draftcell recover` rebuilds the records of cells that have no primary.
+
+    Example: `draftcell adopt-store --fleet fleet.toml --data /var/lib/draftcell`
+
+    Parameters
+    ----------
+    data
+        The data folder of any server of the fleet, which may be running. It says which fleet this is.
+    """
+    stamp = read_stamp(data)
+    if stamp is None:
+        raise UserError(f"{data}: no server has used this as its data folder")
+    lineage = asyncio.run(_adopt(load_fleet(fleet), stamp.lineage))
+    print(f"the records of fleet {lineage.fleet} are now in {lineage.cluster}")
+
+
+async def _adopt(fleet: Fleet, held: Lineage) -> Lineage:
+    async with open_registry(fleet) as registry:
+        return await registry.adopt(held)

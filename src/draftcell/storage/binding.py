@@ -1,0 +1,101 @@
+"""Binding one server's model, data folder and record store to one lineage."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+from draftcell.errors import UserError
+from draftcell.settings import Fleet
+from draftcell.storage.folder import lock
+from draftcell.storage.lineage import Lineage, Stamp, erase_sessions, read_stamp, write_stamp
+from draftcell.storage.registry import SWITCH, Registry
+from draftcell.storage.store import Identity, OtherStoreError, Store, StoreError
+
+log = logging.getLogger(__name__)
+
+RETRY_S = 0.1
+
+T = TypeVar("T")
+
+
+class Binding:
+    """Owns the stamp on the data folder, and the identity that every call to the record store must find there."""
+
+    lineage: Lineage
+
+    def __init__(self, store: Store, fleet: Fleet, folder: Path, model: str) -> None:
+        self.expected = Identity("", b"")  # matches no store
+        self._on_change: Callable[[Lineage], object] = lambda lineage: None
+        self._store = store
+        self._registry = Registry(store, fleet)
+        self._folder = folder
+        self._model = model
+        self._stamp: Stamp | None = None
+
+    async def start(self, check_sessions: Callable[[], Awaitable[object]]) -> None:
+        """Call before the folder is opened. `check_sessions` raises if an unstamped one is another model's."""
+        held = lock(self._folder)
+        try:
+            self._stamp = read_stamp(self._folder)
+            if self._stamp is None and not await self._patiently(self._registry.switched):
+                await check_sessions()
+            self.lineage = await self._patiently(self._join)
+            if self.lineage.generation > (self._stamp.lineage.generation if self._stamp else 0):
+                erase_sessions(self._folder)
+            elif self._stamp is not None and self._stamp.lineage.model != self._model:
+                made = f"its sessions were made by the model [{self._stamp.lineage.model}]"
+                raise UserError(f"{made}, and this server runs [{self._model}]. {SWITCH}")
+            if self.expected.cluster:
+                self._restamp(self.lineage)
+                with suppress(StoreError):
+                    await self._registry.note_servers(self.expected)
+        except (UserError, OSError) as error:
+            raise UserError(f"{self._folder}: cannot start: {error}") from None
+        finally:
+            os.close(held)
+
+    def follow(self, on_change: Callable[[Lineage], object]) -> None:
+        """Call back with the lineage now, and whenever it changes."""
+        self._on_change = on_change
+        on_change(self.lineage)
+
+    async def renew(self) -> None:
+        """The store is not as expected. Follow a change that leaves this server's sessions valid, and no other."""
+        try:
+            lineage, found = await self._registry.join(self._model, self._stamp, patient=False)
+            if lineage.fleet == self.lineage.fleet and lineage.generation != self.lineage.generation:
+                raise UserError("the model has been switched, so restart this server")
+            await asyncio.to_thread(self._restamp, lineage)
+        except (UserError, OSError) as error:
+            raise StoreError(str(error)) from None
+        self.lineage, self.expected = lineage, found
+        self._on_change(lineage)
+
+    async def _join(self) -> Lineage:
+        try:
+            lineage, self.expected = await self._registry.join(self._model, self._stamp, patient=self._stamp is None)
+        except StoreError as error:
+            if isinstance(error, OtherStoreError) or self._stamp is None or self._stamp.lineage.model != self._model:
+                raise
+            return self._stamp.lineage  # a restart does not wait for the store, which is checked at its first answer
+        return lineage
+
+    def _restamp(self, lineage: Lineage) -> None:
+        if (stamp := Stamp(lineage, self._store.place)) != self._stamp:
+            write_stamp(self._folder, stamp)
+            self._stamp = stamp
+
+    async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
+        said = ""
+        while True:
+            try:
+                return await step()
+            except StoreError as error:
+                if str(error) != said and not isinstance(error, OtherStoreError):
+                    said = str(error)
+                    log.warning("waiting to learn this fleet's model from the record store: %s", said)
+            await asyncio.sleep(RETRY_S)

@@ -1,0 +1,112 @@
+"""One etcd member's JSON gateway."""
+
+import asyncio
+import json
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from draftcell.storage.store import TRY_FOR_S, StoreError
+
+# With this, a member that has no leader refuses at once instead of holding the call through an election.
+HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+STALE_TOKEN = ("invalid auth token", "revision of auth store is old")
+OWN_CLIENT = "its JSON gateway cannot reach it. If that lasts, etcd's certificate needs clientAuth beside serverAuth"
+# What etcd says, and what to do about it. The first that matches is used.
+CAUSES = {
+    "HTTP 404": "its JSON gateway is off, as when etcd 3.4 reads a config file: set enable-grpc-gateway: true there",
+    "user name is empty": "it has authentication on: set records.user and records.password_file",
+    "authentication failed": "it does not accept records.user with the password in records.password_file",
+    "authentication is not enabled": "it has authentication off: remove records.user",
+    "permission denied": "records.user needs a role that can read and write every key under records.prefix",
+    "CommonName of client": "with authentication on, it takes only a records.tls.cert that has no common name",
+    "remote error: tls": OWN_CLIENT,
+    '"connection closed"': OWN_CLIENT,
+    "_ALERT_": "it wants a records.tls.cert from an authority that it trusts, with clientAuth among its usages",
+}
+
+
+# The gateway leaves out whatever is zero, false or empty, and sends numbers as strings.
+class Stored(Struct):
+    mod_revision: str
+    value: bytes = b""
+
+
+class Range(Struct):
+    kvs: list[Stored] = []
+
+    def value(self) -> bytes | None:
+        return self.kvs[0].value if self.kvs else None
+
+
+class Step(Struct):
+    response_range: Range = msgspec.field(default_factory=Range)
+
+
+class Header(Struct):
+    cluster_id: str
+
+
+class Transaction(Struct):
+    header: Header
+    responses: list[Step]
+    succeeded: bool = False
+
+
+class Login(Struct):
+    token: str
+
+
+class EtcdMember:
+    """Owns the login to one member, and turns whatever goes wrong there into one line."""
+
+    def __init__(self, http: aiohttp.ClientSession, url: str, account: dict[str, str] | None) -> None:
+        self.url = url.rstrip("/")
+        self._http = http
+        self._account = account
+        self._token = ""
+        self._login: asyncio.Task[str] | None = None
+
+    async def transact(self, transaction: object) -> Transaction | str:
+        """The reply, or why there is none."""
+        try:
+            if self._account is not None and not self._token:
+                # Shared and shielded, since checking a password can take longer than one try is given.
+                if self._login is None or self._login.done():
+                    self._login = asyncio.create_task(self._log_in())
+                if reason := await asyncio.shield(self._login):
+                    return reason
+            return msgspec.json.decode(await self._post("kv/txn", transaction), type=Transaction)
+        except (aiohttp.ClientError, OSError, StoreError, msgspec.MsgspecError) as error:
+            if any(sign in str(error) for sign in STALE_TOKEN):
+                self._token = ""
+            return _explain(error)
+
+    def close(self) -> None:
+        if self._login is not None:
+            self._login.cancel()
+
+    async def _log_in(self) -> str:
+        """Why it failed, if it did."""
+        try:
+            async with asyncio.timeout(TRY_FOR_S):
+                reply = await self._post("auth/authenticate", self._account)
+            self._token = msgspec.json.decode(reply, type=Login).token
+        except (aiohttp.ClientError, OSError, StoreError, msgspec.MsgspecError) as error:
+            return _explain(error)
+        return ""
+
+    async def _post(self, call: str, body: object) -> bytes:
+        headers = HEADERS | ({"Authorization": self._token} if self._token else {})
+        url = f"{self.url}/v3/{call}"
+        async with self._http.post(url, data=json.dumps(body), headers=headers, allow_redirects=False) as response:
+            data = await response.read()
+        if response.status != 200:
+            raise StoreError(f"HTTP {response.status} {data[:400].decode(errors='replace')}")
+        return data
+
+
+def _explain(error: Exception) -> str:
+    said = " ".join(str(error).split()) or type(error).__name__
+    return next((cause for sign, cause in CAUSES.items() if sign in said), said[:160])

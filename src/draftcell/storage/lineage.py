@@ -1,0 +1,78 @@
+"""What made a fleet's saved state. The record store and every data folder each hold a copy."""
+
+import logging
+import os
+import shutil
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from draftcell.errors import UserError
+
+log = logging.getLogger(__name__)
+
+FILE_NAME = "lineage.json"
+SESSION_FILES = ("entries.sqlite*", "corrupt-*")
+
+T = TypeVar("T")
+
+
+class Lineage(Struct, frozen=True, kw_only=True):
+    fleet: str  # drawn at random when the fleet first starts
+    model: str  # its fingerprint
+    cluster: str  # that holds the records
+    generation: int = 0  # rises with each switch of model, and sessions of an earlier one are void
+    revision: int = 0  # rises with each change by an operator, so that a restored store shows as old
+    replaces: str = ""  # an id that an empty server drew, after the records were lost
+
+
+class Stamp(Struct, frozen=True):
+    """A data folder's copy."""
+
+    lineage: Lineage
+    place: str  # where in the cluster its records were
+
+
+def decoded(value: bytes | None, kind: type[T]) -> T | None:
+    """A value that cannot be decoded counts as missing."""
+    try:
+        return None if value is None else msgspec.json.decode(value, type=kind)
+    except (msgspec.DecodeError, UnicodeError):
+        return None
+
+
+def read_stamp(folder: Path) -> Stamp | None:
+    try:
+        return decoded((folder / FILE_NAME).read_bytes(), Stamp)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except OSError as error:
+        raise UserError(f"{folder}: cannot use the data folder: {error.strerror}") from None
+
+
+def write_stamp(folder: Path, stamp: Stamp) -> None:
+    draft = folder / f"{FILE_NAME}.new"
+    draft.touch(0o600)
+    draft.write_bytes(msgspec.json.format(msgspec.json.encode(stamp)) + b"\n")
+    _sync(draft)
+    draft.replace(folder / FILE_NAME)
+    _sync(folder)
+
+
+def erase_sessions(folder: Path) -> None:
+    found = sorted(path for pattern in SESSION_FILES for path in folder.glob(pattern))
+    for path in found:
+        (shutil.rmtree if path.is_dir() else Path.unlink)(path)
+    if found:
+        _sync(folder)
+        log.warning("%s: erased its sessions, which are from before the model was switched", folder)
+
+
+def _sync(path: Path) -> None:
+    file = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(file)
+    finally:
+        os.close(file)

@@ -1,0 +1,135 @@
+"""The record store's copy of the lineage: whether a server belongs to it, and the operator's changes to it."""
+
+import asyncio
+import secrets
+import time
+
+import msgspec
+from msgspec.structs import replace
+
+from draftcell.errors import UserError
+from draftcell.settings import Fleet
+from draftcell.storage.lineage import Lineage, Stamp, decoded
+from draftcell.storage.store import LINEAGE, SERVERS, Identity, Store, StoreError
+
+SWITCH = "Put [model] back, or run `draftcell switch-model`, which ends every saved session"
+ADOPT = "If the old store is gone for good, run `draftcell adopt-store --data FOLDER` on one server"
+
+
+class Registry:
+    """Owns the lineage in the store. A mismatch raises UserError before anything is written; StoreError means retry."""
+
+    def __init__(self, store: Store, fleet: Fleet) -> None:
+        self._store = store
+        self._cells = [cell.id for cell in fleet.cells]
+        self._servers = {f"{server.host}:{server.peer_port}" for server in fleet.servers}
+
+    async def join(self, model: str, stamp: Stamp | None, patient: bool) -> tuple[Lineage, Identity]:
+        """For a server with this model, and this stamp on its data folder. Fills in a lineage that the store lacks."""
+        found, most_answer = await self._look(patient)
+        stored = decoded(found.lineage, Lineage)
+        if stamp is None or (stored is not None and stored.replaces == stamp.lineage.fleet):
+            await self._check_servers(found, stored)
+            lineage = stored or Lineage(fleet=secrets.token_hex(8), model=model, cluster=found.cluster)
+        else:
+            lineage = await self._newer(found, stored, stamp)
+            if lineage is not stored and not most_answer:
+                raise StoreError("it has lost the fleet's lineage, and too few endpoints answer to put that back")
+        if lineage.cluster != found.cluster:
+            raise UserError(f"the records were made in {lineage.cluster}, and are now in {found.cluster}. {ADOPT}")
+        if lineage.model != model:
+            saved = f"fleet {lineage.fleet} has saved the replies of the model [{lineage.model}]"
+            raise UserError(f"{saved}, and this server runs [{model}]. {SWITCH}")
+        return lineage, found if lineage is stored else await self._write(found, lineage)
+
+    async def switched(self) -> bool:
+        """Whether the fleet has ever switched its model."""
+        stored = decoded((await self._look(patient=False))[0].lineage, Lineage)
+        return stored is not None and stored.generation > 0
+
+    async def note_servers(self, found: Identity) -> None:
+        noted = await self._store.read(SERVERS, found)
+        if noted != (servers := msgspec.json.encode(sorted(self._servers))):
+            await self._store.swap(SERVERS, noted, servers, found)
+
+    async def switch_model(self, model: str) -> Lineage | None:
+        """Returns the lineage that was there."""
+        found, _ = await self._look(patient=True)
+        stored = decoded(found.lineage, Lineage)
+        await self._check_servers(found, stored)
+        if stored is None or stored.model != model:
+            lineage = stored or Lineage(fleet=secrets.token_hex(8), model=model, cluster=found.cluster)
+            revision = _after(lineage.revision)
+            await self._write(found, replace(lineage, model=model, generation=revision, revision=revision))
+        return stored
+
+    async def adopt(self, held: Lineage) -> Lineage:
+        """Make this store the home of the fleet that stamped a folder."""
+        found, _ = await self._look(patient=True)
+        stored = decoded(found.lineage, Lineage)
+        if stored is not None and stored.fleet != held.fleet:
+            held = await self._displace(found, stored, held)
+        elif stored is not None and stored.revision >= held.revision:
+            held = stored
+        lineage = replace(held, cluster=found.cluster, revision=_after(held.revision))
+        await self._write(found, lineage)
+        return lineage
+
+    async def _look(self, patient: bool) -> tuple[Identity, bool]:
+        """The identity that the endpoints agree on, and whether most of them answer."""
+        before = None
+        while True:
+            survey = await self._store.survey(patient)
+            answers = {url: answer for url, answer in survey.items() if isinstance(answer, Identity)}
+            if not answers:
+                raise StoreError("; ".join(f"{url}: {why}" for url, why in survey.items()))
+            if len(found := set(answers.values())) == 1:
+                return found.pop(), 2 * len(answers) > len(survey)
+            if answers == before:  # so no write fell between the reads
+                sides = "; ".join(f"{url} is {_describe(answer)}" for url, answer in answers.items())
+                raise UserError(f"records.etcd: these are separate clusters, and must be members of one: {sides}")
+            before = answers
+
+    async def _newer(self, found: Identity, stored: Lineage | None, stamp: Stamp) -> Lineage:
+        """The store's lineage, or the folder's if this same store has been emptied or rolled back since."""
+        held, here = stamp.lineage, (found.cluster, self._store.place)
+        if stored is not None and stored.fleet == held.fleet and stored.revision >= held.revision:
+            return stored
+        if here != (held.cluster, stamp.place):
+            ours = f"the data folder is of fleet {held.fleet}, with its records in {held.cluster} at {stamp.place}"
+            advice = ADOPT if stored is None or stored.fleet == held.fleet else "Use an empty folder"
+            raise UserError(f"{ours}, but the fleet file names {_describe(found)}, at {here[1]}. {advice}")
+        return held if stored is None or stored.fleet == held.fleet else await self._displace(found, stored, held)
+
+    async def _displace(self, found: Identity, stored: Lineage, held: Lineage) -> Lineage:
+        """A server with an empty folder may be first at an emptied store. Its fleet gives way until it has a cell."""
+        if any(await asyncio.gather(*(self._store.read(cell, found) for cell in self._cells))):
+            sides = f"the data folder is of fleet {held.fleet}, and the records are of fleet {stored.fleet}"
+            raise UserError(f"{sides}. Use an empty folder, or that fleet's own records")
+        await self._check_servers(found, stored)
+        return replace(held, replaces=stored.fleet, revision=_after(held.revision))
+
+    async def _check_servers(self, found: Identity, stored: Lineage | None) -> None:
+        """With no stamp to go by, two fleets are told apart by having no server in common."""
+        theirs = decoded(await self._store.read(SERVERS, found), list[str])
+        if stored is not None and theirs and self._servers.isdisjoint(theirs):
+            raise UserError(
+                f"the records at {self._store.place} are of fleet {stored.fleet}, which has the server {theirs[0]} "
+                f"and none in this fleet file, such as {min(self._servers)}. Give this fleet records of its own"
+            )
+
+    async def _write(self, found: Identity, lineage: Lineage) -> Identity:
+        value = msgspec.json.encode(lineage)
+        if not await self._store.swap(LINEAGE, found.lineage, value, found):
+            raise StoreError("the lineage changed while it was being written")
+        return Identity(found.cluster, value)
+
+
+def _after(revision: int) -> int:
+    """The time of day, so that no number is used again after the store is rolled back."""
+    return max(revision + 1, int(time.time()))
+
+
+def _describe(found: Identity) -> str:
+    lineage = decoded(found.lineage, Lineage)
+    return f"{found.cluster}, which holds {'no fleet' if lineage is None else f'fleet {lineage.fleet}'}"

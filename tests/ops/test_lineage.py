@@ -1,0 +1,101 @@
+"""Real servers refuse state that another model, fleet or record store made, until the operator says otherwise."""
+
+import asyncio
+import shutil
+
+import pytest
+from msgspec.structs import replace
+from real_fleet import contents, real_fleet, refusal, resumed, until
+from tools import need
+
+from draftcell.client import Request
+from draftcell.lab.etcd import LocalEtcd
+from draftcell.lab.target import target_reply
+from draftcell.settings import ModelSettings
+
+pytestmark = pytest.mark.cluster
+
+REQUEST = Request("Next train to Harrow?", 2, 60)
+
+
+async def tokens_until_killed(fleet, count=20):
+    async with fleet.client("rider") as client:
+        reply = client.ask(REQUEST)
+        async for _ in reply:
+            if len(reply.tokens) >= count:
+                break
+        for name in fleet.servers:
+            fleet.kill(name)
+        return reply.tokens
+
+
+def restart(fleet):
+    for name in "abc":
+        fleet.start(name)
+    fleet.settled("a")
+
+
+def test_no_reply_mixes_two_models_even_through_an_old_disk(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        seen = asyncio.run(tokens_until_killed(fleet))
+        shutil.copytree(tmp_path / "b", tmp_path / "old")
+        fleet.write(replace(fleet.settings, model=ModelSettings(seed=2)))
+        before = contents(tmp_path / "a"), (tmp_path / "records.sqlite").read_bytes()
+        line = refusal(fleet, "a")
+        assert "[hash, seed 1]" in line and "[hash, seed 2]" in line and "switch-model" in line
+        assert (contents(tmp_path / "a"), (tmp_path / "records.sqlite").read_bytes()) == before
+
+        assert "now [hash, seed 2], and was [hash, seed 1]" in fleet.run("switch-model").stdout
+        restart(fleet)
+        assert "nothing to switch" in fleet.run("switch-model").stdout
+        for name in "abc":
+            fleet.kill(name)
+        shutil.rmtree(tmp_path / "b")
+        shutil.copytree(tmp_path / "old", tmp_path / "b")
+        restart(fleet)
+        assert fleet.cell("a")["sessions"] == 0
+        assert asyncio.run(resumed(fleet, "a", "rider", REQUEST, len(seen))) == "unknown_session"
+
+
+def test_lost_records_and_an_empty_first_server_lose_no_session(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        seen = asyncio.run(tokens_until_killed(fleet))
+        (tmp_path / "records.sqlite").unlink()
+        shutil.rmtree(tmp_path / "c")
+        for name in "cab":
+            fleet.start(name)
+            until(lambda: fleet.cell(name))  # noqa: B023
+        assert fleet.run("recover").returncode == 0
+        fleet.settled("a")
+        assert seen + asyncio.run(resumed(fleet, "a", "rider", REQUEST, len(seen))) == target_reply(1, REQUEST)
+
+
+def test_etcd_is_replaced_only_by_the_operator(tmp_path):
+    async def run():
+        async with LocalEtcd(tmp_path / "one") as one, LocalEtcd(tmp_path / "two") as two:
+            await asyncio.to_thread(operate, one.settings, two.settings)
+
+    def operate(one, two):
+        with real_fleet(tmp_path, records=one) as fleet:
+            seen = asyncio.run(tokens_until_killed(fleet))
+            fleet.write(replace(fleet.settings, records=replace(one, etcd=one.etcd + two.etcd)))
+            shutil.rmtree(tmp_path / "c")
+            line = refusal(fleet, "c")
+            assert "separate clusters" in line and one.etcd[0] in line and two.etcd[0] in line
+
+            fleet.write(replace(fleet.settings, records=two))
+            line = refusal(fleet, "a")
+            assert line.count("etcd cluster") == 2 and "adopt-store" in line
+            assert fleet.run("adopt-store", "--data", tmp_path / "a").returncode == 0
+            for name in "abc":
+                fleet.start(name)
+                until(lambda: fleet.cell(name))  # noqa: B023
+            assert fleet.run("recover").returncode == 0
+            assert seen + asyncio.run(resumed(fleet, "a", "rider", REQUEST, len(seen))) == target_reply(1, REQUEST)
+
+            fleet.kill("b")
+            fleet.write(replace(fleet.settings, records=one))
+            assert "adopt-store" in refusal(fleet, "b")
+
+    need("etcd")
+    asyncio.run(run())

@@ -1,0 +1,59 @@
+"""Today's servers, started on what the released ones left on disk when they were killed."""
+
+import asyncio
+import json
+import tarfile
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+import pytest
+from real_fleet import RealFleet, contents, refusal, resumed
+
+from draftcell.lab.processes import Children, Ports
+from draftcell.lab.target import target_reply
+from draftcell.protocol.phone import Request
+from draftcell.settings import CellSettings, Fleet, ModelSettings
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    with tarfile.open(Path(__file__).with_name("format1.tar.gz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    with closing(Ports()) as ports, closing(Children(tmp_path / "logs")) as children:
+        fleet = RealFleet(tmp_path, children, ports)
+        servers, cells = tuple(map(fleet.new_server, "abc")), (CellSettings(id=0, home="a"),)
+        fleet.write(Fleet(servers=servers, cells=cells, model=ModelSettings(fixed_ms=2)))
+        yield fleet
+
+
+def replies(fleet):
+    rows = json.loads((fleet.folder / "replies.json").read_text())
+    return [(row["phone"], msgspec.convert(row["request"], Request), row["seen"]) for row in rows]
+
+
+def test_every_session_resumes_where_its_phone_had_got_to(fleet):
+    for name in "abc":
+        fleet.start(name)
+    fleet.settled("a")
+    assert sum(len(seen) < request.max_tokens for _, request, seen in replies(fleet)) == 3
+    for phone, request, seen in replies(fleet):
+        rest = asyncio.run(resumed(fleet, "a", phone, request, len(seen) - 1))
+        assert seen[:-1] + rest == target_reply(1, request)
+    assert fleet.cell("a")["epoch"] > 1
+
+
+def test_an_upgrade_with_another_model_is_refused_until_the_model_is_switched(fleet):
+    fleet.write(msgspec.structs.replace(fleet.settings, model=ModelSettings(seed=2)))
+    before = contents(fleet.folder / "a"), (fleet.folder / "records.sqlite").read_bytes()
+    assert "made by another model than this server's, [hash, seed 2]" in refusal(fleet, "a")
+    assert (contents(fleet.folder / "a"), (fleet.folder / "records.sqlite").read_bytes()) == before
+
+    assert fleet.run("switch-model").returncode == 0
+    for name in "abc":
+        fleet.start(name)
+    fleet.settled("a")
+    phone, request, seen = replies(fleet)[-1]
+    assert asyncio.run(resumed(fleet, "a", phone, request, len(seen))) == "unknown_session"
