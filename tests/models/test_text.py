@@ -117,7 +117,10 @@ def test_a_chat_prompt_has_the_librarys_own_tokens(request, model):
     assert (bench.text.encode(prompt), bench.text.count(prompt)) == (expected, len(expected))
 
 
-def test_without_the_extra_a_real_model_says_what_to_install():
-    script = "import sys; sys.modules['torch'] = None; from draftcell.models.load import *; load_text('some/model')"
+@pytest.mark.parametrize(
+    ("call", "missing", "extra"), [("load_drafter", "torch", "models"), ("load_text", "transformers", "text")]
+)
+def test_without_the_extra_a_real_model_says_what_to_install(call, missing, extra):
+    script = f"import sys; sys.modules['{missing}'] = None; from draftcell.models.load import *; {call}('some/model')"
     result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
-    assert result.stderr.endswith("UserError: model some/model needs torch: pip install 'draftcell[models]'\n")
+    assert result.stderr.endswith(f"UserError: model some/model needs {missing}: pip install 'draftcell[{extra}]'\n")

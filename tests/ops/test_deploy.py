@@ -98,3 +98,10 @@ def test_systemd_accepts_the_unit(tmp_path, typo, complaint):
     said = check("systemd-analyze", "verify", tmp_path / "draftcell@north.service").stderr
     about_ours = "".join(line for line in said.splitlines() if "draftcell@" in line)
     assert complaint in about_ours if typo else not about_ours
+
+
+def test_the_service_owns_the_folder_of_the_documented_records_file():
+    """systemd creates the parents of a state directory for root."""
+    (owned,) = re.findall(r"^StateDirectory=(.*)", (DEPLOY / "draftcell@.service").read_text(), re.MULTILINE)
+    (records,) = re.findall(r'records.sqlite = "(.*?)"', (DEPLOY.parent / "docs" / "operations.md").read_text())
+    assert Path(records).parent in [Path("/var/lib", name) for name in owned.split()]

@@ -3,7 +3,6 @@
 import os
 import sys
 from collections.abc import Iterator
-from importlib.util import find_spec
 from pathlib import Path
 from typing import TypeVar
 
@@ -15,6 +14,8 @@ from draftcell.lab.processes import interruptible
 from draftcell.lab.sim.world import ViolationError
 from draftcell.lab.study.cache import Cache
 from draftcell.lab.study.cells import FULL, QUICK
+from draftcell.lab.study.page import write_page
+from draftcell.lab.study.questions import QUESTIONS
 from draftcell.lab.study.sweep import breaches, sweep
 
 T = TypeVar("T")
@@ -40,11 +41,6 @@ def study(*questions: str, quick: bool = False, out: Path = Path("study"), jobs:
     jobs
         How many runs to make at once. The default is one for each core.
     """
-    if find_spec("matplotlib") is None:
-        raise UserError("the study's plots need matplotlib: pip install 'draftcell[study]'")
-    from draftcell.lab.study.page import write_page
-    from draftcell.lab.study.questions import QUESTIONS
-
     if unknown := [name for name in questions if name not in QUESTIONS]:
         raise UserError(f"{unknown[0]}: a question must be one of {', '.join(QUESTIONS)}")
     if jobs is not None and jobs < 1:

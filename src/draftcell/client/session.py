@@ -21,6 +21,7 @@ from draftcell.protocol.phone import (
     encode_ask,
     from_phone,
 )
+from draftcell.protocol.requests import objection
 
 ANSWER_WITHIN_S = 3.0
 SLOWEST_UPLINK_BYTES_S = 250
@@ -53,13 +54,13 @@ class Listener:
 def check_request(request: Request) -> None:
     """A server closes the link on a request that breaks the limits, and that would look like a fault to ride out."""
     try:
-        from_phone.decode(encode(Ask(0, request)))
-    except (msgspec.DecodeError, UnicodeError, OverflowError, TypeError) as error:
-        raise RequestError("bad_request", f"the request is outside the protocol's limits: {error}") from error
-    if (size := len(request.prompt.encode())) > limits.MAX_PROMPT_BYTES:
-        raise RequestError("bad_request", f"the prompt has {size} bytes, and may have {limits.MAX_PROMPT_BYTES}")
-    if not 1 <= request.max_tokens <= limits.MAX_REPLY_TOKENS:
-        raise RequestError("bad_request", f"max_tokens must be from 1 to {limits.MAX_REPLY_TOKENS}")
+        reason = objection(request)
+        if not reason:
+            from_phone.decode(encode(Ask(0, request)))
+    except (msgspec.DecodeError, UnicodeError, OverflowError, TypeError, AttributeError) as error:
+        reason = f"the request is outside the protocol's limits: {error}"
+    if reason:
+        raise RequestError("bad_request", reason)
 
 
 class Session:

@@ -3,8 +3,6 @@
 import secrets
 from pathlib import Path
 
-import trustme
-
 from draftcell.net.credentials import LEAST_SECRET_BYTES
 from draftcell.settings import TlsSettings
 
@@ -16,6 +14,8 @@ def write_secret(path: Path) -> None:
 
 def local_tls(folder: Path, *hosts: str) -> TlsSettings:
     """A new authority, and a certificate from it for loopback and `hosts`."""
+    import trustme  # of the lab extra, which a cluster without TLS does not need
+
     folder.mkdir(0o700, parents=True, exist_ok=True)
     tls = TlsSettings(ca=str(folder / "ca.pem"), cert=str(folder / "cert.pem"), key=str(folder / "key.pem"))
     authority = trustme.CA()

@@ -10,6 +10,7 @@ from functools import cache
 from typing import TYPE_CHECKING
 
 from draftcell.errors import UserError
+from draftcell.extras import optional_imports
 from draftcell.models.base import Drafter, Verifier
 from draftcell.models.hashed import HashVerifier
 from draftcell.models.text import Text
@@ -38,7 +39,7 @@ def load_verifier(settings: ModelSettings, clock: Clock) -> Verifier:
 def load_text(name: str) -> Text:
     if name == STAND_IN:
         return Words()
-    with _loading(name):
+    with _loading(name, weights=False):
         from draftcell.models.real.files import ModelFiles
         from draftcell.models.real.tokenizer import RealText
 
@@ -58,24 +59,25 @@ def load_drafter(name: str, threads: int = 1) -> Drafter:
 
 @cache
 def load_model(name: str, threads: int, *, exact: bool, context_tokens: int = 32_768) -> "Model":
-    with _loading(name):
+    with _loading(name, weights=True):
         from draftcell.models.real.model import Model
 
         return Model(name, threads, exact, context_tokens)
 
 
 @contextmanager
-def _loading(name: str) -> Iterator[None]:
+def _loading(name: str, *, weights: bool) -> Iterator[None]:
     if "OMP_WAIT_POLICY" not in os.environ:
         os.environ.setdefault("GOMP_SPINCOUNT", SPIN_COUNT)  # read once, as torch is imported
-    try:
-        import torch  # noqa: F401  # first, or transformers prints a warning of its own
+    os.environ.setdefault("TRANSFORMERS_NO_ADVISORY_WARNINGS", "1")  # or it says that torch is missing
+    with optional_imports(f"model {name}"):
+        if weights:
+            import torch  # noqa: F401  # first, since its extra brings all the rest
         from transformers.utils import logging
-    except ModuleNotFoundError as error:
-        raise UserError(f"model {name} needs {error.name}: pip install 'draftcell[models]'") from error
-    logging.disable_progress_bar()
-    try:
-        yield
-    except (OSError, ValueError) as error:
-        reason = str(error).strip().partition("\n")[0]
-        raise UserError(f"model {name} cannot be loaded: {reason}") from error
+
+        logging.disable_progress_bar()
+        try:
+            yield
+        except (OSError, ValueError) as error:
+            reason = str(error).strip().partition("\n")[0]
+            raise UserError(f"model {name} cannot be loaded: {reason}") from error

@@ -1,6 +1,7 @@
 """Links over WebSockets."""
 
 import asyncio
+import logging
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
@@ -19,6 +20,11 @@ CLOSE_WITHIN_S = 0.5
 BINARY = WSMsgType.BINARY
 
 Opener = Callable[[str, int], Awaitable[socket.socket]]
+
+# aiofastnet logs a traceback when the other end hangs up in a TLS handshake. The dial fails with that reason anyway.
+logging.getLogger("asyncio").addFilter(
+    lambda record: not (str(record.msg).startswith("SSL handshake failed") and "SSLTransport_" in record.msg)
+)
 
 
 class WebSocketLink(picows.WSListener):
@@ -167,8 +173,10 @@ class WebSocketNetwork:
                     read_buffer_init_size=2048,
                     socket_factory=(lambda where: opener(where.host, where.port)) if opener else None,
                 )
+        except TimeoutError:
+            link.fail("no answer in time")
         except (OSError, picows.WSError) as error:
-            link.fail(str(error) or "no answer in time")
+            link.fail(str(error) or "the other end hung up during the handshake")
         else:
             if link.dialling is not None:
                 link.fail("the connection was lost")

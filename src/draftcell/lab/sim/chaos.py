@@ -13,13 +13,13 @@ from contextlib import ExitStack
 from itertools import accumulate, pairwise
 from math import inf
 from typing import get_args
-from unittest.mock import patch
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from draftcell.lab.checker import BASELINES
 from draftcell.lab.checks.waits import RESUME_WITHIN_S
+from draftcell.lab.overrides import overridden
 from draftcell.lab.scenario import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec, draw_phones
 from draftcell.lab.sim.faults import LATE_DISK_S, Repair
 from draftcell.lab.sim.machine import Hardware, Machine
@@ -129,7 +129,7 @@ class Storm:
         with ExitStack() as stack:
             if not orderly and not run.crowded and rng.random() < 0.5:
                 for module, name, value in SMALL_LIMITS:
-                    stack.enter_context(patch.object(module, name, value))
+                    stack.enter_context(overridden(vars(module), {name: value}))
             trial = self.trial = Trial(scenario, control, hardware, seed)
             trial.run_for(rng.uniform(1, 3) + run.crowded * CROWD_JOINS_S)
             waits_from_s = self._one_at_a_time(trial) if orderly else self._all_at_once(trial)

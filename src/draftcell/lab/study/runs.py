@@ -2,7 +2,6 @@
 
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from unittest.mock import patch
 
 import msgspec
 import numpy as np
@@ -12,6 +11,7 @@ from draftcell.control.policies import POLICIES
 from draftcell.errors import UserError
 from draftcell.lab import yardstick
 from draftcell.lab.events import Shares
+from draftcell.lab.overrides import overridden
 from draftcell.lab.scenario import Scenario, draw_phones
 from draftcell.lab.sim.run import simulate
 from draftcell.lab.study.variants import VARIANTS
@@ -51,7 +51,7 @@ def measure(scenario: Scenario, arm: Arm | Ceiling) -> Run:
             return Run(goodput_tokens_s=None)
         return Run(goodput_tokens_s=most)
     swapped = {arm.control.policy: VARIANTS[arm.variant]} if arm.variant else {}
-    with TemporaryDirectory(prefix="draftcell-study-") as folder, patch.dict(POLICIES, swapped):
+    with TemporaryDirectory(prefix="draftcell-study-") as folder, overridden(POLICIES, swapped):
         report = simulate(scenario, arm.control, Path(folder))
         with Path(folder, "history.jsonl").open("rb") as lines:
             changes = [msgspec.json.decode(line, type=Shares) for line in lines if b'"event":"shares"' in line]
