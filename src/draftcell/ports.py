@@ -56,7 +56,10 @@ class Disk(Protocol):
 
     def fold(self, cell: int, cold: bytes, hot: bytes, clock: int, mark: int, done: Callable[[], object]) -> None:
         """In one step, delete all of the cell's entries but the cold ones folded at a clock of `mark` or later,
-        then add `cold` (unless it is empty) and `hot`."""
+        then add `cold` (unless it is empty) and `hot`. If the mark has risen, no file keeps a trace of what went."""
+
+    def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
+        """Delete the files that were set aside as corrupt at least that long ago."""
 
 
 class Records(Protocol):

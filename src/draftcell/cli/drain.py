@@ -8,6 +8,7 @@ from typing import Annotated
 from cyclopts import Parameter
 
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
+from draftcell.errors import UserError
 from draftcell.net.admin_client import AdminClient
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet, ServerSettings, load_fleet
@@ -21,6 +22,7 @@ def drain(
     *,
     fleet: FleetFile = LOCAL_FLEET,
     undo: Annotated[bool, Parameter(negative=())] = False,
+    erase: Annotated[bool, Parameter(negative=())] = False,
     timeout_s: Seconds = 60.0,
 ) -> None:
     """Move a server's work to the others, and wait until it is safe to stop.
@@ -36,11 +38,15 @@ def drain(
         Its name in the fleet file.
     undo
         Let the server take work again.
+    erase
+        Once it is drained, delete every session from its data folder. Use this to remove a server for good.
     timeout_s
         How long to wait. The server goes on draining afterwards.
     """
+    if undo and erase:
+        raise UserError("--erase cannot go with --undo")
     settings = load_fleet(fleet)
-    sys.exit(asyncio.run(_drain(settings, named_server(settings, server), undo, timeout_s)))
+    sys.exit(asyncio.run(_drain(settings, named_server(settings, server), undo, erase, timeout_s)))
 
 
 async def _stranded(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> int | None:
@@ -52,7 +58,7 @@ async def _stranded(admin: AdminClient, fleet: Fleet, server: ServerSettings) ->
     return next((cell for cell, names in holders.items() if len(willing.intersection(names)) < 2), None)
 
 
-async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, timeout_s: float) -> int:
+async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, erase: bool, timeout_s: float) -> int:
     began = time.monotonic()
     async with AdminClient(fleet) as admin:
         if not undo and (cell := await _stranded(admin, fleet, server)) is not None:
@@ -62,6 +68,10 @@ async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, timeout_s: fl
         while status.draining:
             waited_s = time.monotonic() - began
             held = ", ".join(f"cell {cell.cell} ({cell.role})" for cell in status.cells if cell.role != "spare")
+            if not held and erase:
+                await admin.call("DELETE", server, "/sessions", timeout_s)
+                print(f"{server.name} is drained, holds no sessions, and is safe to stop")
+                return 0
             if not held:
                 print(f"{server.name} is drained after {waited_s:.1f} s, and safe to stop")
                 return 0

@@ -62,13 +62,13 @@ class Copy:
         standing = self._entry([])
         if not pieces and standing == self._standing:
             return self.written
-        self._standing = standing
+        expired, self._standing = standing.mark > self._standing.mark, standing
         self._unfolded.update({piece.session: None for piece in pieces})
         entry = encode(self._entry(pieces))
         self._entries_since_fold += 1
         self._bytes_since_fold += len(entry)
         self._begin_write()
-        if self._entries_since_fold >= FOLD_EVERY_ENTRIES or self._bytes_since_fold >= FOLD_AT_BYTES:
+        if expired or self._entries_since_fold >= FOLD_EVERY_ENTRIES or self._bytes_since_fold >= FOLD_AT_BYTES:
             self._fold()
         else:
             self._disk.append(self._cell, entry, self._finish_write)

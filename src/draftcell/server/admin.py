@@ -29,6 +29,7 @@ CELL = r"/cells/{cell:[0-9]{1,10}}"
 IDLE_S = 11.0  # a scraper that calls every ten seconds keeps its connection
 CALLERS_FAULTS = (HttpProcessingError, ConnectionError)
 SESSIONS_A_STEP = 200  # between these, the batch loop runs
+SETTLED_POLL_S = 0.02
 PAGE = {
     "/": ("index.html", "text/html"),
     "/page.css": ("page.css", "text/css"),
@@ -60,6 +61,12 @@ class Admin:
             return await self.status(request)
 
         return self._access.guard(handler, "admin")
+
+    async def discard(self, request: web.Request) -> web.Response:
+        self._node.discard()
+        while not self._node.copies.settled:
+            await asyncio.sleep(SETTLED_POLL_S)
+        return await self.status(request)
 
     async def status(self, request: web.Request) -> web.Response:
         return _json(self._node.status())
@@ -135,6 +142,7 @@ def admin_app(node: Node, credentials: Credentials, reload: Callable[[], object]
             web.post(f"{CELL}/recover", admin.command(lambda request: node.recover(_cell(request)))),
             web.post("/drain", admin.command(lambda _: node.drain())),
             web.delete("/drain", admin.command(lambda _: node.undrain())),
+            web.delete("/sessions", access.guard(admin.discard, "admin")),
             web.post("/reload", admin.command(lambda _: reload())),
         ]
     )

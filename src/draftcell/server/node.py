@@ -11,7 +11,8 @@ from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import ServerStatus, StoredSession
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.context import Context, logger
-from draftcell.replication.copy import Copy
+from draftcell.replication.copies import Copies
+from draftcell.replication.standby import Standby
 from draftcell.server.callers import Door
 from draftcell.server.cell import Cell
 from draftcell.server.lender import Lender
@@ -45,8 +46,7 @@ class Node:
         self.cells: dict[int, Cell] = {}
         self._clock = clock
         self._records = records
-        self._disk = disk
-        self._copies = {cell: Copy(cell, disk, clock, entries) for cell, entries in disk.load().items()}
+        self.copies = Copies(disk, clock)
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
         self._door = Door(clock, tokens, verifier.tokenizer, self.cells.get)
@@ -77,7 +77,7 @@ class Node:
                 context.candidates = fleet.candidates(settings)
                 context.standbys, context.retention_s = fleet.standbys, fleet.retention_s
                 cell.announce()
-            elif settings.id in self._copies or self.me.name in fleet.candidates(settings):
+            elif settings.id in self.copies or self.me.name in fleet.candidates(settings):
                 self._hold(settings)
 
     def drain(self) -> None:
@@ -93,6 +93,15 @@ class Node:
 
     def drained(self) -> bool:
         return all(cell.replica.spare for cell in self.cells.values())
+
+    def discard(self) -> None:
+        """Delete every session of a drained server. They have left the disk once `copies` has settled."""
+        if not (self.premises.draining and self.drained()):
+            raise UserError(f"{self.me.name} is not drained, so its sessions were kept")
+        for cell in self.cells.values():
+            if isinstance(role := cell.replica.role, Standby):
+                role.discard()
+        self.copies.discard_unheld(self.cells)
 
     def recover(self, cell_id: int) -> None:
         """Rebuild a lost cell record, once every server that may hold the cell has answered."""
@@ -133,15 +142,13 @@ class Node:
 
     def _hold(self, settings: CellSettings) -> Cell:
         fleet = self.premises.fleet
-        if settings.id not in self._copies:
-            self._copies[settings.id] = Copy(settings.id, self._disk, self._clock, [])
         context = Context(
             cell=settings.id,
             me=self.me,
             candidates=fleet.candidates(settings),
             standbys=fleet.standbys,
             retention_s=fleet.retention_s,
-            copy=self._copies[settings.id],
+            copy=self.copies.of(settings.id),
             clock=self._clock,
             records=self._records,
             send=self._send,
@@ -161,6 +168,7 @@ class Node:
         for cell in self.cells.values():
             cell.tick(now, elapsed_s)
         self.premises.station.tick(now)
+        self.copies.tick(now, elapsed_s, self.cells, self.premises.fleet.retention_s)
 
     def _send(self, name: str, message: PeerMessage) -> None:
         if name == self.me.name:

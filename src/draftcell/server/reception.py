@@ -111,7 +111,7 @@ class Reception:
                 self._desk.start(seat, session, now, now - since)
 
     def adopted(self, pieces: list[Piece], now: float) -> None:
-        for session in filter(None, (self._table.sessions.get(piece.session) for piece in pieces)):
+        for session in filter(None, (self._table.get(piece.session) for piece in pieces)):
             seat = self._seats.by_phone.get(session.head.phone)
             if seat is not None and seat.running and seat.session is session and seat.sent < len(session.tokens):
                 self._desk.start(seat, session, now, 0.0)
@@ -138,7 +138,7 @@ class Reception:
             self._table.merge(piece)
             self._desk.outbox.pieces.append(piece)
             self.adopted([piece], now)
-        session = self._table.sessions.get(resume.session)
+        session = self._table.get(resume.session)
         if visit.final or (session is not None and resume.position <= len(session.tokens)):
             self._resume(caller, resume, now)
         else:
@@ -149,7 +149,7 @@ class Reception:
         self._inherited = True
         clock, seats = self._table.clock, self._seats
         # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
-        recent = [session for session in self._table.sessions.values() if session.touched >= clock - SEAT_KEPT_S]
+        recent = self._table.touched_since(clock - int(SEAT_KEPT_S))
         for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
             if session.head.phone not in seats.by_phone and len(seats) < MAX_SEATS:
                 seat = seats.reserve(session.head.phone, now)
@@ -159,10 +159,10 @@ class Reception:
         seats.review(now)
 
     def _request(self, caller: Caller, message: Ask | Resume, now: float) -> None:
-        prompt_bytes = len(message.request.prompt) if isinstance(message, Ask) else 0
+        request = message.request if isinstance(message, Ask) else None
         if not self.open or self._admission.early(caller.phone, now):
             self._deferred[caller] = message
-        elif refusal := self._admission.pace(caller.phone, prompt_bytes, now):
+        elif refusal := self._admission.pace(caller.phone, request, now):
             self._refuse(caller, message.ticket, refusal, now)
         elif isinstance(message, Ask):
             self._ask(caller, message, now)
@@ -174,7 +174,7 @@ class Reception:
             caller.send(encode(Error(ask.ticket, "bad_request", reason)))
             return
         name = session_id(caller.phone, ask.request)
-        if name in self._table.sessions:
+        if self._table.get(name) is not None:
             self._resume(caller, Resume(ask.ticket, name, 0), now)
             return
         if self._contested(caller, ask.ticket, now):
@@ -195,7 +195,7 @@ class Reception:
         self._seat(caller, Resume(ask.ticket, name, 0), session, now)
 
     def _resume(self, caller: Caller, resume: Resume, now: float) -> None:
-        session = self._table.sessions.get(resume.session)
+        session = self._table.get(resume.session)
         if session is not None and session.head.phone != caller.phone:
             session = None
         if session is not None and resume.position <= len(session.tokens):
@@ -211,7 +211,7 @@ class Reception:
 
     def _missing(self, caller: Caller, resume: Resume, asked_at: float, suspects: list[str]) -> None:
         """A reply ends in an error only if no server may still have its tokens."""
-        session = self._table.sessions.get(resume.session)
+        session = self._table.get(resume.session)
         if session is not None and session.head.phone != caller.phone:
             session = None
         if suspects:
@@ -255,6 +255,7 @@ class Reception:
         if seat.session is not session:
             self._forget(seat)
         within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
+        self._admission.seated(caller.phone, session, now)
         seat.caller, seat.session, seat.lost_at = caller, session, None
         seat.ticket, seat.sent, seat.until = resume.ticket, resume.position, seats.served_s + SEAT_KEPT_S
         if seat.share_serial <= seats.table.applied:
@@ -280,6 +281,7 @@ class Reception:
     def _free(self, seat: Seat, now: float) -> None:
         self._vacate(seat, now)
         self._forget(seat)
+        self._admission.seated(seat.phone, None, now)
         self._seats.free(seat, now)
 
     def _forget(self, seat: Seat) -> None:

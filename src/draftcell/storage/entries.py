@@ -60,7 +60,7 @@ class EntryFile:
                 raise CorruptError(str(error)) from error
             raise
         # The last process may have died between a write and its sync. Copying the log out makes all of it durable.
-        self._db.execute("PRAGMA wal_checkpoint(RESTART)")
+        self.scrub()
         return entries
 
     def write(self, values: list[str]) -> None:
@@ -70,6 +70,10 @@ class EntryFile:
         for the busy loop thread.
         """
         self._db.executescript(f"INSERT OR REPLACE INTO entries VALUES {','.join(values)}")
+
+    def scrub(self) -> None:
+        """Deleted pages are zeroed, but SQLite's own log keeps older versions of them until it is emptied."""
+        self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
     def close(self) -> None:
         self._db.close()
@@ -84,7 +88,7 @@ class EntryFile:
             )
         self._db.executescript(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
-            f"PRAGMA secure_delete = FAST; PRAGMA journal_size_limit = {WAL_KEPT_BYTES};"
+            f"PRAGMA secure_delete = ON; PRAGMA journal_size_limit = {WAL_KEPT_BYTES};"
         )
         if version < FORMAT:
             self._db.executescript(f"BEGIN; {';'.join(SCHEMA)}; PRAGMA user_version = {FORMAT}; COMMIT")

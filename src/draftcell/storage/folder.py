@@ -6,15 +6,16 @@ import itertools
 import logging
 import os
 import sqlite3
-import tempfile
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from queue import SimpleQueue
 from typing import NamedTuple
 
 from draftcell.errors import BrokenPromiseError, UserError
+from draftcell.storage.damaged import delete_set_aside, set_aside
 from draftcell.storage.entries import CorruptError, Entry, EntryFile
 
 log = logging.getLogger(__name__)
@@ -31,6 +32,7 @@ class Write(NamedTuple):
     values: str
     size_bytes: int
     done: Callable[[], object]
+    scrub: bool
 
 
 class DataFolder:
@@ -48,6 +50,8 @@ class DataFolder:
         self._queue: SimpleQueue[Write | None] = SimpleQueue()
         self._queued_bytes = 0
         self._warn_at = 0.0
+        self._marks: dict[int, int] = {}
+        self._sweeper = ThreadPoolExecutor(1, "data folder sweeper")
         self._closing = threading.Event()
         self._writer = threading.Thread(target=self._run, name="data folder", daemon=True)
         self._writer.start()
@@ -66,13 +70,19 @@ class DataFolder:
     def fold(self, cell: int, cold: bytes, hot: bytes, clock: int, mark: int, done: Callable[[], object]) -> None:
         entries = [Entry(next(self._ids), cell, cold, clock, mark)] if cold else []
         entries.append(Entry(next(self._ids), cell, hot, None, None if cold else mark))
-        self._submit(entries, done)
+        self._submit(entries, done, scrub=not cold or mark != self._marks.get(cell))
+        self._marks[cell] = mark
+
+    def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
+        sweeping = self._loop.run_in_executor(self._sweeper, delete_set_aside, self.path, older_than_s)
+        sweeping.add_done_callback(lambda _: done())
 
     def close(self) -> None:
         """Finish the queued writes if the disk allows. No more callbacks are made."""
         if self._closing.is_set():
             return
         self._closing.set()
+        self._sweeper.shutdown(wait=False)
         self._queue.put(None)
         self._writer.join(CLOSE_WITHIN_S)
 
@@ -82,9 +92,7 @@ class DataFolder:
             entries = file.start()
         except CorruptError as error:
             # Moved before closing, since closing would play the log into the evidence.
-            aside = Path(tempfile.mkdtemp(prefix=time.strftime("corrupt-%Y%m%d-%H%M%S-"), dir=self.path))
-            for part in sorted(self.path.glob(FILE_NAME + "*"), reverse=True):
-                part.rename(aside / part.name)
+            aside = set_aside(self.path, sorted(self.path.glob(FILE_NAME + "*"), reverse=True))
             file.close()
             log.error("the data folder is corrupt (%s): moved its files to %s and starting empty", error, aside)
             file = EntryFile(self.path / FILE_NAME)
@@ -95,12 +103,12 @@ class DataFolder:
         os.fsync(self._lock)
         return file, entries
 
-    def _submit(self, entries: list[Entry], done: Callable[[], object]) -> None:
+    def _submit(self, entries: list[Entry], done: Callable[[], object], scrub: bool = False) -> None:
         size_bytes = sum(len(entry.body) for entry in entries) + WRITE_OVERHEAD_BYTES
         self._queued_bytes += size_bytes
         if self._queued_bytes > MOST_QUEUED_BYTES:
             raise BrokenPromiseError(f"{self.path}: over {MOST_QUEUED_BYTES >> 20} MiB are waiting for the disk")
-        self._queue.put(Write(",".join(entry.sql() for entry in entries), size_bytes, done))
+        self._queue.put(Write(",".join(entry.sql() for entry in entries), size_bytes, done, scrub))
 
     def _run(self) -> None:
         last = False
@@ -121,6 +129,8 @@ class DataFolder:
             began = time.monotonic()
             try:
                 self._file.write([write.values for write in group])
+                if any(write.scrub for write in group):
+                    self._file.scrub()
             except sqlite3.Error as error:
                 if not self.problem:
                     log.error("cannot write to %s (%s): nothing more is saved here until it works", self.path, error)

@@ -70,6 +70,9 @@ class Folder:
         self._queued.append(Write(cell, [*([Entry(cold, clock)] if cold else []), Entry(hot, None)], mark, done))
         self._start()
 
+    def sweep(self, older_than_s: float, done: Callback) -> None:
+        self._process.call_at(self._process.time(), done)
+
     def _start(self) -> None:
         if self._queued and not self._syncing and not self._stuck:
             self._syncing, self._queued = self._queued, []
