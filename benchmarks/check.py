@@ -13,9 +13,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from draftcell.history import History
-from draftcell.lab.processes import DRAFTCELL
-from draftcell.lab.scenario import load_scenario
-from draftcell.lab.target import target_reply
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.cluster.processes import DRAFTCELL
+from draftcell.lab.scenario.spec import load_scenario
 from draftcell.protocol.phone import Request
 
 SCENARIO = load_scenario("fleet")

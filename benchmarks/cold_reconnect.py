@@ -12,9 +12,9 @@ from tempfile import TemporaryDirectory
 import numpy as np
 from msgspec.structs import replace
 
-from draftcell.lab.events import Ack, Repair, read_history
-from draftcell.lab.runner import Setup, run_bench
-from draftcell.lab.scenario import Fault, load_scenario
+from draftcell.lab.check.events import Ack, Repair, read_history
+from draftcell.lab.cluster.runner import Setup, run_bench
+from draftcell.lab.scenario.spec import Fault, load_scenario
 
 WEAK = 200
 BANDS = (0.02, 0.03, 0.04, 0.05, 0.06, 0.07, 0.08, 0.1, 0.12, 0.35, 1.0)

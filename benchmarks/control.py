@@ -15,9 +15,9 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from draftcell.control.flow import Flow
-from draftcell.lab.runner import Setup, run_bench
-from draftcell.lab.scenario import load_scenario
+from draftcell.control.flow.policy import Flow
+from draftcell.lab.cluster.runner import Setup, run_bench
+from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
 from draftcell.settings import ControlSettings
 

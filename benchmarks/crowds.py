@@ -6,10 +6,10 @@ from concurrent.futures import ProcessPoolExecutor
 import numpy as np
 from msgspec.structs import replace
 
-from draftcell.lab.crowds import crowd
-from draftcell.lab.scenario import draw_phones
+from draftcell.lab.scenario.crowds import crowd
+from draftcell.lab.scenario.spec import draw_phones
+from draftcell.lab.scenario.yardstick import ceiling
 from draftcell.lab.sim.run import simulate
-from draftcell.lab.yardstick import ceiling
 from draftcell.settings import ControlSettings
 
 SECONDS = 30

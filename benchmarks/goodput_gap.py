@@ -8,10 +8,10 @@ from concurrent.futures import ProcessPoolExecutor
 
 from msgspec.structs import replace
 
-from draftcell.lab.scenario import draw_phones, load_scenario
+from draftcell.lab.scenario.spec import draw_phones, load_scenario
+from draftcell.lab.scenario.yardstick import ceiling
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.run import simulate
-from draftcell.lab.yardstick import ceiling
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.settings import ControlSettings
 

@@ -18,10 +18,10 @@ import uvloop
 
 from draftcell.cli.connection import Connection, Phones
 from draftcell.client import ChatMessage, Request, load_text
-from draftcell.lab.cluster import FLEET_FILE, cluster_for
-from draftcell.lab.processes import running
-from draftcell.lab.scenario import load_scenario
-from draftcell.lab.target import target_reply
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.cluster.fleet import FLEET_FILE, cluster_for
+from draftcell.lab.cluster.processes import running
+from draftcell.lab.scenario.spec import load_scenario
 from draftcell.net.process import prepare
 from draftcell.settings import ControlSettings
 

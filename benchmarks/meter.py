@@ -5,8 +5,8 @@ import timeit
 from prometheus_client import Counter, Histogram
 
 from draftcell.control.base import Outcome
+from draftcell.engine.meter import WAITS_S, CellMeter
 from draftcell.lab.sim.world import World
-from draftcell.server.metrics.meter import WAITS_S, CellMeter
 
 outcomes, world = [Outcome(seat, 4, 3, 0, 9) for seat in range(64)], World(0)
 meter = CellMeter(world)

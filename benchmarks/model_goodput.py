@@ -23,10 +23,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from draftcell.client import Client, ClientError, Request
-from draftcell.lab.cluster import FLEET_FILE, Cluster
-from draftcell.lab.processes import Children, Ports
-from draftcell.lab.rider import cell_urls
-from draftcell.lab.scenario import fleet_for, load_scenario
+from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
+from draftcell.lab.cluster.processes import Children, Ports
+from draftcell.lab.phones.rider import cell_urls
+from draftcell.lab.scenario.spec import fleet_for, load_scenario
 from draftcell.models.load import load_drafter, load_model, load_text
 from draftcell.models.text import ChatMessage
 from draftcell.settings import ControlSettings, ModelSettings, PolicyName, save_fleet

@@ -15,7 +15,7 @@ from urllib.request import urlopen
 from playwright.sync_api import sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
-from draftcell.lab.processes import DRAFTCELL
+from draftcell.lab.cluster.processes import DRAFTCELL
 
 PORT = 9300
 URL = f"http://127.0.0.1:{PORT + 2}"

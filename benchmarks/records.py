@@ -11,16 +11,16 @@ import time
 from itertools import count
 from pathlib import Path
 
-from draftcell.lab.etcd import LocalEtcd
+from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.storage.etcd import EtcdStore
 from draftcell.storage.sqlite import SqliteStore
-from draftcell.storage.sqlite_clerk import answer
+from draftcell.storage.sqlite_worker import answer
 
 CALLS, STOPS = 300, 100
 
 
 class InProcess:
-    """The alternative to the clerk: each server opens the file itself."""
+    """The alternative to the worker: each server opens the file itself."""
 
     def __init__(self, path):
         self._path = path
@@ -82,7 +82,7 @@ def blocked(kind, path):
 
 async def latencies(folder):
     await latency("SQLite, in process", InProcess(str(folder / "a")))
-    await latency("SQLite, by a clerk", SqliteStore(str(folder / "b")))
+    await latency("SQLite, by a worker", SqliteStore(str(folder / "b")))
     async with LocalEtcd(folder / "etcd", 3) as members:
         await latency("etcd, three members", EtcdStore(members.settings))
 

@@ -17,9 +17,9 @@ import numpy as np
 import psutil
 import uvloop
 
-from draftcell.lab.preamble import through_shaper
-from draftcell.lab.processes import DRAFTCELL, LOOPBACK, Children, Ports
-from draftcell.lab.scenario import fleet_for, load_scenario
+from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, Children, Ports
+from draftcell.lab.scenario.spec import fleet_for, load_scenario
+from draftcell.lab.shaper.preamble import through_shaper
 from draftcell.net.process import prepare
 from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.settings import ControlSettings, save_fleet

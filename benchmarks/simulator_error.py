@@ -7,9 +7,9 @@ from pathlib import Path
 
 import msgspec
 
-from draftcell.lab.report import Report
-from draftcell.lab.runner import Setup, run_bench
-from draftcell.lab.scenario import load_scenario
+from draftcell.lab.cluster.runner import Setup, run_bench
+from draftcell.lab.report.report import Report
+from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
 from draftcell.settings import ControlSettings
 

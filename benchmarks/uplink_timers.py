@@ -5,7 +5,7 @@ from math import ceil
 
 import uvloop
 
-from draftcell.lab.uplink import PACKET_BYTES, Uplink
+from draftcell.lab.shaper.uplink import PACKET_BYTES, Uplink
 from draftcell.net.clock import RealClock
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.settings import CellSettings

@@ -1,3 +1,3 @@
-from draftcell.lab.certificates import local_tls
+from draftcell.lab.cluster.certificates import local_tls
 
 __all__ = ["local_tls"]

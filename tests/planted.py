@@ -10,17 +10,17 @@ from multiprocessing import Pool
 
 from draftcell.lab.sim.chaos import run_seed
 from draftcell.replication import claims
-from draftcell.replication.copy import Copy
 from draftcell.replication.election import Election
 from draftcell.replication.follower import Follower
-from draftcell.replication.listing import Listing
+from draftcell.replication.membership import Membership
 from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
+from draftcell.replication.session_log import SessionLog
 from draftcell.replication.standby import Standby
 
 ANY_RECORD = [
-    (Listing._read, "record.epoch >= self.record.epoch", "record.epoch == self.record.epoch"),
-    (Listing._read, "if record == self.record:", "if record is not None:"),
+    (Membership._read, "record.epoch >= self.record.epoch", "record.epoch == self.record.epoch"),
+    (Membership._read, "if record == self.record:", "if record is not None:"),
 ]
 ANY_PRIMARY = [
     (Standby.receive, "message.epoch > copy.record.epoch", "True"),
@@ -53,13 +53,13 @@ BUGS = {
         (claims.decide, "return _recover(poll, record)", f"return _take_over(poll, {AS_IF_LISTED})")
     ],
     "a standby that is listed before it is awaited": [
-        (Primary._release, "(*self.listing.bound, *self.crew.joining)", "self.listing.record.standbys")
+        (Primary._release, "(*self.membership.bound, *self.in_sync.joining)", "self.membership.record.standbys")
     ],
     "a swap that timed out is taken not to land": [
-        (Listing._failed, "self._retry_at =", "self.bound = list(self.record.standbys); self._retry_at =")
+        (Membership._failed, "self._retry_at =", "self.bound = list(self.record.standbys); self._retry_at =")
     ],
     "a catch-up that takes nothing from the standby": [(Follower.next_fill, "pieces, wanted)", "pieces, [])")],
-    "a fold that leaves out running sessions": [(Copy._fold, "self._entry(hot)", "self._entry([])")],
+    "a fold that leaves out running sessions": [(SessionLog._fold, "self._entry(hot)", "self._entry([])")],
 }
 
 

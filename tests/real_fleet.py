@@ -15,9 +15,9 @@ import aiohttp
 from msgspec.structs import replace
 
 from draftcell.client import Client, Request
-from draftcell.lab.certificates import local_tls
-from draftcell.lab.drafter import HashDrafter
-from draftcell.lab.processes import DRAFTCELL, Children, Ports
+from draftcell.lab.cluster.certificates import local_tls
+from draftcell.lab.cluster.processes import DRAFTCELL, Children, Ports
+from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
 from draftcell.net.tls import client_context

@@ -2,10 +2,10 @@
 
 import msgspec
 
-from draftcell.lab.scenario import Scenario, draw_phones
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.scenario.spec import Scenario, draw_phones
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
-from draftcell.lab.target import target_reply
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
 

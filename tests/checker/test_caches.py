@@ -5,10 +5,10 @@ import random
 import msgspec
 import pytest
 
-from draftcell.lab.events import Ack, Admit, Ask, Batch, BatchJob, Fault, Prefix, Refuse, Repair, Shares, Stored
-from draftcell.lab.report import assess
-from draftcell.lab.scenario import Scenario
-from draftcell.lab.target import target_reply
+from draftcell.lab.check.events import Ack, Admit, Ask, Batch, BatchJob, Fault, Prefix, Refuse, Repair, Shares, Stored
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.report.report import assess
+from draftcell.lab.scenario.spec import Scenario
 from draftcell.protocol.phone import Request
 
 PREFIX, PROMPT = "Help riders to travel. ", "Next train to Harrow?"  # six tokens each

@@ -7,12 +7,12 @@ import pytest
 
 from draftcell.cli.check import check
 from draftcell.errors import UserError
-from draftcell.lab import events
-from draftcell.lab.checks.replies import Reply
-from draftcell.lab.events import Ack, Admit, Ask, Batch, Fault, Leave, Move, Read, Refuse, Repair, Shares, Stored
-from draftcell.lab.report import assess
-from draftcell.lab.scenario import Scenario
-from draftcell.lab.target import target_reply
+from draftcell.lab.check import events
+from draftcell.lab.check.events import Ack, Admit, Ask, Batch, Fault, Leave, Move, Read, Refuse, Repair, Shares, Stored
+from draftcell.lab.check.replies import Reply
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.report.report import assess
+from draftcell.lab.scenario.spec import Scenario
 from draftcell.protocol.phone import Request
 from draftcell.tomlfile import write_toml
 

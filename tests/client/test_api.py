@@ -15,7 +15,7 @@ from draftcell.client import (
     load_text,
 )
 from draftcell.client.phone import NoDrafter
-from draftcell.lab.drafter import HashDrafter
+from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.protocol import phone as wire
 

@@ -10,7 +10,7 @@ from draftcell.cli.gateway import gateway
 from draftcell.cli.screen import ReplyScreen
 from draftcell.client import RequestError
 from draftcell.errors import UserError
-from draftcell.models.words import Words
+from draftcell.models.standin.words import Words
 
 DIM = "\x1b[2m"
 

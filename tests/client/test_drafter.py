@@ -1,8 +1,8 @@
 import pytest
 from client.scripted import Clock
 
-from draftcell.lab.drafter import HashDrafter
-from draftcell.models.hashed import advance, first_state, next_token
+from draftcell.models.standin.drafter import HashDrafter
+from draftcell.models.standin.hashed import advance, first_state, next_token
 from draftcell.protocol.phone import Request
 
 REQUEST = Request("Next train to Harrow?", 2, 8192)

@@ -9,9 +9,9 @@ from client.stub_cell import in_loop
 from msgspec.structs import replace
 
 from draftcell.client import Request
-from draftcell.lab.rider import cell_urls
-from draftcell.lab.target import target_reply
-from draftcell.models.words import FIRST_HALVES, Words
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.phones.rider import cell_urls
+from draftcell.models.standin.words import FIRST_HALVES, Words
 
 pytestmark = pytest.mark.cluster
 CELLS = (0, 2, 4)

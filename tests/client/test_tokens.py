@@ -9,7 +9,7 @@ from client.stub_cell import in_loop
 from real_fleet import real_fleet
 
 from draftcell.client import Client, DeniedError, Request
-from draftcell.lab.target import target_reply
+from draftcell.lab.check.target import target_reply
 
 pytestmark = pytest.mark.cluster
 

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from client.scripted import World, to_message
 
-from draftcell.models.hashed import advance, first_state, next_token
+from draftcell.models.standin.hashed import advance, first_state, next_token
 from draftcell.protocol import phone as wire
 
 VECTORS = Path(__file__).parents[1] / "vectors"

@@ -3,7 +3,7 @@ import random
 
 from client.stub_cell import in_loop
 
-from draftcell.lab.wheel import Wheel
+from draftcell.lab.phones.wheel import Wheel
 
 
 @in_loop

@@ -6,7 +6,7 @@ import time
 
 import psutil
 
-from draftcell.lab.processes import DRAFTCELL
+from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.tomlfile import write_toml
 
 PHONES = {

@@ -8,7 +8,7 @@ import pytest
 from cluster.runs import draftcell, processes_in, results, scenario, until
 from tools import need
 
-from draftcell.lab.processes import DRAFTCELL
+from draftcell.lab.cluster.processes import DRAFTCELL
 
 pytestmark = pytest.mark.cluster
 KEYS = {

@@ -16,10 +16,10 @@ import pytest
 from cluster.runs import PHONES, draftcell, processes_in, results, scenario
 from tools import need
 
-from draftcell.lab.cluster import cluster_for
-from draftcell.lab.etcd import LocalEtcd
-from draftcell.lab.processes import DRAFTCELL, LOOPBACK, Children, Ports
-from draftcell.lab.scenario import load_scenario
+from draftcell.lab.cluster.etcd import LocalEtcd
+from draftcell.lab.cluster.fleet import cluster_for
+from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, Children, Ports
+from draftcell.lab.scenario.spec import load_scenario
 from draftcell.settings import ControlSettings
 
 pytestmark = pytest.mark.cluster

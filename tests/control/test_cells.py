@@ -9,12 +9,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from draftcell.control.flow import Flow
-from draftcell.lab.scenario import draw_phones, fleet_for, load_scenario
+from draftcell.control.flow.policy import Flow
+from draftcell.lab.scenario.spec import draw_phones, fleet_for, load_scenario
+from draftcell.lab.scenario.yardstick import figures
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.run import simulate
 from draftcell.lab.sim.trial import Trial
-from draftcell.lab.yardstick import figures
 from draftcell.settings import ControlSettings
 
 SCALE = 8

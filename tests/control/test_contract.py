@@ -5,8 +5,8 @@ import random
 import pytest
 
 from draftcell.control.base import OWN_VERIFIER, Outcome, Room
-from draftcell.control.cost import VerifierCost
-from draftcell.control.crowd import FLOOR
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.crowd import FLOOR
 from draftcell.control.policies import POLICIES, make_controller
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
 from draftcell.protocol.phone import Draft, encode, stamp

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from draftcell.control.cost import VerifierCost
+from draftcell.control.estimates.cost import VerifierCost
 
 
 def test_the_three_costs_are_learnt():

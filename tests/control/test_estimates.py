@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from draftcell.control.base import Outcome
-from draftcell.control.crowd import FRAME_BYTES, Uplink
-from draftcell.control.estimates import Estimates
+from draftcell.control.estimates.crowd import FRAME_BYTES, Uplink
+from draftcell.control.estimates.phones import Estimates
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Draft, stamp
 

@@ -6,11 +6,11 @@ from itertools import product
 import numpy as np
 import pytest
 
-from draftcell.control.auction import Auction
-from draftcell.control.cost import VerifierCost
-from draftcell.control.crowd import FLOOR, Crowd, Uplink
-from draftcell.control.grouping import LENGTHS, LONGEST_CYCLE_S, WINDOWS_S, Timetabler
-from draftcell.control.options import MOST_SHARES, Options, Terms
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.crowd import FLOOR, Crowd, Uplink
+from draftcell.control.flow.auction import Auction
+from draftcell.control.flow.options import MOST_SHARES, Options, Terms
+from draftcell.control.rivals.grouping import LENGTHS, LONGEST_CYCLE_S, WINDOWS_S, Timetabler
 
 LONGEST = 12
 

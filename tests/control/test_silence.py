@@ -5,9 +5,9 @@ from msgspec.structs import replace
 from simulated import LONG, Probe, running
 
 from draftcell.control.base import Outcome, Room
-from draftcell.control.cost import VerifierCost
+from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
-from draftcell.lab.scenario import load_scenario
+from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.phone import Refuse

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 from scipy.optimize import brentq
 
-from draftcell.control.cost import VerifierCost
-from draftcell.control.crowd import FLOOR, Crowd, Uplink
-from draftcell.control.rounds import Loose
-from draftcell.control.windows import Round, one_length, own_lengths
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.crowd import FLOOR, Crowd, Uplink
+from draftcell.control.rivals.rounds import Loose
+from draftcell.control.rivals.windows import Round, one_length, own_lengths
 from draftcell.settings import CellSettings, ControlSettings
 
 WINDOWS_S = np.geomspace(0.01, 3, 150)

@@ -1,7 +1,7 @@
 import pytest
 
-from draftcell.lab.scenario import draw_phones, load_scenario
-from draftcell.lab.yardstick import figures
+from draftcell.lab.scenario.spec import draw_phones, load_scenario
+from draftcell.lab.scenario.yardstick import figures
 
 
 @pytest.mark.parametrize(

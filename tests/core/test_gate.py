@@ -12,9 +12,9 @@ def crowded():
     with ExitStack() as stack:
         listener = stack.enter_context(gate.Gate("127.0.0.1", 0))
         listener.settimeout(5)
-        callers = [stack.enter_context(socket.create_connection(listener.getsockname(), 5)) for _ in range(40)]
-        for caller in callers:
-            caller.send(b"x")
+        connections = [stack.enter_context(socket.create_connection(listener.getsockname(), 5)) for _ in range(40)]
+        for connection in connections:
+            connection.send(b"x")
 
         def turn():
             taken = []
@@ -23,7 +23,7 @@ def crowded():
                     taken.append(stack.enter_context(listener.accept()[0]))
             return taken
 
-        yield callers, turn
+        yield connections, turn
 
 
 def test_a_storm_is_accepted_a_few_at_a_turn(crowded):
@@ -33,6 +33,6 @@ def test_a_storm_is_accepted_a_few_at_a_turn(crowded):
 
 def test_the_oldest_unfinished_handshake_gives_way(crowded, monkeypatch):
     monkeypatch.setattr(gate, "MAX_STRANGERS", gate.ACCEPTS_A_TURN - 1)
-    callers, turn = crowded
+    connections, turn = crowded
     turn()[1].send(b"still here")
-    assert [callers[0].recv(20), callers[1].recv(20)] == [b"", b"still here"]
+    assert [connections[0].recv(20), connections[1].recv(20)] == [b"", b"still here"]

@@ -2,8 +2,9 @@ from itertools import pairwise
 
 from simulated import LONG, Probe, running, target
 
+from draftcell.engine import acks
+from draftcell.engine.seating import admission
 from draftcell.protocol import phone as wire
-from draftcell.server import acks, admission
 from draftcell.settings import ControlSettings
 
 

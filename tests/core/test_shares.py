@@ -2,7 +2,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from draftcell.protocol.limits import FLOOR_SHARE, MAX_SEATS, WHOLE_UPLINK
-from draftcell.server.shares import allot
+from draftcell.uplink.shares import allot
 
 
 @settings(derandomize=True, deadline=None)

@@ -6,7 +6,7 @@ from itertools import count
 
 import msgspec
 
-from draftcell.lab.scenario import Group, Scenario, UplinkSpec, VerifierSpec
+from draftcell.lab.scenario.spec import Group, Scenario, UplinkSpec, VerifierSpec
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol import phone

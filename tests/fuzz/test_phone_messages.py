@@ -9,7 +9,7 @@ import pytest
 from fuzz.rogues import EFFORT, NUMBERS, TEXTS, Rogue, Wire, crowded_cell, twisted
 
 from draftcell.control.policies import POLICIES
-from draftcell.models.hashed import advance, first_state, next_token
+from draftcell.models.standin.hashed import advance, first_state, next_token
 from draftcell.protocol import limits
 from draftcell.protocol.phone import Ack, Alive, Ask, Draft, Error, Hello, Leave, Request, Resume, encode
 

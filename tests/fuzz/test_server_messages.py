@@ -8,9 +8,9 @@ from fuzz.rogues import EFFORT, Wire, crowded_cell, twisted
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from draftcell.lab.shaper_shares import ShareTable
+from draftcell.lab.shaper.shares import ShareTable
+from draftcell.lab.shaper.uplink import Uplink
 from draftcell.lab.sim.world import World
-from draftcell.lab.uplink import Uplink
 from draftcell.protocol import peer
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.protocol.shaper import Applied, Shares, applied_decoder, shares_decoder

@@ -10,7 +10,7 @@ from draftcell.client import Client
 from draftcell.gateway.access import Access
 from draftcell.gateway.app import Gateway
 from draftcell.gateway.pool import Pool
-from draftcell.models.words import FIRST_HALVES, SECOND_HALVES, Words
+from draftcell.models.standin.words import FIRST_HALVES, SECOND_HALVES, Words
 from draftcell.protocol import phone as wire
 
 REPLY = list(range(100, 120))

@@ -10,9 +10,9 @@ from client.real_cell import cell_in, primary, target, target_text
 from client.stub_cell import in_loop
 
 from draftcell.client import Client, DeniedError, Request, phone_tls
-from draftcell.lab.cluster import FLEET_FILE
-from draftcell.lab.processes import running
-from draftcell.lab.rider import cell_urls
+from draftcell.lab.cluster.fleet import FLEET_FILE
+from draftcell.lab.cluster.processes import running
+from draftcell.lab.phones.rider import cell_urls
 from draftcell.net.admin_client import AdminClient
 from draftcell.net.credentials import Credentials
 

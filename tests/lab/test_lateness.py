@@ -1,6 +1,6 @@
 import pytest
 
-from draftcell.lab.lateness import Lateness
+from draftcell.lab.phones.lateness import Lateness
 from draftcell.lab.sim.world import World
 
 

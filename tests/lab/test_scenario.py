@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from draftcell.errors import UserError
-from draftcell.lab.scenario import PACKAGED, draw, draw_phones, fleet_for, load_scenario
+from draftcell.lab.scenario.spec import PACKAGED, draw, draw_phones, fleet_for, load_scenario
 from draftcell.settings import ControlSettings
 from draftcell.tomlfile import write_toml
 

@@ -11,12 +11,12 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from draftcell.errors import UserError
-from draftcell.lab.certificates import local_tls
-from draftcell.lab.preamble import through_shaper
-from draftcell.lab.processes import LOOPBACK, Ports
-from draftcell.lab.scenario import fleet_for, load_scenario
-from draftcell.lab.shaper import Shaper
-from draftcell.lab.shaper_framing import PIECE_BYTES, Framer
+from draftcell.lab.cluster.certificates import local_tls
+from draftcell.lab.cluster.processes import LOOPBACK, Ports
+from draftcell.lab.scenario.spec import fleet_for, load_scenario
+from draftcell.lab.shaper.framing import PIECE_BYTES, Framer
+from draftcell.lab.shaper.preamble import through_shaper
+from draftcell.lab.shaper.process import Shaper
 from draftcell.net.credentials import Credentials
 from draftcell.net.tls import client_context, server_context
 from draftcell.net.websocket import WebSocketNetwork, listen

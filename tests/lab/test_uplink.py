@@ -6,9 +6,9 @@ from itertools import pairwise
 import msgspec
 import pytest
 
-from draftcell.lab.shaper_shares import ShareTable
+from draftcell.lab.shaper.shares import ShareTable
+from draftcell.lab.shaper.uplink import Uplink
 from draftcell.lab.sim.world import World
-from draftcell.lab.uplink import Uplink
 from draftcell.protocol.shaper import Applied, Shares, applied_decoder
 from draftcell.settings import CellSettings
 

@@ -1,10 +1,10 @@
 import pytest
 
 from draftcell.errors import BrokenPromiseError
+from draftcell.lab.check.target import target_reply
 from draftcell.lab.sim.world import World
-from draftcell.lab.target import target_reply
 from draftcell.models.base import Job
-from draftcell.models.hashed import HashVerifier
+from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings
 

@@ -13,9 +13,9 @@ import pytest
 from model_tools import generate
 from msgspec.structs import replace
 
-from draftcell.lab.leads import find_leads
-from draftcell.lab.local_cell import PORTS
-from draftcell.lab.processes import DRAFTCELL, Ports, running
+from draftcell.lab.cluster.leads import find_leads
+from draftcell.lab.cluster.local_cell import PORTS
+from draftcell.lab.cluster.processes import DRAFTCELL, Ports, running
 from draftcell.models.text import ChatMessage, ReplyText
 from draftcell.net.admin_client import AdminClient
 from draftcell.protocol.phone import Request

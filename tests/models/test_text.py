@@ -7,9 +7,9 @@ from hypothesis import strategies as st
 from model_tools import Bench, Session
 
 from draftcell.models.base import Job, Verdict
+from draftcell.models.standin.words import VOCABULARY, Words
 from draftcell.models.stops import cut_at_stop
 from draftcell.models.text import ChatMessage, ReplyText
-from draftcell.models.words import VOCABULARY, Words
 from draftcell.protocol.phone import Finish, Request
 
 

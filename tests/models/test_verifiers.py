@@ -7,8 +7,8 @@ import pytest
 from model_tools import Bench, Session
 from msgspec.structs import replace
 
-from draftcell.lab.target import target_reply
-from draftcell.models import hashed
+from draftcell.lab.check.target import target_reply
+from draftcell.models.standin import hashed
 from draftcell.models.text import ReplyText
 from draftcell.protocol.phone import Finish, Request
 

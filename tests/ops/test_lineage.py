@@ -9,8 +9,8 @@ from real_fleet import contents, real_fleet, refusal, resumed, until
 from tools import need
 
 from draftcell.client import Request
-from draftcell.lab.etcd import LocalEtcd
-from draftcell.lab.target import target_reply
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.settings import ModelSettings
 
 pytestmark = pytest.mark.cluster

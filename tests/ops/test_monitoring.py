@@ -12,7 +12,7 @@ from real_fleet import real_fleet, riders, until
 from tools import need
 
 from draftcell.client import Request
-from draftcell.lab.drafter import HashDrafter
+from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.settings import ControlSettings
 

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 from real_fleet import real_fleet
 
 from draftcell.client import Request
-from draftcell.lab.drafter import HashDrafter
+from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 from simulated import running, target
 
-from draftcell.lab.scenario import draw_phones
+from draftcell.lab.scenario.spec import draw_phones
 from draftcell.protocol.phone import Request
 
 REQUEST = Request("Wann fährt der Zug? 🚆", 7, 60, stop=("never",))

@@ -10,8 +10,8 @@ import msgspec
 import pytest
 from real_fleet import RealFleet, contents, refusal, resumed
 
-from draftcell.lab.processes import Children, Ports
-from draftcell.lab.target import target_reply
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.protocol.phone import Request
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 

@@ -12,9 +12,9 @@ from draftcell.lab.sim.disk import Folder
 from draftcell.lab.sim.world import World
 from draftcell.protocol.peer import Head, Holdings, Member, Piece, Record
 from draftcell.protocol.phone import Finish, Request
-from draftcell.replication import copy as copies
-from draftcell.replication.copy import Copy
+from draftcell.replication import session_log as copies
 from draftcell.replication.follower import Follower
+from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.table import Table
 
 LENGTH = 20
@@ -107,7 +107,7 @@ def test_a_copy_reads_back_as_it_was_synced_through_folds_and_expiry(seed, monke
     monkeypatch.setattr(copies, "FOLD_AT_BYTES", 400)
     rng, world = random.Random(seed), World(seed)
     folder = Folder(world, 0.001)
-    copy, opened = Copy(0, folder, world, []), set()
+    copy, opened = SessionLog(0, folder, world, []), set()
     for step in range(200):
         table, number = copy.table, step // 10 + rng.randrange(8)
         table.clock += rng.random() < 0.3
@@ -123,7 +123,7 @@ def test_a_copy_reads_back_as_it_was_synced_through_folds_and_expiry(seed, monke
         assert copy.synced < written
         world.run_to(world.now + 1)
         assert copy.synced == written
-        loaded = Copy(0, folder, world, folder.load()[0])
+        loaded = SessionLog(0, folder, world, folder.load()[0])
         assert (vars(loaded.table), loaded.record, loaded.whole) == (vars(table), copy.record, copy.whole)
         copy = rng.choice([loaded, copy, copy])
 
@@ -131,13 +131,13 @@ def test_a_copy_reads_back_as_it_was_synced_through_folds_and_expiry(seed, monke
 def test_a_discarded_copy_keeps_its_epoch_and_is_no_longer_whole():
     world = World(1)
     folder = Folder(world, 0.001)
-    copy = Copy(0, folder, world, [])
+    copy = SessionLog(0, folder, world, [])
     copy.record, copy.whole = Record(7, 9, Member("a", 1), ()), True
     copy.table.merge(news := piece(0, 0, 5, 0))
     copy.save([news])
     copy.discard()
     world.run_to(world.now + 1)
-    loaded = Copy(0, folder, world, folder.load()[0])
+    loaded = SessionLog(0, folder, world, folder.load()[0])
     assert (loaded.table.sessions, loaded.whole, loaded.record.epoch) == ({}, False, 7)
 
 
@@ -147,7 +147,7 @@ def test_a_busy_sessions_prompt_is_not_written_again_at_every_fold(monkeypatch):
     folder = Folder(world, 0.001)
     fold = folder.fold
     folder.fold = lambda cell, cold, hot, *rest: (written.append(cold + hot), fold(cell, cold, hot, *rest))
-    copy = Copy(0, folder, world, [])
+    copy = SessionLog(0, folder, world, [])
     copy.record = Record(1, 1, Member("a", 1), ())
     for start in range(8):
         copy.table.merge(news := piece(0, start, start + 1, 0))
@@ -155,7 +155,7 @@ def test_a_busy_sessions_prompt_is_not_written_again_at_every_fold(monkeypatch):
     world.run_to(world.now + 1)
     head = msgspec.msgpack.encode(piece(0, 0, 1, 0).head)
     assert [head in entry for entry in written] == [True, False, False, False]
-    assert vars(Copy(0, folder, world, folder.load()[0]).table) == vars(copy.table)
+    assert vars(SessionLog(0, folder, world, folder.load()[0]).table) == vars(copy.table)
 
 
 def test_long_prompts_are_folded_a_little_at_a_time():
@@ -163,7 +163,7 @@ def test_long_prompts_are_folded_a_little_at_a_time():
     folder = Folder(world, 0.001)
     fold = folder.fold
     folder.fold = lambda cell, cold, hot, *rest: (sizes.append(len(cold + hot)), fold(cell, cold, hot, *rest))
-    copy = Copy(0, folder, world, [])
+    copy = SessionLog(0, folder, world, [])
     copy.record = Record(1, 1, Member("a", 1), ())
     for number in range(copies.FOLD_EVERY_ENTRIES):
         news = piece(number, 0, 1, 0)

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from draftcell.protocol.peer import Condition, Member
-from draftcell.replication.crew import Crew
 from draftcell.replication.follower import Follower, Stage
+from draftcell.replication.in_sync import InSyncSet
 
 NOW = 10.0
 B, C, D = (Member(name, 1) for name in "bcd")
@@ -23,12 +23,12 @@ JUST_IN_STEP = CURRENT | {"in_step_at": NOW - 0.1}
 
 
 def mustered(**states):
-    crew = Crew(SimpleNamespace(me=Member("a", 1), candidates=list("abcde"), standbys=2))
+    in_sync = InSyncSet(SimpleNamespace(me=Member("a", 1), candidates=list("abcde"), standbys=2))
     for name, state in states.items():
-        follower = crew.followers[name] = Follower(name, NOW)
+        follower = in_sync.followers[name] = Follower(name, NOW)
         vars(follower).update({"member": Member(name, 1), "stage": Stage.IN_STEP, "in_step_at": 0.0} | state)
-    crew.muster(NOW, ["b", "c"])
-    return crew
+    in_sync.muster(NOW, ["b", "c"])
+    return in_sync
 
 
 @pytest.mark.parametrize(
@@ -63,5 +63,5 @@ def test_whom_to_list(states, blocked, listed):
     ],
 )
 def test_whom_to_call(states, called, preferred):
-    crew = mustered(**states)
-    assert ("".join(crew.followers), "".join(crew.preferred)) == (called, preferred)
+    in_sync = mustered(**states)
+    assert ("".join(in_sync.followers), "".join(in_sync.preferred)) == (called, preferred)

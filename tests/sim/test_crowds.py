@@ -32,7 +32,7 @@ def test_a_phone_that_dies_in_a_batch_gives_back_its_seat_and_share_and_can_resu
     probe = Probe(sim)
     probe.ask(LONG)
     sim.run_for(1)
-    seat = sim.primary().node.cells[0].service.desk.seats.by_phone["probe"]
+    seat = sim.primary().node.cells[0].service.scheduler.seats.by_phone["probe"]
     sim.run_until(lambda: seat.job, 2, "the probe's turn", step_s=0.002)
     probe.link.abandon(quietly=False)
     sim.run_for(0.2)

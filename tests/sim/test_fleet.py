@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, events, flowing, running, scenario, stored, target, tokens_s
 
-from draftcell.lab.scenario import draw_phones, fleet_for
+from draftcell.lab.scenario.spec import draw_phones, fleet_for
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.scale import measure
 from draftcell.lab.sim.trial import Trial

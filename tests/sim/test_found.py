@@ -5,10 +5,10 @@ import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, flowing, running, stored
 
+from draftcell.cell.peers import Peers
 from draftcell.lab.sim.watch import lengths_on_disk
 from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
-from draftcell.server.peers import Peers
 
 
 def test_a_recovery_on_an_empty_disk_expires_nothing():
@@ -186,4 +186,4 @@ def test_a_drain_that_was_given_up_kills_nobody_later():
     process = primary.process
     sim.run_for(30)
     assert process.alive
-    assert not primary.node.premises.draining
+    assert not primary.node.resources.draining

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, events, running, stored, target
 
-from draftcell.models.hashed import END_TOKEN
+from draftcell.models.standin.hashed import END_TOKEN
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings, PolicyName
 
@@ -107,7 +107,7 @@ def test_nothing_follows_the_end_token(place):
     probe.draft(END_AT + 1, target(ENDING, past_the_end=True)[END_AT + 1 :][:8])
     sim.run_for(1)
     assert probe.tokens() == stored(sim, ENDING) == target(ENDING)
-    assert sim.primary().node.cells[0].service.desk.meter.tokens == END_AT + 1
+    assert sim.primary().node.cells[0].service.scheduler.meter.tokens == END_AT + 1
 
 
 def test_a_drafted_end_token_that_the_target_does_not_share_ends_nothing():

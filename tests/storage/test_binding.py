@@ -14,7 +14,7 @@ from real_fleet import contents
 from tools import need
 
 from draftcell.errors import UserError
-from draftcell.lab.etcd import LocalEtcd
+from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.settings import CellSettings, Fleet, RecordSettings, ServerSettings
 from draftcell.storage.binding import Binding
 from draftcell.storage.records import CellRecords, open_registry, open_store

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from tools import need
 
 from draftcell.errors import UserError
-from draftcell.lab.etcd import LocalEtcd
+from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.settings import RecordSettings, TlsSettings
 from draftcell.storage.records import CellRecords, open_store
 
@@ -122,7 +122,7 @@ def test_a_deleted_replaced_or_garbled_file_is_noticed(tmp_path):
     uvloop.run(run())
 
 
-def test_a_locked_file_fails_in_time_and_a_killed_clerk_is_replaced(tmp_path):
+def test_a_locked_file_fails_in_time_and_a_killed_worker_is_replaced(tmp_path):
     async def run():
         async with store("sqlite", tmp_path) as (connect, _):
             client = connect()
@@ -134,9 +134,9 @@ def test_a_locked_file_fails_in_time_and_a_killed_clerk_is_replaced(tmp_path):
                     await client.swap(0, b"a", b"b")
                 swap = asyncio.ensure_future(client.swap(0, b"a", b"b"))
                 await asyncio.sleep(0.1)
-                (clerk,) = [child for child in psutil.Process().children() if str(tmp_path) in str(child.cmdline())]
-                clerk.kill()
-                with pytest.raises(FailedError, match="clerk"):
+                (worker,) = [child for child in psutil.Process().children() if str(tmp_path) in str(child.cmdline())]
+                worker.kill()
+                with pytest.raises(FailedError, match="worker"):
                     await swap
             await asyncio.sleep(0.2)
             assert await client.swap(0, b"a", b"c") is True
@@ -158,7 +158,7 @@ asyncio.run(main())
 """
 
 
-def test_a_stopped_server_blocks_nobody_and_a_killed_one_leaves_no_clerk(tmp_path):
+def test_a_stopped_server_blocks_nobody_and_a_killed_one_leaves_no_worker(tmp_path):
     async def run(swapper):
         async with store("sqlite", tmp_path) as (connect, _):
             client, old = connect(), None
@@ -173,13 +173,13 @@ def test_a_stopped_server_blocks_nobody_and_a_killed_one_leaves_no_clerk(tmp_pat
     with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as swapper:
         try:
             swapper.stdout.readline()
-            (clerk,) = psutil.Process(swapper.pid).children()
+            (worker,) = psutil.Process(swapper.pid).children()
             uvloop.run(run(swapper))
         finally:
             swapper.kill()
     until = time.monotonic() + 10
     with suppress(psutil.NoSuchProcess):
-        while clerk.status() != psutil.STATUS_ZOMBIE:
+        while worker.status() != psutil.STATUS_ZOMBIE:
             assert time.monotonic() < until
             time.sleep(0.02)
 

@@ -3,9 +3,9 @@ import pytest
 from msgspec.structs import replace
 
 from draftcell.control.policies import POLICIES
-from draftcell.control.rounds import Naive
-from draftcell.lab.events import Shares
-from draftcell.lab.scenario import draw_phones
+from draftcell.control.rivals.rounds import Naive
+from draftcell.lab.check.events import Shares
+from draftcell.lab.scenario.spec import draw_phones
 from draftcell.lab.study import cache, stragglers
 from draftcell.lab.study.cells import FULL, QUICK, RUSH_HOUR, Effort, policy, vary
 from draftcell.lab.study.runs import Ceiling, Run, mean_shares, measure

@@ -4,10 +4,10 @@ import sys
 from pathlib import Path
 
 from draftcell.cli.run_options import DEFAULTS, RunOptions
-from draftcell.lab.processes import interruptible
-from draftcell.lab.runner import run_bench
-from draftcell.lab.scenario import load_scenario
-from draftcell.lab.summary import print_summary
+from draftcell.lab.cluster.processes import interruptible
+from draftcell.lab.cluster.runner import run_bench
+from draftcell.lab.report.summary import print_summary
+from draftcell.lab.scenario.spec import load_scenario
 from draftcell.settings import ControlSettings, PolicyName
 
 POLICY = ControlSettings().policy

@@ -5,10 +5,10 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from draftcell.errors import UserError
-from draftcell.lab.events import merge_histories, read_history
-from draftcell.lab.report import assess, write_report
-from draftcell.lab.scenario import load_scenario
-from draftcell.lab.summary import print_summary
+from draftcell.lab.check.events import merge_histories, read_history
+from draftcell.lab.report.report import assess, write_report
+from draftcell.lab.report.summary import print_summary
+from draftcell.lab.scenario.spec import load_scenario
 from draftcell.settings import PolicyName
 
 MOST_SLACK_MS = 1000

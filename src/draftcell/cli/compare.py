@@ -7,11 +7,11 @@ from typing import cast, get_args
 
 from draftcell.cli.run_options import DEFAULTS, RunOptions
 from draftcell.errors import UserError
-from draftcell.lab.comparison import Comparison, print_comparison
-from draftcell.lab.processes import interruptible
-from draftcell.lab.report import write_report
-from draftcell.lab.runner import Setup, run_bench
-from draftcell.lab.scenario import load_scenario
+from draftcell.lab.cluster.processes import interruptible
+from draftcell.lab.cluster.runner import Setup, run_bench
+from draftcell.lab.report.comparison import Comparison, print_comparison
+from draftcell.lab.report.report import write_report
+from draftcell.lab.scenario.spec import load_scenario
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.settings import PolicyName
 

@@ -15,10 +15,10 @@ from draftcell.client import Client, load_drafter, load_text, phone_tls
 from draftcell.client.phone import check_station
 from draftcell.errors import UserError
 from draftcell.gateway.stations import Stations
-from draftcell.lab.drafter import HashDrafter
-from draftcell.lab.rider import cell_urls
+from draftcell.lab.phones.rider import cell_urls
 from draftcell.models.base import Drafter
 from draftcell.models.load import STAND_IN
+from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
 from draftcell.settings import ModelSettings, load_fleet

@@ -5,10 +5,10 @@ import sys
 from pathlib import Path
 from tempfile import mkdtemp
 
-from draftcell.lab.processes import interruptible
-from draftcell.lab.runner import Setup, run_bench
-from draftcell.lab.scenario import PACKAGED, load_scenario
-from draftcell.lab.summary import print_summary
+from draftcell.lab.cluster.processes import interruptible
+from draftcell.lab.cluster.runner import Setup, run_bench
+from draftcell.lab.report.summary import print_summary
+from draftcell.lab.scenario.spec import PACKAGED, load_scenario
 
 
 def demo(*, out: Path | None = None) -> None:

@@ -11,9 +11,9 @@ from cyclopts import Parameter
 
 from draftcell.errors import UserError
 from draftcell.history import History
-from draftcell.lab.load import run_phones
-from draftcell.lab.preamble import Address, parse_address
-from draftcell.lab.scenario import draw_phones, load_scenario
+from draftcell.lab.phones.load import run_phones
+from draftcell.lab.scenario.spec import draw_phones, load_scenario
+from draftcell.lab.shaper.preamble import Address, parse_address
 from draftcell.net.process import prepare, stop_signal
 from draftcell.settings import load_fleet
 

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from draftcell.errors import UserError
 from draftcell.history import History
-from draftcell.lab.leads import find_leads
-from draftcell.lab.readback import Readback
+from draftcell.lab.cluster.leads import find_leads
+from draftcell.lab.cluster.readback import Readback
 from draftcell.net.admin_client import AdminClient
 from draftcell.net.clock import RealClock
 from draftcell.settings import Fleet, load_fleet

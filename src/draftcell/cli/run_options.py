@@ -5,7 +5,7 @@ from typing import Annotated
 
 from cyclopts import Parameter, validators
 
-from draftcell.lab.runner import Setup
+from draftcell.lab.cluster.runner import Setup
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.settings import ControlSettings, PolicyName
 

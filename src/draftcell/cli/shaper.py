@@ -9,8 +9,8 @@ from pathlib import Path
 import uvloop
 
 from draftcell.errors import UserError
-from draftcell.lab.preamble import Address, parse_address
-from draftcell.lab.shaper import Shaper
+from draftcell.lab.shaper.preamble import Address, parse_address
+from draftcell.lab.shaper.process import Shaper
 from draftcell.net.process import prepare, stop_signal
 from draftcell.settings import load_fleet
 

@@ -4,10 +4,10 @@ import sys
 from pathlib import Path
 
 from draftcell.errors import UserError
-from draftcell.lab.scenario import load_scenario
+from draftcell.lab.report.summary import print_summary
+from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim import run
 from draftcell.lab.sim.world import ViolationError
-from draftcell.lab.summary import print_summary
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.settings import ControlSettings, PolicyName
 

@@ -6,8 +6,8 @@ from typing import Annotated
 from cyclopts import Parameter, validators
 
 from draftcell.errors import UserError
-from draftcell.lab.scenario import FIRST_PORT, load_scenario
-from draftcell.lab.site import write_site
+from draftcell.lab.cluster.site import write_site
+from draftcell.lab.scenario.spec import FIRST_PORT, load_scenario
 from draftcell.settings import ControlSettings, PolicyName
 
 Several = Annotated[list[str], Parameter(consume_multiple=True, negative=())]

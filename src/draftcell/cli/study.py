@@ -10,7 +10,7 @@ from rich.console import Console
 from rich.progress import track
 
 from draftcell.errors import UserError
-from draftcell.lab.processes import interruptible
+from draftcell.lab.cluster.processes import interruptible
 from draftcell.lab.sim.world import ViolationError
 from draftcell.lab.study.cache import Cache
 from draftcell.lab.study.cells import FULL, QUICK

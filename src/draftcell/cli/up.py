@@ -6,8 +6,8 @@ from typing import Annotated
 
 from cyclopts import Parameter, validators
 
-from draftcell.lab.local_cell import PORTS, prepare_fleet, run_cell
-from draftcell.lab.processes import interruptible
+from draftcell.lab.cluster.local_cell import PORTS, prepare_fleet, run_cell
+from draftcell.lab.cluster.processes import interruptible
 from draftcell.settings import PolicyName
 
 

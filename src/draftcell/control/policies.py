@@ -1,13 +1,13 @@
 """The policies, by name."""
 
 from draftcell.control.base import Controller
-from draftcell.control.cohorts import Cohorts
-from draftcell.control.cost import VerifierCost
-from draftcell.control.fifo import Fifo
-from draftcell.control.flow import Flow
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.flow.policy import Flow
 from draftcell.control.policy import Policy
-from draftcell.control.rounds import Lockstep, Loose, Naive
-from draftcell.control.verifier_only import VerifierOnly
+from draftcell.control.rivals.cohorts import Cohorts
+from draftcell.control.rivals.fifo import Fifo
+from draftcell.control.rivals.rounds import Lockstep, Loose, Naive
+from draftcell.control.rivals.verifier_only import VerifierOnly
 from draftcell.errors import UserError
 from draftcell.settings import CellSettings, ControlSettings
 

@@ -6,11 +6,11 @@ from collections.abc import Mapping
 import numpy as np
 
 from draftcell.control.base import OWN_VERIFIER, Outcome, Room
-from draftcell.control.cost import VerifierCost
-from draftcell.control.crowd import FLOOR, Floats, Ints, Uplink, fill_uplink
-from draftcell.control.estimates import Estimates
-from draftcell.control.reserves import Reserves
-from draftcell.control.uploads import Uploads
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, Uplink, fill_uplink
+from draftcell.control.estimates.phones import Estimates
+from draftcell.control.estimates.reserves import Reserves
+from draftcell.control.estimates.uploads import Uploads
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import NO_DRAFT, Alive, Draft, Order
 from draftcell.settings import CellSettings, ControlSettings

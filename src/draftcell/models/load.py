@@ -12,9 +12,9 @@ from typing import TYPE_CHECKING
 from draftcell.errors import UserError
 from draftcell.extras import optional_imports
 from draftcell.models.base import Drafter, Verifier
-from draftcell.models.hashed import HashVerifier
+from draftcell.models.standin.hashed import HashVerifier
+from draftcell.models.standin.words import Words
 from draftcell.models.text import Text
-from draftcell.models.words import Words
 from draftcell.ports import Clock
 from draftcell.settings import ModelSettings
 

@@ -158,7 +158,7 @@ class Handover(Step):
     reason: str
 
 
-class Canvass(Message):
+class PreVote(Message, tag="Canvass"):
     poll: int
 
 
@@ -177,7 +177,7 @@ class Fetch(Message):
     session: bytes
     for_cell: int
     phone: str
-    visit: int = 0  # repeated in each answer, so that a late one cannot settle a later visit
+    migration: int = 0  # repeated in each answer, so that a late one cannot settle a later migration
     position: int = 0  # that the rider has reached
 
 
@@ -186,7 +186,7 @@ class Fetched(Message):
     phone: str
     piece: Piece | None
     final: bool  # the standbys confirmed this primary after it was asked, so nobody had more
-    visit: int = 0
+    migration: int = 0
 
 
 class Need(Message):
@@ -222,7 +222,7 @@ class Lent(Message):
 
 FromPrimary = Lead | Compare | Fill | Write | Handover
 FromStandby = Join | Holdings | Filled | Confirm | Decline
-PeerMessage = FromPrimary | FromStandby | Canvass | Witness | Fetch | Fetched | Need | Offer | Borrow | Lent
+PeerMessage = FromPrimary | FromStandby | PreVote | Witness | Fetch | Fetched | Need | Offer | Borrow | Lent
 
 encode = msgspec.msgpack.Encoder().encode
 echoes: msgspec.msgpack.Decoder[Echo | None] = msgspec.msgpack.Decoder(Echo | None)

@@ -8,7 +8,7 @@ import msgspec
 
 from draftcell.ports import Clock, Records
 from draftcell.protocol.peer import Condition, Member, PeerMessage, Record
-from draftcell.replication.copy import Copy
+from draftcell.replication.session_log import SessionLog
 
 logger = logging.getLogger("draftcell")
 
@@ -20,7 +20,7 @@ class Context:
     candidates: list[str]  # the servers that may hold the cell, its home first
     standbys: int  # how many it should have
     retention_s: int
-    copy: Copy
+    copy: SessionLog
     clock: Clock
     records: Records
     send: Callable[[str, PeerMessage], object]

@@ -3,7 +3,7 @@
 from collections.abc import Container
 
 from draftcell.ports import Clock, Disk
-from draftcell.replication.copy import Copy
+from draftcell.replication.session_log import SessionLog
 
 SWEEP_EVERY_S = 5.0
 
@@ -14,7 +14,7 @@ class Copies:
     def __init__(self, disk: Disk, clock: Clock) -> None:
         self._disk = disk
         self._clock = clock
-        self._copies = {cell: Copy(cell, disk, clock, entries) for cell, entries in disk.load().items()}
+        self._copies = {cell: SessionLog(cell, disk, clock, entries) for cell, entries in disk.load().items()}
         self._unheld_s: dict[int, float] = {}
         self._sweep_at = 0.0
         self._sweeps = 0  # under way
@@ -27,9 +27,9 @@ class Copies:
         """The disk has done all that it was asked to."""
         return not self._sweeps and all(copy.synced == copy.written for copy in self._copies.values())
 
-    def of(self, cell: int) -> Copy:
+    def of(self, cell: int) -> SessionLog:
         if cell not in self._copies:
-            self._copies[cell] = Copy(cell, self._disk, self._clock, [])
+            self._copies[cell] = SessionLog(cell, self._disk, self._clock, [])
         return self._copies[cell]
 
     def tick(self, now: float, elapsed_s: float, held: Container[int], retention_s: int) -> None:

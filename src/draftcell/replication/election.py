@@ -1,8 +1,8 @@
-"""What a server does while it hears no primary: read the record, canvass the others, and claim the cell if it may."""
+"""What a server does while it hears no primary: read the record, pre_vote the others, and claim the cell if it may."""
 
 from collections.abc import Callable
 
-from draftcell.protocol.peer import Canvass, Member, Record, Witness
+from draftcell.protocol.peer import Member, PreVote, Record, Witness
 from draftcell.replication.claims import YIELD_S, Claim, Poll, decide
 from draftcell.replication.context import Context, stored_value
 
@@ -82,7 +82,7 @@ class Election:
             names = [*names, *context.candidates]
         for name in dict.fromkeys(names):
             if name != context.me.name:
-                context.send(name, Canvass(context.cell, int(now * 1000)))
+                context.send(name, PreVote(context.cell, int(now * 1000)))
         self._decide(now)
 
     def _decide(self, now: float) -> None:

@@ -8,9 +8,9 @@ from typing import NamedTuple, Protocol
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.replication.context import Context
-from draftcell.replication.crew import Crew
 from draftcell.replication.follower import Follower, Stage
-from draftcell.replication.listing import Listing
+from draftcell.replication.in_sync import InSyncSet
+from draftcell.replication.membership import Membership
 from draftcell.replication.survey import Survey
 
 HEARTBEAT_S = 0.1
@@ -45,8 +45,8 @@ class Primary:
     def __init__(self, context: Context, record: Record, owner: Owner) -> None:
         now = context.clock.time()
         self.epoch = record.epoch
-        self.listing = Listing(context, record, self._relisted, self._depose)
-        self.crew = Crew(context)
+        self.membership = Membership(context, record, self._relisted, self._depose)
+        self.in_sync = InSyncSet(context)
         self.survey = Survey(context, record)
         self.fresh_at = -float("inf")  # when the newest released write was sent
         self._context = context
@@ -85,8 +85,8 @@ class Primary:
         context, table = self._context, self._copy.table
         now = self._wrote_at = context.clock.time()
         self._seq += 1
-        record = self._copy.record = self.listing.record
-        for follower in self.crew.followers.values():
+        record = self._copy.record = self.membership.record
+        for follower in self.in_sync.followers.values():
             if follower.stage != Stage.CALLING:
                 in_step = follower.stage == Stage.IN_STEP
                 standing = (record, self._deaf(now), in_step, table.clock, table.mark)
@@ -100,13 +100,13 @@ class Primary:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
         if elapsed_s > LONGEST_TICK_S:
             self._next_second_at = now + 1
-            for follower in self.crew.followers.values():
+            for follower in self.in_sync.followers.values():
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
         self.survey.tick(now)
         needed = self._needed()
-        self.crew.muster(now, needed)
-        for follower in self.crew.followers.values():
-            gone = now - follower.heard_at > GIVE_UP_S or not self.crew.wanted(follower, needed)
+        self.in_sync.muster(now, needed)
+        for follower in self.in_sync.followers.values():
+            gone = now - follower.heard_at > GIVE_UP_S or not self.in_sync.wanted(follower, needed)
             if gone and follower.stage != Stage.CALLING:
                 self._restart(follower, now)
             if follower.stage == Stage.CALLING and now >= follower.call_at:
@@ -122,7 +122,7 @@ class Primary:
         self._context.send(follower.name, peer.Handover(self._context.cell, self.epoch, follower.sync, reason))
 
     def peer_lost(self, name: str) -> None:
-        follower = self.crew.followers.get(name)
+        follower = self.in_sync.followers.get(name)
         if follower is not None and follower.lost_at is None:
             now = follower.lost_at = self._context.clock.time()
             self._restart(follower, now)
@@ -130,7 +130,7 @@ class Primary:
 
     def receive(self, sender: Member, message: peer.FromStandby) -> None:
         now = self._context.clock.time()
-        follower = self.crew.followers.get(sender.name)
+        follower = self.in_sync.followers.get(sender.name)
         if message.epoch != self.epoch:
             return
         known = message.known if isinstance(message, peer.Decline) else None
@@ -152,7 +152,7 @@ class Primary:
                 self._filled(follower, message.pieces, now)
 
     def _needed(self) -> list[str]:
-        return [*(member.name for member in self.listing.bound), *sorted(self.survey.to_merge)]
+        return [*(member.name for member in self.membership.bound), *sorted(self.survey.to_merge)]
 
     def _deaf(self, now: float) -> bool:
         return now - self._heard_at > DEAF_S and not self.serving(now + FRESH_S / 3)
@@ -161,7 +161,7 @@ class Primary:
         if not follower.sync:
             follower.sync = self._syncs = self._syncs + 1
         follower.call_at = now + HEARTBEAT_S
-        lead = peer.Lead(self._context.cell, self.epoch, follower.sync, self.listing.record, self._deaf(now))
+        lead = peer.Lead(self._context.cell, self.epoch, follower.sync, self.membership.record, self._deaf(now))
         self._context.send(follower.name, lead)
 
     def _restart(self, follower: Follower, call_at: float) -> None:
@@ -174,7 +174,7 @@ class Primary:
             follower.member, follower.confirmed = sender, 0
         follower.condition, follower.lost_at = join.condition, None
         self._heard_at = follower.heard_at = now
-        if self.crew.wanted(follower, self._needed()):
+        if self.in_sync.wanted(follower, self._needed()):
             compare = follower.compare(self._context.cell, self.epoch, self._seq, self._copy.table)
             self._context.send(follower.name, compare)
 
@@ -193,7 +193,7 @@ class Primary:
         live = [piece for piece in pieces if piece.touched >= table.mark]
         adopted = [piece for piece in live if table.merge(piece)]
         if adopted:
-            for other in self.crew.followers.values():
+            for other in self.in_sync.followers.values():
                 other.adopted(adopted)
             self.write(adopted)
             self._owner.adopted(adopted)
@@ -212,17 +212,17 @@ class Primary:
         """Tell the standbys that have been filled that they have everything, once this copy itself does."""
         if not self._trusted and not self._recovered(now):
             return
-        filled = [follower for follower in self.crew.followers.values() if follower.stage == Stage.FILLED]
+        filled = [follower for follower in self.in_sync.followers.values() if follower.stage == Stage.FILLED]
         for follower in filled:
             follower.stage, follower.in_step_seq, follower.in_step_at = Stage.IN_STEP, self._seq + 1, now
         if filled:
             self.write([])
 
     def _recovered(self, now: float) -> bool:
-        record = self.listing.record
+        record = self.membership.record
         merged = [name for name in record.names if name in self._merged]
         if len(merged) < len(record.names):
-            merging = any(Stage.CALLING < f.stage < Stage.FILLED for f in self.crew.followers.values())
+            merging = any(Stage.CALLING < f.stage < Stage.FILLED for f in self.in_sync.followers.values())
             enough = sum(self._merged[name] for name in merged) >= record.quorum
             if merging or not enough or now - self._began_at < STRAGGLER_S:
                 return False
@@ -241,8 +241,8 @@ class Primary:
 
     def _release(self) -> None:
         confirmed = self._seq
-        for member in (*self.listing.bound, *self.crew.joining):
-            follower = self.crew.of(member)
+        for member in (*self.membership.bound, *self.in_sync.joining):
+            follower = self.in_sync.of(member)
             confirmed = min(confirmed, follower.confirmed if follower else 0)
         if confirmed < self._relisted_seq:
             return
@@ -254,29 +254,29 @@ class Primary:
 
     def _steer(self, now: float) -> None:
         blocked = (self._held[0].seq, self._held[0].sent_at) if self._held else None
-        standbys = self.crew.choose(now, self.listing.bound, self._released, blocked)
+        standbys = self.in_sync.choose(now, self.membership.bound, self._released, blocked)
         self._release()
         may_swap = self._copy.synced >= self._merged_write and not self._unaccounted()
-        self.listing.steer(now, standbys if may_swap else None, self.survey.unmerged)
+        self.membership.steer(now, standbys if may_swap else None, self.survey.unmerged)
 
     def _unaccounted(self) -> bool:
         """A lost or rolled-back record may have named a successor, which only the listed servers can rule out."""
-        since = self.listing.damaged_at
-        return since is not None and not all(self.crew.follows_since(m.name, since) for m in self.listing.bound)
+        since = self.membership.damaged_at
+        return since is not None and not all(self.in_sync.follows_since(m.name, since) for m in self.membership.bound)
 
     def _relisted(self) -> None:
         if self._over:
             return
         now = self._context.clock.time()
-        before, self._listed = self._listed, self.listing.record.standbys
+        before, self._listed = self._listed, self.membership.record.standbys
         # The store may later be rolled back to list those who are dropped. So they are told, and nothing is shown
         # without them until the others have synced the new record.
         self.write([])
         self._relisted_seq = self._seq
         for member in before:
-            if member not in self._listed and (follower := self.crew.of(member)) is not None:
+            if member not in self._listed and (follower := self.in_sync.of(member)) is not None:
                 self._restart(follower, now + REST_S)
-        gone = [m.name for m in before if m.name not in self.listing.record.names]
+        gone = [m.name for m in before if m.name not in self.membership.record.names]
         dropped = f"; {', '.join(gone)} fell silent, left or gave way" if gone else ""
         if before != self._listed:
             self._context.log(f"the standbys in step are {', '.join(m.name for m in self._listed)}{dropped}")

@@ -18,7 +18,7 @@ from draftcell.replication.standby import Standby
 HANDOVER_WITHIN_S = 1.0
 
 
-class Service(Protocol):
+class Occupant(Protocol):
     """What serves the phones while this server is the primary."""
 
     def begin(self, primary: Primary) -> None: ...
@@ -31,7 +31,7 @@ class Service(Protocol):
 
 
 class Replica:
-    def __init__(self, context: Context, service: Service) -> None:
+    def __init__(self, context: Context, service: Occupant) -> None:
         self.context = context
         self.role: Primary | Standby = Standby(context)
         self.election: Election | None = None
@@ -86,7 +86,7 @@ class Replica:
                 role.receive(sender, message)
         elif isinstance(message, peer.FromPrimary):
             self._from_primary(sender, message)
-        elif isinstance(message, peer.Canvass):
+        elif isinstance(message, peer.PreVote):
             self.context.send(sender.name, self._testify(message.poll))
         elif isinstance(message, Witness) and isinstance(role, Primary):
             role.survey.witnessed(sender.name, message)
@@ -106,7 +106,7 @@ class Replica:
             self.deposed(f"{sender.name} leads epoch {message.epoch}")
         role = self.role
         if isinstance(role, Primary):
-            context.send(sender.name, peer.Decline(message.cell, message.epoch, message.sync, role.listing.record))
+            context.send(sender.name, peer.Decline(message.cell, message.epoch, message.sync, role.membership.record))
         elif not isinstance(message, peer.Handover):
             was_in_step, was_lost = role.in_step, role.lost
             role.receive(sender, message)

@@ -6,7 +6,7 @@ may have hidden a whole line of later primaries. So each primary asks every cand
 
 from collections.abc import Callable
 
-from draftcell.protocol.peer import Canvass, Record, Witness
+from draftcell.protocol.peer import PreVote, Record, Witness
 from draftcell.replication.context import Context
 
 ANSWER_WITHIN_S = 0.5
@@ -76,7 +76,7 @@ class Survey:
         context, table = self._context, self._context.copy.table
         self._round, self._asked_at = self._round - 1, now  # negative, unlike an election's
         for name in names:
-            context.send(name, Canvass(context.cell, self._round))
+            context.send(name, PreVote(context.cell, self._round))
         # Whatever a server held when it fell silent has expired once the mark has passed that time.
         self._open = {name for name in names if self._silent_since.setdefault(name, table.clock) >= table.mark}
         self._unmerged &= self._open

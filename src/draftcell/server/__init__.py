@@ -1,1 +1,1 @@
-"""The server: plan, verify, commit, save, ack."""
+"""The server process: sockets and signals around a node, the admin port, metrics and the live page."""

@@ -15,6 +15,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 
+from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
 from draftcell.net.gate import Gate
@@ -23,7 +24,6 @@ from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.server.admin_access import READERS, Access
 from draftcell.server.metrics.export import Exporter
 from draftcell.server.metrics.live import Live
-from draftcell.server.node import Node
 
 CELL = r"/cells/{cell:[0-9]{1,10}}"
 IDLE_S = 11.0  # a scraper that calls every ten seconds keeps its connection

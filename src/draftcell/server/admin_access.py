@@ -3,10 +3,10 @@
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.net.credentials import Audience, Credentials
 from draftcell.net.origins import LOCAL_HOST
-from draftcell.server.node import Node
 
 READERS: tuple[Audience, ...] = ("metrics", "admin")
 
@@ -17,7 +17,7 @@ class Access:
         self._node = node
 
     def allows(self, request: web.Request, audiences: tuple[Audience, ...]) -> bool:
-        header, fleet = request.headers.get("Authorization", ""), self._node.premises.fleet
+        header, fleet = request.headers.get("Authorization", ""), self._node.resources.fleet
         if fleet.secret_file is None:
             # Loopback is open to every page in the operator's browser. Such a page cannot add this header unasked,
             # and it gives itself away if it has pointed its own name at loopback.
@@ -63,6 +63,6 @@ class Access:
 
     def _origins(self) -> list[str]:
         """The servers that share a cell with this one."""
-        fleet = self._node.premises.fleet
+        fleet = self._node.resources.fleet
         names = {self._node.me.name, *(name for cell in self._node.cells.values() for name in cell.context.candidates)}
         return [fleet.admin_url(server) for server in fleet.servers if server.name in names]

@@ -12,6 +12,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from draftcell.cell.node import Node
+from draftcell.cell.unstamped import check_sessions
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.models.load import load_verifier
@@ -24,8 +26,6 @@ from draftcell.ports import Link, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
-from draftcell.server.node import Node
-from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.binding import Binding
 from draftcell.storage.folder import DataFolder
@@ -107,7 +107,7 @@ async def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, st
 
 
 def _page_allowed(node: Node, origin: str) -> bool:
-    fleet = node.premises.fleet
+    fleet = node.resources.fleet
     return may_be_phone(origin, fleet.origins, fleet.secret_file is not None)
 
 

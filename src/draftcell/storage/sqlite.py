@@ -1,7 +1,7 @@
 """Cell records in a SQLite file, for servers that share a machine.
 
 A server that is stopped while it holds the file's lock would block the very takeover that should replace it.
-So servers never open the file. Each has a clerk process do it, in a session of its own that job control misses.
+So servers never open the file. Each has a worker process do it, in a session of its own that job control misses.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ from typing import Any
 from draftcell.errors import UserError
 from draftcell.storage.store import LINEAGE, TRY_FOR_S, Identity, OtherStoreError, StoreError
 
-CLERK = Path(__file__).with_name("sqlite_clerk.py")
+WORKER = Path(__file__).with_name("sqlite_worker.py")
 MOST_LINE_BYTES = 1 << 20
 CLUSTER = "a SQLite file"
 
@@ -30,7 +30,7 @@ class SqliteStore:
         if file.is_dir() or not file.parent.is_dir():
             raise UserError(f"records.sqlite: {path} must be a file in a folder that exists")
         self.place = str(file.resolve())
-        self._clerk = Clerk(file)
+        self._worker = Worker(file)
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         return {self.name: Identity(CLUSTER, await self.read(LINEAGE))}
@@ -43,30 +43,30 @@ class SqliteStore:
         return bool(await self._ask(expected, cell=cell, old=_hex(old), new=new.hex()))
 
     async def close(self) -> None:
-        await self._clerk.close()
+        await self._worker.close()
 
     async def _ask(self, expected: Identity | None, **question: object) -> Any:
         question["guards"] = [] if expected is None else [(LINEAGE, _hex(expected.lineage))]
         try:
-            if self._clerk.listening.done():
-                self._clerk = Clerk(self._clerk.file)
-            return await self._clerk.ask(question)
+            if self._worker.listening.done():
+                self._worker = Worker(self._worker.file)
+            return await self._worker.ask(question)
         except OSError as error:
-            raise StoreError(f"cannot reach the clerk process: {error}") from error
+            raise StoreError(f"cannot reach the worker process: {error}") from error
 
 
 def _hex(value: bytes | None) -> str | None:
     return None if value is None else value.hex()
 
 
-class Clerk:
-    """One clerk process. It exits when its socket closes, so it never outlives the server."""
+class Worker:
+    """One worker process. It exits when its socket closes, so it never outlives the server."""
 
     def __init__(self, file: Path) -> None:
         self.file = file
         ours, theirs = socket.socketpair()
         with theirs:
-            command = [sys.executable, "-I", "-S", str(CLERK), str(file)]
+            command = [sys.executable, "-I", "-S", str(WORKER), str(file)]
             end = theirs.fileno()
             self.process = subprocess.Popen(command, stdin=end, stdout=end, start_new_session=True)
         self._numbers = itertools.count()
@@ -80,7 +80,7 @@ class Clerk:
         try:
             _, writer = await asyncio.shield(self._streams)
             if writer.is_closing() or writer.transport.get_write_buffer_size() > MOST_LINE_BYTES:
-                raise StoreError("the clerk process is not listening")
+                raise StoreError("the worker process is not listening")
             line = json.dumps({"number": number, "until": time.monotonic() + TRY_FOR_S, **question})
             writer.write(line.encode() + b"\n")
             answer = await waiting
@@ -105,7 +105,7 @@ class Clerk:
                 self._settle(answer["number"], answer)
         writer.close()
         for number in self._waiting:
-            self._settle(number, {"error": "the clerk process ended"})
+            self._settle(number, {"error": "the worker process ended"})
         self.process.kill()  # SQLite rolls back whatever this cuts short
         await asyncio.to_thread(self.process.wait)
 

@@ -17,15 +17,16 @@ from typing import get_args
 from msgspec import Struct
 from msgspec.structs import replace
 
-from draftcell.lab.checker import BASELINES
-from draftcell.lab.checks.waits import RESUME_WITHIN_S
-from draftcell.lab.overrides import overridden
-from draftcell.lab.scenario import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec, draw_phones
+from draftcell.lab.check.checker import BASELINES
+from draftcell.lab.check.waits import RESUME_WITHIN_S
+from draftcell.lab.scenario.overrides import overridden
+from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec, draw_phones
 from draftcell.lab.sim.faults import LATE_DISK_S, Repair
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.world import ViolationError
-from draftcell.replication import copy, follower
+from draftcell.replication import follower
+from draftcell.replication import session_log as copy
 from draftcell.settings import ControlSettings, PolicyName
 
 # Each of these loses state. The design rides out one at a time, so the next waits until every cell is whole again.

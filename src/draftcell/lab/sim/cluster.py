@@ -8,9 +8,9 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from draftcell.lab.events import KNOWN, Event
-from draftcell.lab.rider import Rider, cell_urls
-from draftcell.lab.scenario import PhoneSpec, Scenario, draw_phones
+from draftcell.lab.check.events import KNOWN, Event
+from draftcell.lab.phones.rider import Rider, cell_urls
+from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw_phones
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.network import Backhaul
 from draftcell.lab.sim.radio import Handset, Station

@@ -8,12 +8,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from draftcell.cell.node import Node
 from draftcell.errors import UserError
-from draftcell.lab.scenario import Fault
+from draftcell.lab.scenario.spec import Fault
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
-from draftcell.server.node import Node
 from draftcell.server.process import DRAIN_WITHIN_S
 from draftcell.settings import Fleet, ServerSettings
 
@@ -109,14 +109,14 @@ class Faults:
                 self._launch(machine)
 
         def look() -> None:
-            if process.alive and not process.paused and not node.premises.draining:
+            if process.alive and not process.paused and not node.resources.draining:
                 passed()  # an earlier drain of this server was given up, and this one with it
                 return
             idle = not process.paused and node.drained()
             if process.alive and not idle and self._world.now < give_up_at:
                 self._world.after(LOOK_EVERY_S, look)
                 return
-            if process.alive and not idle and sum(not each.node.premises.draining for each in self._servers()) < 2:
+            if process.alive and not idle and sum(not each.node.resources.draining for each in self._servers()) < 2:
                 self._cluster.call(
                     machine, node.undrain
                 )  # no two servers could take the work, so the operator gives up

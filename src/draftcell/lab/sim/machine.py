@@ -5,7 +5,8 @@ from functools import partial
 
 from msgspec import Struct
 
-from draftcell.lab.rider import Recorder
+from draftcell.cell.node import Node
+from draftcell.lab.phones.rider import Recorder
 from draftcell.lab.sim.disk import Folder
 from draftcell.lab.sim.links import Host, Port
 from draftcell.lab.sim.network import Backhaul, Dialler
@@ -16,7 +17,6 @@ from draftcell.models.base import Job, Verified
 from draftcell.net.credentials import Credentials
 from draftcell.protocol.admin import CellStatus
 from draftcell.protocol.peer import Member
-from draftcell.server.node import Node
 from draftcell.settings import Fleet, ServerSettings
 
 

@@ -2,13 +2,13 @@
 
 from functools import partial
 
-from draftcell.lab.rider import Recorder
-from draftcell.lab.scenario import PhoneSpec
-from draftcell.lab.shaper_shares import ShareTable
+from draftcell.lab.phones.rider import Recorder
+from draftcell.lab.scenario.spec import PhoneSpec
+from draftcell.lab.shaper.shares import ShareTable
+from draftcell.lab.shaper.uplink import Pipe, Uplink
 from draftcell.lab.sim.links import End, Host, Port
 from draftcell.lab.sim.network import Backhaul, Retransmitter
 from draftcell.lab.sim.world import Callback, Process
-from draftcell.lab.uplink import Pipe, Uplink
 from draftcell.ports import Receiver
 from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.settings import CellSettings

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import msgspec
 
-from draftcell.lab.report import Report, assess, write_report
-from draftcell.lab.scenario import Scenario, fleet_for
+from draftcell.lab.report.report import Report, assess, write_report
+from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.lab.sim.cluster import Cluster, as_events
 from draftcell.lab.sim.faults import Faults
 from draftcell.lab.sim.machine import Hardware

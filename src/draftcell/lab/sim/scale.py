@@ -2,8 +2,8 @@
 
 from msgspec import Struct
 
-from draftcell.lab.report import assess
-from draftcell.lab.scenario import Group, Scenario, UplinkSpec, VerifierSpec, fleet_for
+from draftcell.lab.report.report import assess
+from draftcell.lab.scenario.spec import Group, Scenario, UplinkSpec, VerifierSpec, fleet_for
 from draftcell.lab.sim.cluster import Cluster, as_events
 from draftcell.lab.sim.faults import Faults
 from draftcell.lab.sim.machine import Hardware

@@ -2,8 +2,8 @@
 
 from math import inf
 
-from draftcell.lab.checker import Checker
-from draftcell.lab.scenario import Scenario, fleet_for
+from draftcell.lab.check.checker import Checker
+from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.lab.sim.cluster import Cluster, as_events
 from draftcell.lab.sim.faults import Faults
 from draftcell.lab.sim.machine import Hardware

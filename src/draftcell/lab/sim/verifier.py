@@ -5,7 +5,7 @@ from functools import partial
 
 from draftcell.lab.sim.world import Process, World
 from draftcell.models.base import Job, Verified
-from draftcell.models.hashed import HashVerifier
+from draftcell.models.standin.hashed import HashVerifier
 from draftcell.settings import ModelSettings
 
 

@@ -17,7 +17,7 @@ from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.world import BIRTH_S, Process, ViolationError
 from draftcell.protocol.peer import Member, Record
 from draftcell.protocol.phone import Ack, Admit, Hello, Status, ToPhone, from_phone, to_phone
-from draftcell.replication.copy import Entry
+from draftcell.replication.session_log import Entry
 from draftcell.sessions.table import TOKEN_BYTES
 
 LEAST_COPIES = 2

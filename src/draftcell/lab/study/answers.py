@@ -6,7 +6,7 @@ from math import isnan, nan
 
 from matplotlib.figure import Figure
 
-from draftcell.lab.scenario import Scenario
+from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.study.runs import Arm, Ceiling
 from draftcell.lab.study.sweep import Job, Results, Sample
 

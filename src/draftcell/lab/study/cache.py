@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 import draftcell
-from draftcell.lab.scenario import Scenario
+from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.study.runs import Arm, Ceiling, Run, measure
 
 PACKAGE = Path(draftcell.__file__).parent

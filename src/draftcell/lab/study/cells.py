@@ -5,7 +5,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from draftcell.lab.scenario import PACKAGED, Scenario, load_scenario
+from draftcell.lab.scenario.spec import PACKAGED, Scenario, load_scenario
 from draftcell.lab.study.runs import Arm, Ceiling
 from draftcell.settings import ControlSettings, PolicyName
 

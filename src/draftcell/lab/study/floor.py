@@ -2,7 +2,7 @@
 
 from matplotlib.figure import Figure
 
-from draftcell.lab.scenario import Scenario
+from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.study.answers import Question, Table, goodput_text, ratio, shown
 from draftcell.lab.study.cells import PACKED, policy
 from draftcell.lab.study.plots import COLOURS, legend, panels

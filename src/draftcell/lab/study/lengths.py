@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from matplotlib.figure import Figure
 
-from draftcell.lab.scenario import Scenario
+from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.study.answers import Question, Table, across, goodput_row, ratio, shown
 from draftcell.lab.study.cells import HEAVY_DRAFTS, MODES_AND_CEILING, RUSH_HOUR, vary
 from draftcell.lab.study.plots import curves, legend, panels

@@ -3,7 +3,7 @@
 import numpy as np
 from matplotlib.figure import Figure
 
-from draftcell.lab.scenario import Scenario
+from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.study.answers import Question, Table, across, goodput_row, ratio, shown
 from draftcell.lab.study.cells import MODES, MODES_AND_CEILING, PACKED, RUSH_HOUR, vary
 from draftcell.lab.study.plots import COLOURS, LABELS, legend, panels

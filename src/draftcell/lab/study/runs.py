@@ -9,10 +9,10 @@ from msgspec import Struct
 
 from draftcell.control.policies import POLICIES
 from draftcell.errors import UserError
-from draftcell.lab import yardstick
-from draftcell.lab.events import Shares
-from draftcell.lab.overrides import overridden
-from draftcell.lab.scenario import Scenario, draw_phones
+from draftcell.lab.check.events import Shares
+from draftcell.lab.scenario import yardstick
+from draftcell.lab.scenario.overrides import overridden
+from draftcell.lab.scenario.spec import Scenario, draw_phones
 from draftcell.lab.sim.run import simulate
 from draftcell.lab.study.variants import VARIANTS
 from draftcell.settings import ControlSettings

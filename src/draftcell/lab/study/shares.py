@@ -7,8 +7,8 @@ import numpy as np
 from matplotlib.figure import Figure
 from scipy.stats import spearmanr
 
-from draftcell.control.crowd import Floats
-from draftcell.lab.scenario import draw_phones
+from draftcell.control.estimates.crowd import Floats
+from draftcell.lab.scenario.spec import draw_phones
 from draftcell.lab.study.answers import Question, Table, across, goodput_text, ratio, shown
 from draftcell.lab.study.cells import HEAVY_DRAFTS, MODES, RUSH_HOUR, policy, vary
 from draftcell.lab.study.plots import COLOURS, panels

@@ -3,7 +3,7 @@
 from matplotlib.figure import Figure
 from msgspec.structs import replace
 
-from draftcell.lab.scenario import Scenario, Spread
+from draftcell.lab.scenario.spec import Scenario, Spread
 from draftcell.lab.study.answers import Question, Table, across, goodput_row, goodput_text
 from draftcell.lab.study.cells import MODES, MODES_AND_CEILING, RUSH_HOUR, policy, vary
 from draftcell.lab.study.plots import COLOURS, curves, key, panels

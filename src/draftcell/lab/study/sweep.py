@@ -11,8 +11,8 @@ from statistics import fmean
 
 from msgspec.structs import replace
 
-from draftcell.lab.checker import BASELINES
-from draftcell.lab.scenario import Scenario
+from draftcell.lab.check.checker import BASELINES
+from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.study.cache import Cache
 from draftcell.lab.study.cells import Effort
 from draftcell.lab.study.runs import Arm, Ceiling, Run

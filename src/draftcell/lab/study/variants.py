@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 
-from draftcell.control.crowd import Ints
+from draftcell.control.estimates.crowd import Ints
 from draftcell.control.policy import Policy
-from draftcell.control.rounds import LONGEST_ROUND_S, NAIVE_LENGTH, Loose, Naive, Planned
-from draftcell.control.windows import Plan, Round, shortest_window
+from draftcell.control.rivals.rounds import LONGEST_ROUND_S, NAIVE_LENGTH, Loose, Naive, Planned
+from draftcell.control.rivals.windows import Round, RoundPlan, shortest_window
 from draftcell.protocol.limits import SEAT_KEPT_S
 
 DEADLINES_S = np.geomspace(0.05, SEAT_KEPT_S, 80)
@@ -16,7 +16,7 @@ DEADLINES_S = np.geomspace(0.05, SEAT_KEPT_S, 80)
 class Patient(Planned):
     """Waits for every draft that it ordered, as naive rounds do."""
 
-    def _plan(self, now: float, seats: Ints, problem: Round) -> Plan:
+    def _plan(self, now: float, seats: Ints, problem: Round) -> RoundPlan:
         # Its own long rounds must not be taken for a failover or a shared verifier, either of which stops the drafting.
         verify_s, per_token_s = self._verify_s(len(seats)), self.cost.per_token_s
         problem = replace(problem, verify_s=verify_s, per_token_s=per_token_s, longest_s=LONGEST_ROUND_S)
@@ -26,7 +26,7 @@ class Patient(Planned):
 class WithShares(Patient):
     """The naive length, with the shares that make all uploads finish together."""
 
-    def _solve(self, problem: Round) -> Plan:
+    def _solve(self, problem: Round) -> RoundPlan:
         return shortest_window(replace(problem, longest_s=SEAT_KEPT_S), np.full(len(problem.crowd), NAIVE_LENGTH))
 
 
@@ -37,12 +37,12 @@ class WithLengths(Patient, Loose):
 class WithDeadline(Naive):
     """Orders the naive length from everyone, but waits only as long as is best for goodput."""
 
-    def _plan(self, now: float, seats: Ints, problem: Round) -> Plan:
+    def _plan(self, now: float, seats: Ints, problem: Round) -> RoundPlan:
         plan = super()._plan(now, seats, problem)
 
         def goodput(window_s: float) -> float:
             in_time = problem.needed(plan.lengths, window_s) <= plan.shares
-            return problem.goodput(Plan(window_s, plan.lengths * in_time, plan.shares))
+            return problem.goodput(RoundPlan(window_s, plan.lengths * in_time, plan.shares))
 
         return replace(plan, window_s=max(DEADLINES_S.tolist(), key=goodput))
 

@@ -7,12 +7,12 @@ from typing import get_args
 from prometheus_client import Metric
 from prometheus_client.registry import Collector
 
+from draftcell.cell.cell import Cell
+from draftcell.cell.node import Node
+from draftcell.engine.meter import Histogram
 from draftcell.protocol.admin import Role
 from draftcell.protocol.limits import WHOLE_UPLINK
-from draftcell.server.cell import Cell
 from draftcell.server.metrics.live import Live
-from draftcell.server.metrics.meter import Histogram
-from draftcell.server.node import Node
 
 # Those that end in _total are counters.
 HELP = {
@@ -78,14 +78,14 @@ class Exporter(Collector):
         return list(families.values())
 
     def _readings(self) -> Iterator[Reading]:
-        node, premises = self._node, self._node.premises
+        node, resources = self._node, self._node.resources
         yield "healthy", {}, not node.problem()
-        yield "draining", {}, premises.draining
-        yield "batch_slots", {}, premises.verifier.max_batch
-        yield "batch_sequences_total", {}, premises.station.meter.sequences
+        yield "draining", {}, resources.draining
+        yield "batch_slots", {}, resources.verifier.max_batch
+        yield "batch_sequences_total", {}, resources.loop.meter.sequences
         yield "lent_sequences_total", {}, node.lender.sequences
-        yield "batch_seconds", {}, premises.station.meter.seconds
-        yield "iteration_tokens", {}, premises.station.meter.tokens
+        yield "batch_seconds", {}, resources.loop.meter.seconds
+        yield "iteration_tokens", {}, resources.loop.meter.tokens
         for cell in node.cells.values():
             labels = {"cell": str(cell.settings.id)}
             yield from _standing(cell, labels)
@@ -103,7 +103,7 @@ def _standing(cell: Cell, labels: Labels) -> Iterator[Reading]:
     yield "epoch", labels, status.epoch
     yield "serving", labels, status.serving
     yield "sessions", labels, status.sessions
-    yield "connected_phones", labels, len(cell.callers)
+    yield "connected_phones", labels, len(cell.connections)
     if status.role == "primary":
         yield "standbys", labels, len(status.standbys)
         yield "standbys_wanted", labels, min(context.standbys, len(context.candidates) - 1)
@@ -129,10 +129,10 @@ def _work(cell: Cell, labels: Labels) -> Iterator[Reading]:
 def _leading(cell: Cell, labels: Labels) -> Iterator[Reading]:
     if (service := cell.service) is None:
         return
-    seats, shares = service.desk.seats.by_number.values(), service.shares.shares.values()
-    unstarted = [s for s in seats if not s.running and s.caller and s.session and not s.session.finish]
+    seats, shares = service.scheduler.seats.by_number.values(), service.shares.shares.values()
+    unstarted = [s for s in seats if not s.running and s.connection and s.session and not s.session.finish]
     yield "seats", labels, len(seats)
-    yield "num_requests_running", labels, service.desk.running
+    yield "num_requests_running", labels, service.scheduler.running
     yield "num_requests_waiting", labels, len(unstarted)
     yield "uplink_allotted_ratio", labels, sum(shares) / WHOLE_UPLINK
     if shares:

@@ -7,12 +7,12 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from draftcell.cell.cell import Cell
+from draftcell.cell.node import Node
 from draftcell.control.policy import Policy
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.replication.context import logger
-from draftcell.server.cell import Cell
-from draftcell.server.node import Node
 
 SAMPLE_EVERY_S = 1.0
 KEPT_SAMPLES = 120
@@ -95,7 +95,7 @@ class Live(logging.Handler):
         self._totals = {(n, c.service.primary.epoch): self._count(c) for n, c in cells.items() if c.service is not None}
         for (number, epoch), new in self._totals.items():
             if (old := before.get((number, epoch))) is not None:
-                slots = (new.batches - old.batches) * self._node.premises.verifier.max_batch
+                slots = (new.batches - old.batches) * self._node.resources.verifier.max_batch
                 sample = Sample(
                     at=new.at,
                     epoch=epoch,
@@ -115,7 +115,7 @@ class Live(logging.Handler):
 
     def view(self, number: int | None) -> View:
         """Without a number, the cell shown is this server's own, or else the first that it holds."""
-        node, fleet = self._node, self._node.premises.fleet
+        node, fleet = self._node, self._node.resources.fleet
         ranked = sorted(node.cells.values(), key=lambda cell: (cell.settings.home != node.me.name, cell.replica.spare))
         cell = next((cell for cell in ranked if number in (None, cell.settings.id)), None)
         about = f"policy {fleet.control.policy}, model {fleet.model.name}, batches of {fleet.model.max_batch}"
@@ -129,7 +129,7 @@ class Live(logging.Handler):
         return view
 
     def _count(self, cell: Cell) -> Totals:
-        meter, batches = cell.meter, self._node.premises.station.meter
+        meter, batches = cell.meter, self._node.resources.loop.meter
         ours = meter.tokens, meter.drafted, meter.accepted, meter.saves.count, meter.saves.sum
         return Totals(self._time(), *ours, batches.seconds.count, batches.sequences)
 
@@ -142,7 +142,11 @@ def _wait_s(cell: Cell) -> float:
     """The longest wait that has just ended, or that is still going on."""
     if cell.service is None:
         return 0.0
-    now, served_at, seats = cell.context.clock.time(), cell.meter.served_at, cell.service.desk.seats.by_number.values()
+    now, served_at, seats = (
+        cell.context.clock.time(),
+        cell.meter.served_at,
+        cell.service.scheduler.seats.by_number.values(),
+    )
     oldest = min((served_at[seat.number] for seat in seats if seat.running), default=now)
     return max(cell.meter.longest_wait_s, now - oldest)
 
@@ -151,7 +155,7 @@ def _phones(cell: Cell) -> list[Phone]:
     if cell.service is None:
         return []
     now, meter, shares = cell.context.clock.time(), cell.meter, cell.service.shares.shares
-    policy = cell.service.desk.controller
+    policy = cell.service.scheduler.controller
     agreement = policy.estimates.crowd.agreement.round(3).tolist() if isinstance(policy, Policy) else None
     return [
         Phone(
@@ -161,6 +165,6 @@ def _phones(cell: Cell) -> list[Phone]:
             shares.get(seat.phone, 0) / WHOLE_UPLINK,
             int((now - meter.served_at[number]) * 100) / 100,
         )
-        for number, seat in cell.service.desk.seats.by_number.items()
+        for number, seat in cell.service.scheduler.seats.by_number.items()
         if seat.running
     ]

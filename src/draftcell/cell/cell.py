@@ -1,0 +1,198 @@
+"""One cell on one server: its phones' links, its replica, and the service while this server is the primary."""
+
+import math
+from collections import deque
+from functools import partial
+
+from draftcell.cell.service import STALLED_DISK_S, Resources, Service
+from draftcell.engine.meter import CellMeter
+from draftcell.engine.seating import migration as migrations
+from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.protocol import peer
+from draftcell.protocol.admin import CellStatus, Role
+from draftcell.protocol.limits import LINKS_PER_PHONE, STATUS_EVERY_S
+from draftcell.protocol.peer import Condition, Member, Piece
+from draftcell.protocol.phone import FromPhone, Status, encode
+from draftcell.replication.context import Context
+from draftcell.replication.primary import Primary
+from draftcell.replication.replica import Replica
+from draftcell.settings import CellSettings
+
+
+class Cell:
+    def __init__(self, settings: CellSettings, context: Context, resources: Resources) -> None:
+        self.settings = settings
+        self.context = context
+        self.replica = Replica(context, self)
+        self.service: Service | None = None
+        self.meter = CellMeter(context.clock)
+        self.connections: dict[str, list[PhoneConnection]] = {}
+        self._resources = resources
+        self._standing: tuple[peer.Record | None, bool] = (None, False)
+        self._status = self._encode_status()
+        self._beat: deque[PhoneConnection] = deque()  # those still to be looked at in this round of heartbeats
+        self._beat_ends_at = 0.0
+
+    def close(self) -> None:
+        self.replica.close()
+        for connection in self._links():
+            connection.close(f"this server no longer holds cell {self.settings.id}")
+
+    def tick(self, now: float, elapsed_s: float) -> None:
+        self.replica.tick(now, elapsed_s)
+        if (service := self.service) is not None:
+            service.tick(now, elapsed_s)
+            if service.handover.due(now):
+                rebuild_s = service.rebuild_s()
+                service.handover.consider(now, self.settings.home, self.condition(), service.trouble(now), rebuild_s)
+        standing = (self.replica.record, self.serving)
+        if standing != self._standing:
+            self._standing = standing
+            self.announce()
+        if self.connections:
+            self._heartbeat(now, elapsed_s)
+
+    @property
+    def serving(self) -> bool:
+        return self.service is not None and self.service.session_manager.open
+
+    def announce(self) -> None:
+        """Tell every phone who leads. A new primary speaks first, on the links that phones keep spare."""
+        before, self._status = self._status, self._encode_status()
+        if self._status != before:
+            for connection in self._links():
+                connection.send(self._status)
+
+    def condition(self) -> Condition:
+        resources, now = self._resources, self.context.clock.time()
+        loop = resources.loop
+        healthy = loop.measured and not loop.hung(now) and self.context.copy.stalled_s(now) < STALLED_DISK_S
+        return Condition(healthy, resources.draining, resources.seats(), len(self.connections))
+
+    def status(self) -> CellStatus:
+        replica, record, service = self.replica, self.replica.record, self.service
+        role: Role = "spare" if replica.spare else "catching up"
+        waiting_for = replica.election.waiting_for if replica.election else ""
+        standbys = []
+        if isinstance(replica.role, Primary):
+            role, primary = "primary", replica.role
+            followers = [(member, primary.in_sync.of(member)) for member in primary.membership.record.standbys]
+            standbys = [member.name for member, follower in followers if follower and follower.confirming]
+            if not self.serving:
+                awaited = ", ".join(member.name for member in primary.membership.bound if member.name not in standbys)
+                waiting_for = f"a standby in step; {awaited} is not" if awaited else "its own disk or verifier"
+                waiting_for += f"; the record store: {primary.membership.trouble}" if primary.membership.trouble else ""
+        elif replica.role.in_step and not replica.spare:
+            role = "standby" if record and self.context.me.name in record.names else "reserve"
+        return CellStatus(
+            cell=self.settings.id,
+            role=role,
+            epoch=record.epoch if record else 0,
+            serving=self.serving,
+            primary=record.primary.name if record else None,
+            standbys=standbys,
+            waiting_for=waiting_for,
+            phones=len(service.scheduler.seats) if service else 0,
+            sessions=len(self.context.copy.table.sessions),
+            goodput_tokens_s=service.goodput_tokens_s() if service else 0.0,
+        )
+
+    # From the other servers.
+
+    def receive(self, sender: Member, message: peer.PeerMessage) -> None:
+        service, now = self.service, self.context.clock.time()
+        if isinstance(message, peer.Fetch):
+            self._answer(sender, message, final=False)
+            if service is not None and self.serving:
+                self._answer_finally(service, sender, message)
+        elif service is not None and isinstance(message, peer.Offer):
+            service.borrower.offered(sender.name, message, now)
+        elif service is not None and isinstance(message, peer.Lent):
+            service.borrower.lent(message, now)
+        elif service is not None and isinstance(message, peer.Fetched):
+            service.session_manager.fetched(message, now)
+        else:
+            self.replica.receive(sender, message)
+
+    def _answer_finally(self, service: Service, sender: Member, fetch: peer.Fetch) -> None:
+        """A copy that ends before the rider's position is the last word only if no other server may have more."""
+
+        def settled(suspects: list[str]) -> None:
+            if not suspects:
+                service.scheduler.outbox.afterwards.append(partial(self._answer, sender, fetch, final=True))
+
+        session = self.context.copy.table.get(fetch.session)
+        if session is not None and fetch.position <= len(session.tokens):
+            settled([])
+        else:
+            service.primary.survey.settle(settled)
+
+    def _answer(self, sender: Member, fetch: peer.Fetch, final: bool) -> None:
+        self.context.send(sender.name, migrations.answer(fetch, self.context.copy.table, final))
+
+    # From the phones.
+
+    def arrived(self, connection: PhoneConnection) -> None:
+        links = self.connections.setdefault(connection.phone, [])
+        links.append(connection)
+        if len(links) > LINKS_PER_PHONE:
+            seat = self.service.scheduler.seats.by_phone.get(connection.phone) if self.service else None
+            oldest = next(link for link in links if seat is None or link is not seat.connection)  # a hello may be late
+            oldest.close(f"a phone may have {LINKS_PER_PHONE} links to one server at most")
+        connection.send(self._status)
+
+    def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
+        if (service := self.service) is not None:
+            service.heard_at = now
+            service.session_manager.heard(connection, message, size, now)
+            self._resources.loop.wake()
+
+    def departed(self, connection: PhoneConnection) -> None:
+        links = self.connections[connection.phone]
+        links.remove(connection)
+        if not links:
+            del self.connections[connection.phone]
+        if self.service is not None:
+            self.service.session_manager.departed(connection, self.context.clock.time())
+
+    # From the replica.
+
+    def begin(self, primary: Primary) -> None:
+        self.service = Service(
+            self.context, self.settings, self._resources, primary, self.meter, self.connections.__getitem__
+        )
+
+    def end(self) -> None:
+        if self.service is not None:
+            self.service.close()
+            self.service = None
+
+    def adopted(self, pieces: list[Piece]) -> None:
+        if self.service is not None:
+            self.service.session_manager.adopted(pieces, self.context.clock.time())
+
+    def expiring(self) -> None:
+        if self.service is not None:
+            self.service.session_manager.touch_seated()
+
+    def _links(self) -> list[PhoneConnection]:
+        return [connection for links in self.connections.values() for connection in links]
+
+    def _encode_status(self) -> bytes:
+        fleet, record = self._resources.fleet, self.replica.record
+        names = record.names if record else self.context.candidates[: fleet.standbys + 1]
+        servers = [fleet.phone_url(server) for server in map(fleet.server, names) if server is not None]
+        return encode(Status(record.epoch if record else 0, self.serving, servers, self.settings.bytes_per_draft_token))
+
+    def _heartbeat(self, now: float, elapsed_s: float) -> None:
+        """Visit every link twice a second, a few at each tick, and speak on those that have stayed quiet."""
+        if not self._beat and now >= self._beat_ends_at:
+            self._beat.extend(self._links())
+            self._beat_ends_at = now + STATUS_EVERY_S / 2
+        part = elapsed_s / max(self._beat_ends_at - now, elapsed_s, 1e-6)
+        for _ in range(math.ceil(len(self._beat) * part)):
+            connection = self._beat.popleft()
+            if connection.quiet:
+                connection.send(self._status)
+            else:
+                connection.quiet = True

@@ -1,0 +1,199 @@
+"""One server, free of sockets and clocks: the cells that it holds, its verifier, and its links."""
+
+from functools import partial
+
+from draftcell.cell.cell import Cell
+from draftcell.cell.peers import Peers
+from draftcell.cell.service import STALLED_DISK_S, Resources
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.lending.lender import Lender
+from draftcell.engine.loop import BatchLoop, OnBatch
+from draftcell.engine.seating.connections import PhoneListener
+from draftcell.errors import UserError
+from draftcell.models.base import Verifier
+from draftcell.ports import Clock, Disk, Network, Records
+from draftcell.protocol import peer
+from draftcell.protocol.access import Tokens
+from draftcell.protocol.admin import ServerStatus, StoredSession
+from draftcell.protocol.peer import Member, PeerMessage
+from draftcell.replication.context import Context, logger
+from draftcell.replication.copies import Copies
+from draftcell.replication.standby import Standby
+from draftcell.settings import CellSettings, Fleet
+
+TICK_S = 0.02
+LONGEST_TICK_S = 0.1  # time that this process spent paused says nothing about the others
+STUCK_S = 2.0
+FIXED_AT_START = ("model", "tls", "secret_file", "records")
+
+
+class Node:
+    def __init__(
+        self,
+        name: str,
+        start: int,
+        fleet: Fleet,
+        clock: Clock,
+        network: Network,
+        disk: Disk,
+        records: Records,
+        verifier: Verifier,
+        tokens: Tokens,
+        on_batch: OnBatch | None = None,
+    ) -> None:
+        """`start` is positive, and differs between any two starts of a server."""
+        self.me = Member(name, start)
+        self.cells: dict[int, Cell] = {}
+        self._clock = clock
+        self._records = records
+        self.copies = Copies(disk, clock)
+        greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
+        self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
+        self._listener = PhoneListener(clock, tokens, verifier.tokenizer, self.cells.get)
+        cost = VerifierCost(verifier.max_batch)
+        self.lender = Lender(cost, clock, self._send)
+        self.resources = Resources(
+            fleet, network, verifier, cost, BatchLoop(verifier, cost, clock, self.lender, on_batch)
+        )
+        self.accept_phone = self._listener.accept
+        self.accept_peer = self._peers.accept
+        self.reload(fleet)
+        self._ticked_at = clock.time()
+        clock.call_at(self._ticked_at, self._tick)
+
+    def reload(self, fleet: Fleet) -> None:
+        """Take on a changed fleet file. A cell's own settings and the policy apply from its next epoch."""
+        resources = self.resources
+        for key in FIXED_AT_START:
+            if getattr(fleet, key) != getattr(resources.fleet, key):
+                raise UserError(f"{key}: changing this needs a restart; nothing was reloaded")
+        resources.fleet = fleet
+        self._peers.reload(fleet)
+        wanted = {settings.id: settings for settings in fleet.cells}
+        for cell_id in [cell_id for cell_id in self.cells if cell_id not in wanted]:
+            self.cells.pop(cell_id).close()
+        for settings in fleet.cells:
+            cell = self.cells.get(settings.id)
+            if cell is not None:
+                cell.settings, context = settings, cell.context
+                context.candidates = fleet.candidates(settings)
+                context.standbys, context.retention_s = fleet.standbys, fleet.retention_s
+                cell.announce()
+            elif settings.id in self.copies or self.me.name in fleet.candidates(settings):
+                self._hold(settings)
+
+    def drain(self) -> None:
+        """Move this server's work to the others. `drained` says when that is done."""
+        if not self.resources.draining:
+            logger.info("%s: draining", self.me.name)
+        self.resources.draining = True
+
+    def undrain(self) -> None:
+        if self.resources.draining:
+            logger.info("%s: no longer draining", self.me.name)
+        self.resources.draining = False
+
+    def drained(self) -> bool:
+        return all(cell.replica.spare for cell in self.cells.values())
+
+    def discard(self) -> None:
+        """Delete every session of a drained server. They have left the disk once `copies` has settled."""
+        if not (self.resources.draining and self.drained()):
+            raise UserError(f"{self.me.name} is not drained, so its sessions were kept")
+        for cell in self.cells.values():
+            if isinstance(role := cell.replica.role, Standby):
+                role.discard()
+        self.copies.discard_unheld(self.cells)
+
+    def recover(self, cell_id: int) -> None:
+        """Rebuild a lost cell record, once every server that may hold the cell has answered."""
+        cell = self.cells.get(cell_id)
+        if cell is None:
+            raise UserError(f"{self.me.name} does not hold cell {cell_id}")
+        election = cell.replica.election
+        if election is None or election.stored is not None:
+            raise UserError(f"cell {cell_id} has a primary or a record, so there is nothing to recover")
+        election.recover = True
+        election.hurry()
+
+    def problem(self) -> str:
+        """Why work is waiting here while nothing advances."""
+        now = self._clock.time()
+        if self.resources.loop.hung(now):
+            return "the verifier has hung"
+        if any(cell.context.copy.stalled_s(now) > STALLED_DISK_S for cell in self.cells.values()):
+            return "the disk has stalled"
+        for cell_id, cell in self.cells.items():
+            election = cell.replica.election
+            if cell.service is not None and cell.service.primary.held_s(now) > STUCK_S:
+                return f"cell {cell_id} is waiting for {cell.status().waiting_for}"
+            if election is not None and election.explained and election.waiting_for:
+                return f"cell {cell_id} has no primary: {election.waiting_for}"
+        return ""
+
+    def status(self) -> ServerStatus:
+        cells = [cell.status() for cell in self.cells.values()]
+        return ServerStatus(self.me.name, self.me.start, self.resources.draining, self.problem(), cells)
+
+    def stored(self, cell_id: int) -> list[StoredSession] | None:
+        """Every session of a cell that this server is serving."""
+        cell = self.cells.get(cell_id)
+        if cell is None or not cell.serving:
+            return None
+        return [StoredSession(s.id.hex(), s.tokens.tolist()) for s in cell.context.copy.table.sessions.values()]
+
+    def _hold(self, settings: CellSettings) -> Cell:
+        fleet = self.resources.fleet
+        context = Context(
+            cell=settings.id,
+            me=self.me,
+            candidates=fleet.candidates(settings),
+            standbys=fleet.standbys,
+            retention_s=fleet.retention_s,
+            copy=self.copies.of(settings.id),
+            clock=self._clock,
+            records=self._records,
+            send=self._send,
+            round_trip_s=self._peers.round_trips.seconds,
+            condition=lambda: cell.condition(),
+        )
+        cell: Cell = Cell(settings, context, self.resources)
+        self.cells[settings.id] = cell
+        return cell
+
+    def _tick(self) -> None:
+        now = self._clock.time()
+        elapsed_s, self._ticked_at = min(now - self._ticked_at, LONGEST_TICK_S), now
+        self._clock.call_at(now + TICK_S, self._tick)
+        self._peers.tick(now, elapsed_s)
+        self._listener.tick(now)
+        for cell in self.cells.values():
+            cell.tick(now, elapsed_s)
+        self.resources.loop.tick(now)
+        self.copies.tick(now, elapsed_s, self.cells, self.resources.fleet.retention_s)
+
+    def _send(self, name: str, message: PeerMessage) -> None:
+        if name == self.me.name:
+            self._clock.call_at(self._clock.time(), partial(self._receive, self.me, message))
+        else:
+            self._peers.send(name, message)
+
+    def _receive(self, sender: Member, message: PeerMessage) -> None:
+        resources = self.resources
+        if isinstance(message, peer.Need):
+            if resources.fleet.lend and not resources.draining:
+                self.lender.needed(sender.name, message.cell)
+        elif isinstance(message, peer.Borrow):
+            self.lender.borrowed(sender.name, message)
+            resources.loop.wake()
+        elif (cell := self.cells.get(message.cell)) is not None:
+            cell.receive(sender, message)
+        elif isinstance(message, peer.PreVote | peer.Lead):
+            # A record may list this server from before the fleet file changed.
+            for settings in resources.fleet.cells:
+                if settings.id == message.cell:
+                    self._hold(settings).receive(sender, message)
+
+    def _peer_lost(self, name: str) -> None:
+        for cell in self.cells.values():
+            cell.replica.peer_lost(name)

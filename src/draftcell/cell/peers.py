@@ -1,0 +1,205 @@
+"""Links to the other servers. Each server sends on links of its own, which open on demand and close when idle."""
+
+import zlib
+from collections import deque
+from collections.abc import Callable
+from itertools import count
+from math import inf
+
+import msgspec
+from msgspec.structs import replace
+
+from draftcell.cell.round_trips import RoundTrips
+from draftcell.ports import Clock, Link, Network, Receiver
+from draftcell.protocol import peer
+from draftcell.protocol.peer import Member, PeerMessage
+from draftcell.replication.context import logger
+from draftcell.settings import Fleet
+
+REDIAL_S = 0.09
+ECHO_EVERY_S = 0.3
+ECHO_WITHIN_S = 2.0  # after that, a new connection gets through sooner than TCP's backed-off retries
+POKE_AFTER_S = 0.2  # a machine that lost power and is back closes a link only when it is sent something
+HANDSHAKE_TRIPS = 3  # TCP, TLS and WebSocket
+OPENING_S = 2.0  # for those, while the round trip is unknown
+IDLE_S = 30.0
+MOST_UNECHOED = 50_000
+POKE = peer.encode(None)
+SHARED_SETTINGS = ("servers", "cells", "standbys", "lend", "retention_s", "control")  # the rest may be local
+OTHER_MODEL = "servers of one fleet must run the same model and protocol"
+
+
+class Peers:
+    """Owns the links to and from other servers, and what they show: round trips, failures and differing settings."""
+
+    def __init__(
+        self,
+        greeting: peer.Greeting,
+        fleet: Fleet,
+        clock: Clock,
+        network: Network,
+        receive: Callable[[Member, PeerMessage], object],
+        lost: Callable[[str], object],
+    ) -> None:
+        self.greeting = greeting
+        self.clock = clock
+        self.receive = receive
+        self.lost = lost
+        self.outbound: dict[str, Outbound] = {}
+        self.inbound: dict[str, Inbound] = {}
+        self.refused: set[Member] = set()
+        self.newest: dict[str, tuple[Member, int]] = {}  # the last link that each server was greeted on
+        self.round_trips = RoundTrips()
+        self.failures: dict[str, tuple[float, str]] = {}  # since when each has not answered, and the latest reason
+        self.their_settings: dict[str, dict[str, int]] = {}
+        self._network = network
+        self._dialled_at: dict[str, float] = {}
+        self._links = count(1)
+        self.reload(fleet)
+
+    def reload(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.settings = {key: zlib.crc32(peer.encode(getattr(fleet, key))) for key in SHARED_SETTINGS}
+
+    def failed(self, name: str, reason: str) -> None:
+        self.failures[name] = self.failures.get(name, (self.clock.time(),))[0], reason
+        self.their_settings.pop(name, None)
+
+    def send(self, name: str, message: PeerMessage) -> None:
+        """The message is dropped if the server cannot be reached."""
+        outbound = self.outbound.get(name) or self._dial(name)
+        if outbound is not None:
+            outbound.send(peer.encode(message))
+
+    def accept(self, link: Link) -> Receiver:
+        return Inbound(self, link)
+
+    def tick(self, now: float, elapsed_s: float) -> None:
+        for inbound in self.inbound.values():
+            if now >= inbound.poke_at:
+                inbound.poke_at = inf
+                inbound.link.send(POKE)
+        for name, outbound in list(self.outbound.items()):
+            outbound.quiet_s += elapsed_s
+            if outbound.quiet_s > outbound.patience_s():
+                outbound.link.close()
+                del self.outbound[name]
+                if outbound.expecting:
+                    self.failed(name, "no answer in time")
+
+    def _dial(self, name: str) -> "Outbound | None":
+        server, now = self.fleet.server(name), self.clock.time()
+        if server is None or now - self._dialled_at.get(name, -REDIAL_S) < REDIAL_S:
+            return None
+        self._dialled_at[name] = now
+        outbound = self.outbound[name] = Outbound(self, name, self._network, self.fleet.peer_url(server))
+        outbound.send(peer.encode(replace(self.greeting, link=next(self._links))))
+        return outbound
+
+
+class Outbound:
+    def __init__(self, peers: Peers, name: str, network: Network, url: str) -> None:
+        self.quiet_s = 0.0  # since the last echo, or since one became due
+        self.expecting = True
+        self._peers = peers
+        self._name = name
+        self._sent_at: deque[float] = deque(maxlen=MOST_UNECHOED)  # of the messages that no echo has covered
+        self._echoed = 0
+        self.link = network.dial(url, self)
+
+    def patience_s(self) -> float:
+        if not self.expecting:
+            return IDLE_S
+        round_trip_s = self._peers.round_trips.seconds(self._name)
+        opening_s = 0.0 if self._echoed else HANDSHAKE_TRIPS * round_trip_s or OPENING_S
+        return ECHO_WITHIN_S + round_trip_s + opening_s
+
+    def send(self, data: bytes) -> None:
+        if not self.expecting and self.quiet_s > 2 * ECHO_EVERY_S:
+            self.expecting, self.quiet_s = True, 0.0
+        self._sent_at.append(self._peers.clock.time())
+        self.link.send(data)
+
+    def received(self, data: bytes) -> None:
+        peers = self._peers
+        self.expecting, self.quiet_s = False, 0.0
+        peers.failures.pop(self._name, None)
+        try:
+            echo = peer.echoes.decode(data)
+        except (msgspec.DecodeError, UnicodeError, RecursionError):
+            return
+        if echo is None or not 0 < echo.received - self._echoed <= len(self._sent_at):
+            return
+        covered = [self._sent_at.popleft() for _ in range(echo.received - self._echoed)]
+        self._echoed = echo.received
+        peers.round_trips.add(self._name, peers.clock.time() - covered[-1])
+        if echo.settings is not None:
+            peers.their_settings[self._name] = echo.settings
+
+    def closed(self, reason: str) -> None:
+        if self._peers.outbound.get(self._name) is self:
+            del self._peers.outbound[self._name]
+            self._peers.failed(self._name, reason)
+            self._peers.lost(self._name)
+
+
+class Inbound:
+    def __init__(self, peers: Peers, link: Link) -> None:
+        self._peers = peers
+        self.link = link
+        self.poke_at = inf
+        self._sender: Member | None = None
+        self._echo_at = 0.0
+        self._received = 0
+        self._told: dict[str, int] | None = None
+
+    def received(self, data: bytes) -> None:
+        peers = self._peers
+        now = peers.clock.time()
+        self.poke_at = now + POKE_AFTER_S
+        self._received += 1
+        try:
+            message = (peer.messages if self._sender else peer.greetings).decode(data)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            self.link.close(f"not a message between servers: {error}")
+            return
+        if isinstance(message, peer.Greeting):
+            self._greeted(message)
+        if self._sender is None:
+            return
+        if now >= self._echo_at:
+            self._echo_at = now + ECHO_EVERY_S
+            news, self._told = None if self._told is peers.settings else peers.settings, peers.settings
+            self.link.send(peer.encode(peer.Echo(self._received, news)))
+        if not isinstance(message, peer.Greeting):
+            peers.receive(self._sender, message)
+
+    def closed(self, reason: str) -> None:
+        sender, peers = self._sender, self._peers
+        if sender is not None and peers.inbound.get(sender.name) is self:
+            del peers.inbound[sender.name]
+            peers.lost(sender.name)
+
+    def _greeted(self, greeting: peer.Greeting) -> None:
+        peers, sender = self._peers, greeting.sender
+        ours = peers.greeting
+        if (greeting.version, greeting.model) != (ours.version, ours.model):
+            self.link.close(OTHER_MODEL)
+            if sender not in peers.refused:
+                peers.refused.add(sender)
+                runs = f"it runs {greeting.model} (protocol {greeting.version}), and this one {ours.model}"
+                logger.warning("%s: refused %s: %s; %s", ours.sender.name, sender.name, OTHER_MODEL, runs)
+            return
+        member, link = peers.newest.get(sender.name, (None, 0))
+        if member == sender and greeting.link < link:
+            self.link.close("a newer link has opened")
+            return
+        self._sender, peers.newest[sender.name] = sender, (sender, greeting.link)
+        older, peers.inbound[sender.name] = peers.inbound.get(sender.name), self
+        if older is not None:
+            older.link.close()
+            if older._sender != sender:
+                # It has restarted without its links closing, as after a power cut.
+                if (outbound := peers.outbound.pop(sender.name, None)) is not None:
+                    outbound.link.close()
+                peers.lost(sender.name)

@@ -1,0 +1,1 @@
+"""What a controller learns of its phones and its verifier."""

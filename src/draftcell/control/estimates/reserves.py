@@ -1,0 +1,49 @@
+"""The share that each phone needs to open a link and resume in time, and how many phones an uplink has room for."""
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import FLOOR, MOST_SHARES, Floats, Ints, Uplink
+from draftcell.control.estimates.phones import Estimates
+from draftcell.protocol.limits import MAX_SEATS
+
+# A WebSocket's opening, a hello and a resume; and the same with a TLS handshake and a signed token.
+PLAIN_RECONNECT, TLS_RECONNECT = (200, 3), (640, 5)  # bytes and packets
+RECONNECT_S = 3.5  # what is left of the promised 5 s, once a server has started
+LARGEST_SHARE = 0.05
+CAUTIOUS_CHANNEL = 0.25  # until a phone's first message has been timed
+
+
+class Reserves:
+    """Holds a share above the floor for each phone whose floor share is too thin, and counts it against the seats."""
+
+    def __init__(self, uplink: Uplink, estimates: Estimates) -> None:
+        self._uplink = uplink
+        self._estimates = estimates
+        self.size_for(tls=False)
+
+    def size_for(self, tls: bool) -> None:
+        uplink, (size, packets) = self._uplink, TLS_RECONNECT if tls else PLAIN_RECONNECT
+        self.reconnect_s = (size + packets * uplink.packet_overhead_bytes) / uplink.bytes_s  # on a perfect channel
+        self._perfect_share = self.reconnect_s / RECONNECT_S
+        # A weaker phone could not reconnect in time on the largest share, or open its first link on none.
+        self.weakest_channel = self._perfect_share / LARGEST_SHARE
+        self._newcomer = float(np.clip(self._perfect_share / CAUTIOUS_CHANNEL, FLOOR, LARGEST_SHARE))
+        self.most_seats = _whole_seats(1 / self._newcomer)
+
+    def channel(self, seat: int) -> float:
+        estimates = self._estimates
+        return float(estimates.crowd.channel[seat]) if estimates.least_channel[seat] else CAUTIOUS_CHANNEL
+
+    def review(self, seats: Ints) -> Floats:
+        """The share to hold for each seat. A phone can feign a weak channel, so what one can claim is bounded."""
+        known = self._estimates.least_channel[seats] > 0
+        needed = np.maximum(self._perfect_share / self._estimates.crowd.channel[seats], FLOOR)
+        counted = np.minimum(needed, max(MOST_SHARES * FLOOR, MOST_SHARES * self._perfect_share))
+        newcomer = max(self._newcomer, float(counted[known].mean()) if known.any() else 0.0)
+        self.most_seats = _whole_seats(len(seats) + (1 - float(np.where(known, counted, newcomer).sum())) / newcomer)
+        largest = min(MOST_SHARES / max(len(seats), 1), LARGEST_SHARE)
+        return np.where(known, needed, self._newcomer).clip(FLOOR, largest)
+
+
+def _whole_seats(seats: float) -> int:
+    return min(max(int(seats + 1e-6), 1), MAX_SEATS)

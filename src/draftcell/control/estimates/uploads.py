@@ -1,0 +1,117 @@
+"""Slow uploads. All that a phone sends queues behind its draft, and a phone that is not heard loses its seat."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import FLOOR, Flags, Floats, Ints, Uplink
+from draftcell.control.estimates.phones import Estimates
+from draftcell.control.estimates.reserves import LARGEST_SHARE, Reserves
+from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_SEATS, SEAT_KEPT_S
+
+SILENT_S = ALIVE_EVERY_S + 0.2  # a phone that has not been heard for this long is stuck in an upload, or gone
+RESCUE_DOUBLES_S = 0.5
+RESCUES = 0.5  # the part of the spare uplink that silent phones may take together
+MARGIN = 4.0  # a channel may have become this much worse than it was shown to be
+REPLANNED_S = 1.1  # by then, what a probe showed is in the plan
+PROBE_AGAIN_S = 20.0  # the phone may have no drafter
+LONGEST_EXCUSE_S = 120.0  # a phone that is really gone must give up its seat in the end
+
+
+@dataclass(slots=True)
+class Upload:
+    tokens: int  # ordered, and not yet heard
+    ordered_at: float
+
+
+class Uploads:
+    """Keeps each seat to one slow draft at a time, and gives a silent phone the airtime to be heard.
+
+    The first draft of a phone that has not been timed is a probe: nobody knows how long it will take. No rescue is
+    certain, since phones that join later can take all the spare uplink. So a silent phone also keeps its seat until it
+    has had the airtime that its message could need.
+    """
+
+    def __init__(self, uplink: Uplink, estimates: Estimates, reserves: Reserves) -> None:
+        self.pending: dict[int, Upload] = {}
+        self._uplink = uplink
+        self._estimates = estimates
+        self._reserves = reserves
+        self._token_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0])
+        self._heard_at = [0.0] * MAX_SEATS
+        self._unheard_s = [0.0] * MAX_SEATS  # the airtime of a heavy draft that may be under way, on a perfect channel
+        self._given_s = np.zeros(MAX_SEATS)  # the airtime that each has had while silent
+        self._probe_at = np.full(MAX_SEATS, -np.inf)
+        self._reviewed_at = 0.0
+        self._can_rescue = True
+
+    def reset(self, seat: int) -> None:
+        self.pending.pop(seat, None)
+        self._unheard_s[seat] = self._given_s[seat] = 0.0
+        self._probe_at[seat] = -np.inf
+
+    def may_order(self, seat: int, now: float) -> bool:
+        if seat in self.pending or now < self._probe_at[seat]:
+            return False
+        if self._can_rescue or self._estimates.timed[seat] or not self._uplink.padded:
+            return True
+        return bool(self._token_s < SEAT_KEPT_S * FLOOR * self._estimates.least_channel[seat])
+
+    def unheard(self, now: float) -> Flags:
+        """The seats whose last probe was never answered."""
+        return self._probe_at > now + REPLANNED_S
+
+    def ordered(self, seat: int, tokens: int, now: float, in_pieces: bool = False) -> None:
+        if tokens > 0:
+            self.pending[seat] = Upload(tokens, now)
+            if self._uplink.padded:  # each piece is a sign of life
+                self._unheard_s[seat] = max(self._unheard_s[seat], self._token_s * (1 if in_pieces else tokens))
+
+    def excused_s(self, seat: int) -> float:
+        return LONGEST_EXCUSE_S if self._given_s[seat] < self._needed_s(seat) else 0.0
+
+    def heard(self, seat: int, now: float, tokens: int = 0) -> None:
+        """Any message came. One without tokens, long after an order, shows that no draft was sent ahead of it."""
+        self._heard_at[seat] = now
+        if (upload := self.pending.get(seat)) is None:
+            self._unheard_s[seat] = 0.0
+        elif tokens:
+            self.settle(seat, now, tokens)
+            if seat not in self.pending:
+                self._unheard_s[seat] = 0.0
+        elif now > upload.ordered_at + ALIVE_EVERY_S / 2 and self._estimates.timed[seat]:
+            del self.pending[seat]
+            self._estimates.timed[seat] = False  # its pace may have changed
+        elif now > upload.ordered_at + ALIVE_EVERY_S:
+            del self.pending[seat]
+            self._probe_at[seat] = now + PROBE_AGAIN_S
+
+    def settle(self, seat: int, now: float, tokens: int) -> None:
+        """This many of the seat's tokens have been heard, or will never be sent."""
+        upload = self.pending[seat]
+        upload.tokens -= tokens
+        if upload.tokens <= 0:
+            del self.pending[seat]
+            if self._uplink.padded and not self._estimates.timed[seat]:
+                self._probe_at[seat] = now + REPLANNED_S
+
+    def review(self, now: float, shares: Floats, seats: Ints, active: Flags) -> Floats:
+        """The least share that each of the seats needs. `shares` have been in force since the last review."""
+        silent_s = (now - SILENT_S - np.array(self._heard_at)).clip(0) * active
+        had_s = shares * np.minimum(silent_s, now - self._reviewed_at)
+        self._given_s = np.where(silent_s > now - self._reviewed_at, self._given_s, 0.0) + had_s
+        self._reviewed_at = now
+        least = self._reserves.review(seats)
+        spare = max(1 - float(least.sum()), 0.0)
+        self._can_rescue = spare >= LARGEST_SHARE
+        rescues = np.zeros(MAX_SEATS)
+        for seat in np.flatnonzero(silent_s).tolist():
+            if self._given_s[seat] < self._needed_s(seat):
+                rescues[seat] = min(FLOOR * 2 ** min(2 + silent_s[seat] / RESCUE_DOUBLES_S, 10), LARGEST_SHARE)
+        return least + rescues[seats] * min(RESCUES * spare / max(float(rescues.sum()), 1e-12), 1.0)
+
+    def _needed_s(self, seat: int) -> float:
+        """The airtime after which a phone that is still silent must be gone. It may be opening a link as well."""
+        reserves = self._reserves
+        channel = max(float(self._estimates.least_channel[seat]) / MARGIN, reserves.weakest_channel)
+        return self._unheard_s[seat] / channel + MARGIN * reserves.reconnect_s / reserves.channel(seat)

@@ -1,0 +1,51 @@
+"""The standing bids for a place in a batch.
+
+A bid changes only when a draft or a verdict comes. In between it is the higher of two straight lines in time, so a
+batch is picked with a few array operations however many phones wait.
+"""
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import Floats, Ints
+from draftcell.protocol.limits import MAX_SEATS
+
+RAMP = 2.0  # tokens a second
+
+
+class Auction:
+    def __init__(self) -> None:
+        self.latest_at = np.full(MAX_SEATS, np.inf)  # when each seat must be picked, whatever it bids
+        self._level = np.full(MAX_SEATS, -np.inf)
+        self._slope = np.zeros(MAX_SEATS)
+        self._ramp = np.full(MAX_SEATS, -np.inf)
+
+    def bid(self, seat: int, now: float, tokens: float, slope: float, due_at: float) -> None:
+        """Bid `tokens` now and `slope` more each second. The bid also climbs through the going price at `due_at`."""
+        self._level[seat] = tokens - slope * now
+        self._slope[seat] = slope
+        self._ramp[seat] = -RAMP * due_at
+
+    def set_aside(self, seat: int, until: float) -> None:
+        """Make no bid, but be picked by then."""
+        self.latest_at[seat] = min(self.latest_at[seat], until)
+
+    def withdraw(self, seats: Ints | int) -> None:
+        self._level[seats] = self._ramp[seats] = -np.inf
+        self.latest_at[seats] = np.inf
+
+    def bids(self, now: float, price: float) -> Floats:
+        bids: Floats = np.maximum(self._level + self._slope * now, self._ramp + (price + RAMP * now))
+        return bids
+
+    def overdue(self, now: float, slots: int, slots_s: float) -> Ints:
+        """The seats that must be among these slots, if later batches give `slots_s`.
+
+        Phones that were served together fall due together, so some of a wave must go early.
+        """
+        near = (self.latest_at < now + MAX_SEATS / slots_s).nonzero()[0]
+        if not len(near):
+            return near
+        near = near[self.latest_at[near].argsort(kind="stable")]
+        left_s = self.latest_at[near] - now
+        behind = np.arange(1, len(near) + 1) - np.where(left_s > 0, np.maximum(left_s * slots_s, slots), 0)
+        return near[: min(max(int(behind.max()), 0), slots)]

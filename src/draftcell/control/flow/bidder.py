@@ -1,0 +1,122 @@
+"""One seat under `flow`: the order that it is working to, and what it bids for a place in the next batch."""
+
+from draftcell.control.estimates.crowd import expected_tokens
+from draftcell.control.flow.auction import Auction
+from draftcell.control.flow.market import Market
+from draftcell.control.flow.plans import Plan
+from draftcell.protocol.phone import NO_DRAFT, Order
+
+CREDIT_S = DEBT_S = 2.0  # the floor is a mean over about this long
+DEEP_DEBT_S = 0.4  # a phone this far behind the floor catches up before it is given another slow upload
+LATE_S = 0.15  # a draft is waited for this long past its time, even by a phone that is due
+SPARE_BATCHES, SPARE_FADE = 1.5, 0.7  # a filler that is passed over about this often goes back to drafting
+IDLE_GROWTH = 0.3  # the part of its profit by which the bid of a phone that is not drafting grows
+TIE_BREAK = 0.01  # so that phones with no profit take turns
+PROBE_S = 0.3  # long enough for a slow phone to draft one token
+
+
+class Bidder:
+    __slots__ = (
+        "_auction",
+        "_batch",
+        "_market",
+        "_paid_until",
+        "_seat",
+        "_spare",
+        "filler",
+        "order",
+        "ordered_at",
+        "plan",
+        "wanted",
+    )
+
+    def __init__(self, seat: int, now: float, market: Market, auction: Auction) -> None:
+        self.plan = Plan()
+        self.order = NO_DRAFT
+        self.ordered_at = now
+        self.wanted = 0  # the length that is waited for
+        self.filler = False  # it takes the slots that are left over, as often as it can
+        self._paid_until = now  # each token pays for a stretch of the floor rate
+        self._seat = seat
+        self._batch = 0  # the last one picked before its ack
+        self._spare = 0.0  # how often it has lately been passed over
+        self._market = market
+        self._auction = auction
+
+    def started(self, now: float) -> None:
+        self._paid_until = max(self._paid_until, now - DEEP_DEBT_S / 2)  # time between replies is not owed
+        self._batch = self._market.batches
+
+    def served(self, now: float, batch: float, checked: int, gained: int) -> None:
+        """It has had a turn in this batch. One that was served at the first chance, with no draft, is a filler."""
+        market, paid_until = self._market, self._paid_until
+        passed_over, self._batch = batch - self._batch - 1, market.batches
+        if self.filler:
+            self._spare = self._spare + passed_over if passed_over > 0 else self._spare * SPARE_FADE
+            self.filler = self._spare < SPARE_BATCHES and paid_until > now
+        elif passed_over <= 0 and not checked and paid_until > now:
+            self.filler, self._spare = True, 0.0
+        if paid_until < now - DEBT_S:
+            paid_until = now - DEBT_S
+        paid_until += gained * market.floor_token_s
+        self._paid_until = paid_until if paid_until < now + CREDIT_S else now + CREDIT_S
+
+    def unsent(self, now: float) -> int:
+        """How many of the tokens waited for it cannot have sent, when it hears an ack written now."""
+        made = int((now - self.ordered_at) / self.plan.pace_s)
+        return max(self.wanted - made, 0) if made >= self.order.send_at else self.wanted
+
+    def give_order(self, now: float, held: int, remaining: int, may_draft: bool) -> Order:
+        plan = self.plan
+        order = plan.filler_order if self.filler else plan.order
+        if not may_draft or (plan.slow and self._paid_until < now - DEEP_DEBT_S):
+            order = NO_DRAFT
+        wanted = plan.length if order.send_at else 0
+        if remaining <= order.draft_max:
+            most = remaining - 1
+            order = Order(min(order.send_at, most), order.step, min(order.send_max, most), most)
+            wanted = min(wanted, most)
+        self.order, self.ordered_at, self.wanted = order, now, wanted
+        if remaining == 1 and plan.profit:
+            # The last token needs no draft, and until it comes the phone cannot start on its next reply.
+            self._auction.bid(self._seat, now, self._whole_bid(now, 0, 0.0), plan.profit, self._paid_until)
+        elif plan.probe and wanted and not held:
+            self._auction.set_aside(self._seat, now + PROBE_S)
+        else:
+            self.bid(now, held)
+        return order
+
+    def bid(self, now: float, held: int) -> None:
+        market, plan, wanted = self._market, self.plan, self.wanted
+        profit, due_at = plan.profit, self.ordered_at + market.patience_s
+        if self._paid_until < due_at:
+            due_at = self._paid_until
+        if not held and not wanted:
+            # It has no draft to lose. The longer it is left, the more it needs the ack that sets it drafting again.
+            self._auction.bid(self._seat, now, 1 - profit * market.turn_s, IDLE_GROWTH * profit + TIE_BREAK, due_at)
+            return
+        if held > plan.useful:
+            held = plan.useful
+        survives = plan.agreement ** (held + 1)
+        tokens = expected_tokens(plan.agreement, held) - market.token_price * held
+        if held >= wanted:
+            self._auction.bid(self._seat, now, self._whole_bid(now, held, survives) if profit else tokens, 0.0, due_at)
+            return
+        # A turn now throws away the time spent drafting, unless the chain foresees the verifier's own token.
+        kept = profit * survives if held + 1 < wanted else 0.0
+        spent_s = now - self.ordered_at + market.turn_s
+        tokens -= (profit - kept) * spent_s + kept * min((held + 1) * plan.token_s, spent_s)
+        expected_at = self.ordered_at + plan.arrives_s + LATE_S
+        self._auction.bid(self._seat, now, tokens, kept - profit, max(due_at, expected_at))
+
+    def _whole_bid(self, now: float, held: int, survives: float) -> float:
+        """Missing the next batch would cost a beat's profit, and gain the tokens that arrive during that beat."""
+        market, plan = self._market, self.plan
+        bid = market.slot_price + plan.profit * market.beat_s
+        if (coming := self.order.send_max - held) > 0:
+            until_s = market.beat_s - (now - market.picked_at) % market.beat_s
+            in_time = min(until_s // plan.token_s, coming)
+            more = min((until_s + market.beat_s) // plan.token_s, coming) - in_time
+            bid -= survives * plan.agreement**in_time * expected_tokens(plan.agreement, more - 1)
+            bid += market.token_price * more
+        return bid

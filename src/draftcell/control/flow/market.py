@@ -1,0 +1,137 @@
+"""The supply of slots that a cell really gets, and the prices at which its phones use that supply and the uplink."""
+
+import numpy as np
+
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.crowd import FLOOR, Flags, Floats
+from draftcell.control.flow.options import Choice, Terms
+from draftcell.control.policy import LONGEST_WAIT_S
+
+PRICE_MEMORY_S = 1.0
+SUPPLY_MEMORY_S = 0.8
+LARGEST_RISE = 1.5  # what a batch of overdue phones counts for, above the price
+DEAREST_SLOT = 20.0
+SMOOTHING = 0.3
+QUEUE_BEATS = 0.3  # a draft's mean wait for a batch
+SLACK_S = 0.03  # between a draft's planned arrival and the last moment for its turn
+SHORTEST_WAIT_S, WAIT_ROUNDS = 0.6, 2.5
+LEAST_TOKEN_PRICE = 0.004  # for the phone's battery, on a verifier that checks tokens for nothing
+PRECIOUS_FILLERS = 0.85  # the slot price below which fillers are too few
+TOLERABLE_IDLE = 0.03
+MESSAGE_GAIN = 2.0  # tokens for each second that the verifier idles
+DEAREST_MESSAGE = 0.5
+FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
+
+
+class Market:
+    """Supply is measured, since the verifier may be shared with other cells, or helped by lenders."""
+
+    def __init__(self, cost: VerifierCost, floor_tokens_s: float, padded: bool) -> None:
+        self.slot_price = 1.0  # in tokens: the lowest bid that gets into a batch
+        self.least_price = 0.0  # for a slot in a batch that has room, which it still makes longer
+        self.token_price = LEAST_TOKEN_PRICE  # for checking a drafted token
+        self.message_price = 0.0  # for the primary's own work on a draft, when that is what holds the verifier back
+        self.uplink_price = 100.0  # tokens a second for the whole uplink
+        self.turn_s = cost.predict(cost.max_batch, 0)  # from being picked to the verdict
+        self.beat_s = self.turn_s  # between this cell's batches at home
+        self.picked_at = 0.0
+        self.batches = 0  # picked at home
+        self.slots_s = self.home_slots_s = cost.max_batch / self.turn_s
+        self.lending = False
+        self.floor_tokens_s = self._wanted_floor = floor_tokens_s
+        self._cost = cost
+        self._size = float(cost.max_batch)
+        self._wait_s = LONGEST_WAIT_S
+        self._padded = padded
+        self._busy_s = cost.busy_s
+        self._hurry = 0.0  # the tokens a second that phones lose by sitting in batches
+        self._last_at = self._settled_at = -np.inf
+        self._cutoffs = 0.0
+        self._batches = self._home_batches = self._slots = self._home_slots = 0
+        self._derive()
+
+    def terms(self) -> Terms:
+        longest_s = max(self.patience_s - SLACK_S, self.beat_s) + self.turn_s
+        prices = self.slot_price, self.token_price, self.message_price
+        return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor_tokens_s)
+
+    @property
+    def fillers_are_few(self) -> bool:
+        return self.slot_price < PRECIOUS_FILLERS and not self.lending
+
+    @property
+    def hurried(self) -> bool:
+        """The primary is short of time."""
+        return self.message_price > DEAREST_MESSAGE / 2
+
+    def picked(self, now: float, slots: int, cutoff: float, home: bool) -> None:
+        self._cutoffs += min(cutoff, self.slot_price + LARGEST_RISE)
+        if now > self._last_at + LONGEST_WAIT_S:
+            self._settled_at = now - self.beat_s  # time with nothing to do says nothing about the supply
+        self._last_at = now
+        self._batches += 1
+        self._slots += slots
+        if home:
+            self.beat_s += 0.1 * (min(now - self.picked_at, 4 * self.turn_s) - self.beat_s)
+            self.picked_at = now
+            self.batches += 1
+            self._home_batches += 1
+            self._home_slots += slots
+
+    def turned(self, seconds: float) -> None:
+        self.turn_s += 0.1 * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
+
+    def settle(self) -> None:
+        """Learn from the batches since the last call."""
+        cost, elapsed_s = self._cost, self._last_at - self._settled_at
+        if not self._batches or elapsed_s <= 0:
+            return
+        self._settled_at = self._last_at
+        step = min(elapsed_s / PRICE_MEMORY_S, 0.7) * (self._cutoffs / self._batches - self.slot_price)
+        self.slot_price = min(self.slot_price + step, DEAREST_SLOT)
+        weight = min(elapsed_s / SUPPLY_MEMORY_S, 0.5)
+        self.slots_s += weight * (self._slots / elapsed_s - self.slots_s)
+        self.home_slots_s += weight * (self._home_slots / elapsed_s - self.home_slots_s)
+        self.lending = self._batches > self._home_batches
+        self._size += SMOOTHING * (self._slots / self._batches - self._size)
+        # A second of the verifier is worth the slots that it could have held, and the phones' time.
+        second_price = (self.slot_price * self._size + self._hurry * self.turn_s) / cost.predict(round(self._size), 0)
+        self.token_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
+        self.least_price = min(second_price * cost.per_sequence_s, self.slot_price)
+        self._price_messages(elapsed_s)
+        self._cutoffs = 0.0
+        self._batches = self._home_batches = self._slots = self._home_slots = 0
+        self._derive()
+
+    def _price_messages(self, elapsed_s: float) -> None:
+        """A verifier that idles between full batches is waiting for this process. Fewer, longer drafts relieve it."""
+        cost = self._cost
+        idle = 1 - (cost.busy_s - self._busy_s) / elapsed_s
+        self._busy_s = cost.busy_s
+        if self.fillers_are_few or self._home_slots < self._home_batches * cost.max_batch:
+            idle = 0.0
+        step = MESSAGE_GAIN * elapsed_s * (min(idle, 0.2) - TOLERABLE_IDLE)
+        self.message_price = min(max(self.message_price + step, 0.0), DEAREST_MESSAGE)
+
+    def price_uplink(self, wanted: Floats, stretch: float) -> None:
+        floors = FLOOR * len(wanted)
+        excess = (float(wanted.sum()) - floors + 1e-4) / ((1 - floors) * stretch + 1e-4)
+        self.uplink_price = min(max(self.uplink_price * min(max(excess**0.3, 0.7), 1.4), 1e-3), 1e6)
+
+    def planned(self, choice: Choice, active: Flags, filler: Flags) -> None:
+        """Take stock of a new plan. The floor is lowered evenly if the slots cannot pay for it."""
+        in_batches = choice.profit * self.turn_s / choice.cycle_s
+        self._hurry = float(np.where(filler, max(1 - self.slot_price, 0) / self.turn_s, in_batches) @ active)
+        cost = self._cost
+        # An idle verifier shows few slots, but has them.
+        slots_s = max(self.slots_s, 0.3 * cost.max_batch / cost.predict(cost.max_batch, 0))
+        # Where a turn for everyone comes cheap, shorter waits leave more time to ride out a fault.
+        if not self._padded:
+            self._wait_s = min(SHORTEST_WAIT_S + WAIT_ROUNDS * len(active) / self.slots_s, LONGEST_WAIT_S)
+        affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / choice.tokens))
+        self.floor_tokens_s += SMOOTHING * (min(self._wanted_floor, affordable) - self.floor_tokens_s)
+        self._derive()
+
+    def _derive(self) -> None:
+        self.patience_s = self._wait_s - self.turn_s - 1.5 * self.beat_s  # from one turn's end to the next pick
+        self.floor_token_s = 1 / max(self.floor_tokens_s, 1e-3)

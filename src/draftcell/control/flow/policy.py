@@ -1,0 +1,180 @@
+"""The default policy: no barrier. Each batch takes the phones that are due, then those that can least afford to wait.
+
+A few times a second, prices for a slot, a checked token and the uplink give each phone a length, a share and a
+profit: the tokens a second that it earns above those prices. A phone's bid for a batch is the most that it could pay
+for a turn now, and be no worse off than with its best later turn. The lowest bid that wins moves the price.
+"""
+
+from collections.abc import Iterator, Mapping
+
+import numpy as np
+
+from draftcell.control.base import OWN_VERIFIER, Outcome, Room
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.crowd import FLOOR, Ints, fill_uplink
+from draftcell.control.flow.auction import Auction
+from draftcell.control.flow.bidder import Bidder
+from draftcell.control.flow.idle_shares import IdleShares
+from draftcell.control.flow.market import Market
+from draftcell.control.flow.options import Options
+from draftcell.control.flow.plans import make_plans
+from draftcell.control.policy import Policy
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
+from draftcell.protocol.phone import Draft, Order
+from draftcell.settings import CellSettings, ControlSettings
+
+PLAN_EVERY_S, HURRIED_PLAN_EVERY_S = 0.25, 0.7
+SHARE_SMOOTHING = 0.15
+SPARE_LENGTHS = 3  # weighed beyond the longest in use
+LEND_WITHIN_S = 0.9  # a longer wait could not absorb a failed loan
+MOVE_PRICE = 0.5  # tokens for moving a session to another verifier, whose cache is cold
+NO_VERIFIER = -1
+FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
+
+
+class Flow(Policy):
+    def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
+        super().__init__(settings, cell, cost)
+        self.market = Market(cost, settings.floor_tokens_s, self.uplink.padded)
+        self.bidders: dict[int, Bidder] = {}
+        self._auction = Auction()
+        self._idle_shares = IdleShares(self.uplink)
+        self._planned_at = self._ticked_at = -np.inf
+        self._planning: Iterator[None] = iter(())
+        self._longest = 4 * SPARE_LENGTHS
+        self._picked = np.zeros((MAX_SEATS, 2))  # when, and in which batch
+        self._batch = 0  # the one whose outcomes are being taken
+        self._useful = np.zeros(MAX_SEATS, np.int64)
+        self._verifier = np.zeros(MAX_SEATS, np.int64)
+
+    def seat(self, seat: int, phone: str, now: float) -> None:
+        super().seat(seat, phone, now)
+        self.bidders[seat] = Bidder(seat, now, self.market, self._auction)
+        self._idle_shares.sends_at[seat] = -np.inf
+
+    def stop(self, seat: int, now: float) -> None:
+        super().stop(seat, now)
+        self._auction.withdraw(seat)
+
+    def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
+        super().drafted(seat, now, held, draft, size)
+        bidder = self.bidders[seat]
+        if self.waiting[seat]:
+            bidder.bid(now, held)
+        if self._idle_shares.on and bidder.plan.slow and seat not in self.uploads.pending:
+            self._idle_shares.sends_at[seat] = np.inf
+
+    def returned(self, seats: list[int], now: float) -> None:
+        super().returned(seats, now)
+        for seat in seats:
+            if self.waiting[seat]:
+                self._auction.latest_at[seat] = self.served_at[seat]
+
+    def ready(self, now: float) -> int:
+        count = int(np.count_nonzero(self.waiting))
+        if self.market.fillers_are_few and count < np.count_nonzero(self.active):
+            # A batch that is queued early cannot hold the running one's fillers, and would cut drafts short instead.
+            return min(count, self.cost.max_batch - 1)
+        return count
+
+    def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
+        if outcomes:
+            picked_at, self._batch = self._picked[outcomes[0].seat].tolist()
+            self.market.turned(now - picked_at)
+        return super().verified(now, outcomes)
+
+    def shares(self, now: float) -> Mapping[int, float] | None:
+        planned = super().shares(now)
+        if not self._idle_shares.on:
+            return planned
+        seats = np.flatnonzero(self.seated)
+        channel, least = self.estimates.crowd.channel[seats], self.least_share[seats]
+        shares = self._idle_shares.shares(now, seats, self.share[seats], channel, least)
+        return dict(zip(seats.tolist(), shares.tolist(), strict=True))
+
+    def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        market, auction, home = self.market, self._auction, room.verifier == OWN_VERIFIER
+        rank = bids = auction.bids(now, market.slot_price)
+        if home:
+            bids[auction.overdue(now, room.slots, market.home_slots_s)] = np.inf
+        else:
+            bids[auction.latest_at < now + market.patience_s - LEND_WITHIN_S] = -np.inf
+        if market.lending or not home:
+            rank = bids - MOVE_PRICE * ((self._verifier != room.verifier) & (self._verifier != NO_VERIFIER))
+        slots = min(room.slots, MAX_SEATS)
+        seats = rank.argpartition(-slots)[MAX_SEATS - slots :]
+        if (cutoff := float(bids[seats].min(initial=np.inf))) <= market.least_price:
+            cutoff = market.least_price
+            seats = seats[bids[seats] > (cutoff if cutoff > FREE_SLOT else -np.inf)]
+        elif cutoff == np.inf and np.count_nonzero(self.waiting) <= slots:
+            cutoff = market.least_price  # all were due, but nobody was left out
+        if len(seats):
+            market.picked(now, len(seats), cutoff, home)
+            auction.withdraw(seats)
+            self._picked[seats] = now, market.batches
+            self._verifier[seats] = room.verifier
+        return seats, np.minimum(self.held[seats], self._useful[seats])
+
+    def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
+        self._auction.latest_at[seat] = self.served_at[seat] + (0 if resumed else self.market.patience_s)
+        self._verifier[seat] = NO_VERIFIER
+        self.bidders[seat].started(now)
+        return self._order(seat, now, 0, int(self.remaining[seat]))
+
+    def _next_order(self, now: float, outcome: Outcome) -> Order:
+        seat = outcome.seat
+        self._auction.latest_at[seat] = now + self.market.patience_s
+        self.bidders[seat].served(now, self._batch, outcome.checked, outcome.gained)
+        return self._order(seat, now, outcome.held, outcome.remaining)
+
+    def _order(self, seat: int, now: float, held: int, remaining: int) -> Order:
+        bidder, uploads = self.bidders[seat], self.uploads
+        if seat in uploads.pending and self.estimates.timed[seat]:
+            uploads.settle(seat, now, bidder.unsent(now))
+        slow = bidder.plan.slow
+        order = bidder.give_order(
+            now, held, remaining, uploads.may_order(seat, now) if slow else seat not in uploads.pending
+        )
+        if slow:
+            uploads.ordered(seat, bidder.wanted - held, now, in_pieces=True)
+        if self._idle_shares.on and order.send_at:
+            self._idle_shares.sends_at[seat] = min(self._idle_shares.sends_at[seat], now + bidder.plan.starts_s)
+        return order
+
+    def _tick(self, now: float) -> None:
+        self._ticked_at = now
+        every_s = HURRIED_PLAN_EVERY_S if self.market.hurried else PLAN_EVERY_S
+        if next(self._planning, True) and now >= self._planned_at + every_s:
+            self._planned_at = now
+            self._planning = self._plan(now)
+
+    def _plan(self, now: float) -> Iterator[None]:
+        """One step at each tick, since a fast verifier would run dry during all of them together."""
+        market = self.market
+        market.settle()
+        if not len(seats := self._refresh(now)):
+            return
+        # A seat that changes hands meanwhile has a new bidder, which this plan does not reach.
+        bidders = [self.bidders[seat] for seat in seats.tolist()]
+        crowd, timed, shares = self.estimates.crowd[seats], self.estimates.timed[seats], self.share[seats]
+        yield
+        options = Options(crowd, self.uplink, market.terms(), self._longest)
+        now = self._ticked_at
+        if self.settings.equal_shares:
+            self._set_shares(now, seats, np.full(len(seats), FLOOR))
+        else:
+            wanted = np.where(self.uploads.unheard(now)[seats], FLOOR, options.demand(market.uplink_price))
+            self._idle_shares.review(len(seats))
+            stretch = self._idle_shares.stretch
+            market.price_uplink(wanted, stretch)
+            self._set_shares(now, seats, shares + SHARE_SMOOTHING * (fill_uplink(wanted, stretch) - shares), stretch)
+        shares = self.share[seats]
+        yield
+        choice = options.choose(shares)
+        self._longest = min(int(choice.lengths.max()) + SPARE_LENGTHS, MAX_DRAFT_TOKENS)
+        market.planned(choice, self.active[seats], np.array([bidder.filler for bidder in bidders]))
+        yield
+        plans = make_plans(crowd, timed, self.uplink, shares, choice, market)
+        for bidder, plan in zip(bidders, plans, strict=True):
+            bidder.plan = plan
+        self._useful[seats] = [plan.useful for plan in plans]

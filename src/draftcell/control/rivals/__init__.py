@@ -1,0 +1,1 @@
+"""The policies that `flow` is measured against."""

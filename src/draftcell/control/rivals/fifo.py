@@ -1,0 +1,56 @@
+"""The baseline with no barrier: one length, equal shares, drafting ahead, and turns in order of arrival."""
+
+from itertools import islice
+
+import numpy as np
+
+from draftcell.control.base import Outcome, Room
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.crowd import Ints
+from draftcell.control.policy import Policy
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS
+from draftcell.protocol.phone import Draft, Order
+from draftcell.settings import CellSettings, ControlSettings
+
+
+class Fifo(Policy):
+    def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
+        super().__init__(settings, cell, cost)
+        self._length = length = settings.draft_length
+        self._order = Order(length, 0, length, min(2 * length + 1, MAX_DRAFT_TOKENS) if length else 0)
+        self._queue: dict[int, None] = {}  # seats whose whole draft is in hand, in order of arrival
+
+    def stop(self, seat: int, now: float) -> None:
+        super().stop(seat, now)
+        self._queue.pop(seat, None)
+
+    def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
+        self.held[seat] = held
+        self._offer(seat)
+
+    def returned(self, seats: list[int], now: float) -> None:
+        super().returned(seats, now)
+        self._queue = dict.fromkeys(seat for seat in seats if self.waiting[seat]) | self._queue
+
+    def ready(self, now: float) -> int:
+        return len(self._queue)
+
+    def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        first = list(islice(self._queue, room.slots))
+        for seat in first:
+            del self._queue[seat]
+        seats = np.array(first, dtype=np.int64)
+        return seats, np.minimum(self.held[seats], self._length)
+
+    def _next_order(self, now: float, outcome: Outcome) -> Order:
+        self._offer(outcome.seat)
+        return self._order
+
+    def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
+        self._queue.pop(seat, None)
+        self._offer(seat)
+        return self._order
+
+    def _offer(self, seat: int) -> None:
+        if self.waiting[seat] and self.held[seat] >= min(self._length, self.remaining[seat] - 1):
+            self._queue[seat] = None

@@ -1,0 +1,1 @@
+"""Checking a cell's sequences on its neighbours' verifiers."""

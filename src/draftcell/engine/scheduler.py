@@ -1,0 +1,156 @@
+"""The running sessions of a cell that this server leads: drafts come in, sequences go to a batch, acks go out."""
+
+from functools import partial
+
+from draftcell.control.base import Controller, Outcome, Room
+from draftcell.engine.acks import Acks
+from draftcell.engine.meter import CellMeter
+from draftcell.engine.outbox import Outbox
+from draftcell.engine.seating.seats import Seat, Seats
+from draftcell.errors import BrokenPromiseError
+from draftcell.models.base import Job, Verdict, Verifier
+from draftcell.protocol.phone import NO_DRAFT, Admit, Draft, stamp
+from draftcell.replication.primary import Primary
+from draftcell.sessions.drafts import Chain
+from draftcell.sessions.table import Session, Table
+
+UNSAVED_S = 1.0  # with a write held this long, more batches would only pile up
+
+Turn = tuple[Seat, Job]
+
+
+class CellScheduler:
+    def __init__(
+        self,
+        primary: Primary,
+        table: Table,
+        controller: Controller,
+        seats: Seats,
+        outbox: Outbox,
+        verifier: Verifier,
+        meter: CellMeter,
+    ) -> None:
+        self.primary = primary
+        self.controller = controller
+        self.seats = seats
+        self.outbox = outbox
+        self.running = 0  # sessions
+        self.meter = meter
+        self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
+        self.leaving_until = 0.0  # a handover is near
+        self._acks = Acks(outbox)
+        self._table = table
+        self._verifier = verifier
+
+    def start(self, seat: Seat, session: Session, now: float, waited_s: float) -> None:
+        """Admit the session, show the phone all that it lacks, and give it turns."""
+        connection = seat.connection
+        if connection is None:
+            return
+        self.stop(seat, now)
+        seat.session, seat.chain = session, Chain()
+        self.touch(session)
+        order = NO_DRAFT
+        if not session.finish:
+            seat.running = True
+            self.running += 1
+            self.meter.started(seat.number, now, len(session.tokens))
+            remaining = session.head.request.max_tokens - len(session.tokens)
+            order = self.controller.start(seat.number, now, remaining, waited_s)
+        self.outbox.post(connection, Admit(seat.ticket, session.id))
+        self._acks.write(seat, order, now, stamp(now))
+
+    def stop(self, seat: Seat, now: float) -> None:
+        seat.job = None
+        self._acks.forget(seat)
+        if seat.running:
+            seat.running = False
+            self.running -= 1
+            self.controller.stop(seat.number, now)
+
+    def touch(self, session: Session) -> None:
+        session.touched = self._table.clock
+        self.outbox.pieces.append(session.piece(len(session.tokens)))
+
+    def drafted(self, seat: Seat, draft: Draft, size: int, now: float) -> None:
+        if seat.running and seat.session is not None:
+            seat.chain.add(draft, seat.session.tokens)
+            self.controller.drafted(seat.number, now, len(seat.chain.held), draft, size)
+
+    def ready(self, now: float) -> int:
+        primary = self.primary
+        if not self.running or not primary.serving(now) or primary.held_s(now) > UNSAVED_S:
+            return 0
+        return self.controller.ready(now)
+
+    def take(self, now: float, room: Room) -> list[Turn]:
+        turns = []
+        by_number = self.seats.by_number
+        for number, length in self.controller.pick(now, room):
+            seat = by_number[number]
+            session = seat.session
+            if session is None or not seat.running or seat.job is not None:
+                raise BrokenPromiseError("the controller picked a seat that cannot have a turn")
+            request, position = session.head.request, len(session.tokens)
+            draft = seat.chain.held[: min(length, request.max_tokens - position - 1)]
+            job = seat.job = Job(session.id, request, session.tokens, position, draft)
+            turns.append((seat, job))
+        return turns
+
+    def hurry(self, now: float) -> None:
+        """Give every session a turn soon, the longest wait first."""
+        seats = self.seats.by_number.values()
+        self.controller.returned([seat.number for seat in seats if seat.running and seat.job is None], now)
+
+    def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict]) -> None:
+        """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""
+        outcomes, gained, finished, empty = [], [], [], turns[len(verdicts) :]
+        clock, pieces = self._table.clock, self.outbox.pieces
+        for (seat, job), verdict in zip(turns, verdicts, strict=False):
+            session, tokens = seat.session, verdict.tokens
+            if seat.job is not job or session is None:
+                continue  # the session has moved on without this turn
+            if not tokens:
+                empty.append((seat, job))
+                continue
+            if job.position != len(session.tokens) or session.finish:
+                raise BrokenPromiseError(f"position {job.position} of session {session.id.hex()} is already committed")
+            seat.job = None
+            session.tokens.extend(tokens)
+            session.finish, session.touched = verdict.finish, clock
+            pieces.append(session.piece(job.position))
+            seat.chain.committed(tokens)
+            remaining = 0 if verdict.finish else job.request.max_tokens - len(session.tokens)
+            outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), len(seat.chain.held), remaining))
+            gained.append(seat)
+            if verdict.finish:
+                finished.append((seat, session))
+        if outcomes:
+            self.outbox.afterwards.append(partial(self.meter.acknowledged, now, outcomes))
+            self._acks.gained(gained, self.controller.verified(now, outcomes), now)
+        for seat, session in finished:
+            self._finish(seat, session, now)
+        if empty:
+            self._give_back(now, empty)
+
+    def save(self, now: float) -> None:
+        """Start the write that releases the acks, and any orders that do not wait for one."""
+        for number, order in self.controller.orders(now):
+            seat = self.seats.by_number[number]
+            if seat.running:
+                self._acks.write(seat, order, now, stamp(now))
+        self._acks.write_due(now)
+        self.outbox.flush()
+
+    def _finish(self, seat: Seat, session: Session, now: float) -> None:
+        """The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long."""
+        self.meter.finished(seat.number, now, session.finish, len(session.tokens))
+        self.stop(seat, now)
+        self._verifier.forget(session.id)
+
+    def _give_back(self, now: float, turns: list[Turn]) -> None:
+        seats = [seat for seat, job in turns if seat.job is job]
+        for seat in seats:
+            seat.job = None
+        if seats:
+            self.controller.returned([seat.number for seat in seats], now)

@@ -1,0 +1,1 @@
+"""Phones' connections, their admission, and the seats that they hold."""

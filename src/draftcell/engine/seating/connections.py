@@ -1,0 +1,125 @@
+"""A phone's link to this server: who it is, and the limits that it is held to."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+import msgspec
+
+from draftcell.errors import TokenError
+from draftcell.ports import Clock, Link
+from draftcell.protocol import limits
+from draftcell.protocol.access import Grant, Tokens
+from draftcell.protocol.phone import DENIED, VERSION, Ask, FromPhone, Hello, from_phone
+
+
+class Host(Protocol):
+    """The cell that a connection has said hello to."""
+
+    def arrived(self, connection: "PhoneConnection") -> None: ...
+
+    def heard(self, connection: "PhoneConnection", message: FromPhone, size: int, now: float) -> None: ...
+
+    def departed(self, connection: "PhoneConnection") -> None: ...
+
+
+class PhoneListener:
+    """Lets phones in. A link that has not said hello is a stranger, and strangers are few and short-lived."""
+
+    def __init__(self, clock: Clock, tokens: Tokens, tokenizer: int, find: Callable[[int], Host | None]) -> None:
+        self.clock = clock
+        self.strangers: dict[PhoneConnection, float] = {}
+        self._tokens = tokens
+        self._tokenizer = tokenizer
+        self._find = find
+
+    def accept(self, link: Link) -> "PhoneConnection":
+        if len(self.strangers) >= limits.MAX_STRANGERS:
+            next(iter(self.strangers)).close("too many connections have not said hello")
+        connection = PhoneConnection(self, link)
+        self.strangers[connection] = self.clock.time()
+        return connection
+
+    def tick(self, now: float) -> None:
+        while self.strangers:
+            connection, since = next(iter(self.strangers.items()))
+            if now - since < limits.HELLO_WITHIN_S:
+                break
+            connection.close(f"no hello within {limits.HELLO_WITHIN_S:.0f} s")
+
+    def greet(self, connection: "PhoneConnection", hello: Hello) -> None:
+        host = self._find(hello.cell)
+        if hello.version != VERSION:
+            connection.close(f"{DENIED}this server speaks version {VERSION} of the protocol")
+            return
+        try:
+            connection.grant = self._tokens.grant("phone", hello.credential)
+        except TokenError as error:
+            connection.close(f"{DENIED}{error}")
+            return
+        if hello.tokenizer not in (0, self._tokenizer):
+            connection.close(f"{DENIED}the phone's tokenizer is not the one that this server's model uses")
+        elif host is None:
+            connection.close(f"this server does not hold cell {hello.cell}")
+        else:
+            del self.strangers[connection]
+            connection.phone, connection.host = connection.grant.name, host
+            host.arrived(connection)
+
+    def confirm(self, connection: "PhoneConnection") -> bool:
+        """Close the link if its token is no longer good. A reply may outlast its token, but no new one may start."""
+        try:
+            self._tokens.confirm(connection.grant)
+        except TokenError as error:
+            connection.close(f"{DENIED}{error}")
+            return False
+        return True
+
+
+class PhoneConnection:
+    __slots__ = ("_allowance", "_counted_at", "_link", "_listener", "grant", "host", "phone", "quiet")
+
+    def __init__(self, listener: PhoneListener, link: Link) -> None:
+        self.phone = ""
+        self.grant = Grant("", 0)
+        self.host: Host | None = None
+        self.quiet = False  # nothing has been sent since the last round of heartbeats
+        self._listener = listener
+        self._link: Link | None = link
+        self._allowance = float(limits.MESSAGE_BURST)
+        self._counted_at = listener.clock.time()
+
+    def send(self, data: bytes) -> None:
+        if self._link is not None:
+            self.quiet = False
+            self._link.send(data)
+
+    def close(self, reason: str) -> None:
+        if self._link is not None:
+            self._link.close(reason)
+            self.closed(reason)
+
+    def received(self, data: bytes) -> None:
+        now = self._listener.clock.time()
+        allowance = min(self._allowance + (now - self._counted_at) * limits.MESSAGES_PER_S, limits.MESSAGE_BURST) - 1
+        self._allowance, self._counted_at = allowance, now
+        if allowance < 0:
+            self.close(f"a phone may send {limits.MESSAGES_PER_S} messages a second at most")
+            return
+        try:
+            message = from_phone.decode(data)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            self.close(f"malformed message: {error}")
+            return
+        if self.host is not None:
+            if not isinstance(message, Ask) or self._listener.confirm(self):
+                self.host.heard(self, message, len(data), now)
+        elif isinstance(message, Hello):
+            self._listener.greet(self, message)
+        else:
+            self.close("the first message must be hello")
+
+    def closed(self, reason: str) -> None:
+        host, self.host, self._link = self.host, None, None
+        self._listener.strangers.pop(self, None)
+        if host is not None:
+            host.departed(self)

@@ -1,0 +1,100 @@
+"""Who is admitted to a cell. A seat holds a share of the uplink and one session at a time."""
+
+from collections.abc import Mapping
+
+from draftcell.control.base import Controller
+from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.models.base import Job
+from draftcell.protocol.limits import FLOOR_SHARE, MAX_SEATS, SEAT_KEPT_S, WHOLE_UPLINK
+from draftcell.sessions.drafts import Chain
+from draftcell.sessions.table import Session
+from draftcell.uplink.shares import HEADROOM_SEATS, ShareTable, allot
+
+RETURN_WITHIN_S = 5.0  # a phone that has lost its link gets the spare uplink for this long
+
+
+class Seat:
+    __slots__ = (
+        "chain",
+        "connection",
+        "gather_until",
+        "job",
+        "lost_at",
+        "number",
+        "phone",
+        "running",
+        "sent",
+        "session",
+        "share_serial",
+        "ticket",
+        "until",
+    )
+
+    def __init__(self, number: int, phone: str, until: float) -> None:
+        self.number = number
+        self.phone = phone
+        self.until = until  # by the serving clock
+        self.share_serial = 0  # the message to the shaper that gave it a share
+        self.session: Session | None = None
+        self.connection: PhoneConnection | None = None
+        self.lost_at: float | None = None  # since when its phone is expected back
+        self.ticket = 0
+        self.sent = 0  # the position up to which acks have been written for this ticket
+        self.gather_until = 0.0  # before this, an ack with no order waits for more tokens
+        self.running = False  # the controller is giving it turns
+        self.chain = Chain()
+        self.job: Job | None = None  # its sequence in a batch
+
+
+class Seats:
+    def __init__(self, controller: Controller, table: ShareTable) -> None:
+        self.by_phone: dict[str, Seat] = {}
+        self.by_number: dict[int, Seat] = {}
+        self.served_s = 0.0  # the serving clock: it stands still while the primary cannot serve
+        self.table = table
+        self._controller = controller
+        self._free = list(reversed(range(MAX_SEATS)))
+        self._wishes: Mapping[int, float] = {}
+        self._returning: list[str] = []
+
+    def __len__(self) -> int:
+        return len(self.by_phone)
+
+    def reserve(self, phone: str, now: float) -> Seat:
+        """Keep a seat for a phone. It has no share until the next call of `share_out`."""
+        seat = self.by_phone[phone] = Seat(self._free.pop(), phone, self.served_s + SEAT_KEPT_S)
+        self.by_number[seat.number] = seat
+        self._controller.seat(seat.number, phone, now)
+        return seat
+
+    def take(self, phone: str, now: float) -> Seat:
+        seat = self.reserve(phone, now)
+        if not self.table.add(phone):
+            self.share_out(WHOLE_UPLINK - HEADROOM_SEATS * FLOOR_SHARE)
+        seat.share_serial = self.table.serial
+        return seat
+
+    def free(self, seat: Seat, now: float) -> None:
+        del self.by_phone[seat.phone], self.by_number[seat.number]
+        self._free.append(seat.number)
+        self._controller.unseat(seat.number, now)
+        self.table.remove(seat.phone)
+
+    def review(self, now: float) -> list[Seat]:
+        """Move the spare uplink to the phones that are not back yet. Returns the seats whose time is up."""
+        seats = self.by_phone.values()
+        returning = [s.phone for s in seats if s.lost_at is not None and now - s.lost_at < RETURN_WITHIN_S]
+        if returning != self._returning:
+            self._returning = returning
+            self.share_out()
+        due = [seat for seat in seats if seat.until <= self.served_s]
+        return [s for s in due if not s.running or s.until + self._controller.excused_s(s.number) <= self.served_s]
+
+    def follow_controller(self, now: float) -> None:
+        if (wishes := self._controller.shares(now)) is not None:
+            self._wishes = wishes
+            self.share_out()
+
+    def share_out(self, capacity: int = WHOLE_UPLINK) -> None:
+        wishes = {phone: self._wishes.get(seat.number, 0.0) for phone, seat in self.by_phone.items()}
+        self.table.replace(allot(wishes, [phone for phone in self._returning if phone in wishes], capacity))

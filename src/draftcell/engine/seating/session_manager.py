@@ -1,0 +1,289 @@
+"""A primary's answers to asks and resumes, and the life of the seats that they take."""
+
+from collections.abc import Callable
+from functools import partial
+from math import inf
+
+from draftcell.engine.scheduler import CellScheduler
+from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full, objection
+from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.engine.seating.contests import ASK_AGAIN_S, Contests
+from draftcell.engine.seating.migration import Migration, Migrations
+from draftcell.engine.seating.seats import Seat
+from draftcell.models.base import Verifier
+from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
+from draftcell.protocol.peer import Fetched, Head, Piece
+from draftcell.protocol.phone import Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode, session_id
+from draftcell.sessions.table import Session, Table
+
+REVIEW_EVERY_S = 0.1
+LINGER_S = 0.3  # after a leave, since the next ask often follows
+SHAPER_WITHIN_S = 1.0  # after that, a session starts although its share is not known to be in force
+KEPT_SHARE_WITHIN_S = 0.3  # for a phone that is expected back, since shares stay in force through a failover
+TOUCHED_WITHIN_S = 2
+LONGEST_CLAIMED_WAIT_S = 5.0
+OTHER_LINK = "another link holds this phone's seat; ask again to take it"
+
+
+class SessionManager:
+    def __init__(
+        self,
+        scheduler: CellScheduler,
+        table: Table,
+        verifier: Verifier,
+        migrations: Migrations,
+        contests: Contests,
+        most_seats: Callable[[], int],
+    ) -> None:
+        self.open = False  # the primary has been confirmed, and is taking requests
+        self.closing = False  # new sessions are refused
+        self._scheduler = scheduler
+        self._seats = scheduler.seats
+        self._table = table
+        self._verifier = verifier
+        self._migrations = migrations
+        self._contests = contests
+        self._admission = Admission(most_seats)
+        self._deferred: dict[PhoneConnection, Ask | Resume] = {}
+        self._unshared: dict[Seat, tuple[Session, float, float]] = {}  # waiting for the shaper: since, and until
+        self._inherited = False
+        self._review_at = 0.0
+
+    def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
+        seat = self._seats.by_phone.get(connection.phone)
+        if seat is not None and seat.connection is not connection:
+            seat = None
+        if seat is not None and seat.running:
+            seat.until = self._seats.served_s + SEAT_KEPT_S
+        if isinstance(message, Draft):
+            if seat is not None:
+                self._scheduler.drafted(seat, message, size, now)
+        elif isinstance(message, Alive):
+            if seat is not None and seat.running:
+                self._scheduler.controller.alive(seat.number, now, message, size)
+        elif isinstance(message, Ask | Resume):
+            self._withdraw(connection)
+            self._contests.asked(connection, message.ticket, now)
+            self._request(connection, message, now)
+        elif isinstance(message, Leave):
+            self._withdraw(connection)
+            if seat is not None:
+                self._vacate(seat, now)
+                seat.until = self._seats.served_s + LINGER_S
+
+    def departed(self, connection: PhoneConnection, now: float) -> None:
+        self._withdraw(connection)
+        self._contests.forget(connection)
+        seat = self._seats.by_phone.get(connection.phone)
+        if seat is not None and seat.connection is connection:
+            seat.lost_at = now
+            self._vacate(seat, now)
+
+    def tick(self, now: float, elapsed_s: float, serving: bool) -> None:
+        self.open = serving
+        if not serving:
+            return
+        seats = self._seats
+        if not self._inherited:
+            self._inherit(now)
+        seats.served_s += elapsed_s
+        seats.table.tick(now)
+        deferred, self._deferred = self._deferred, {}
+        for connection, message in deferred.items():
+            self._request(connection, message, now)
+        self.start_shared(now)
+        for migration in self._migrations.overdue(now):
+            self._welcome(migration, now)
+        if now >= self._review_at:
+            self._review_at = now + REVIEW_EVERY_S
+            self._admission.forget(now)
+            for seat in seats.review(now):
+                if seat.running and seat.connection is not None:
+                    self._refuse(seat.connection, seat.ticket, (0, "the phone was silent, and its seat was freed"), now)
+                self._free(seat, now)
+        seats.follow_controller(now)
+
+    def start_shared(self, now: float) -> None:
+        """Start the sessions whose shares are in force, so that no admitted phone is without one."""
+        for seat, (session, since, until) in list(self._unshared.items()):
+            if seat.share_serial <= self._seats.table.applied or now > until:
+                del self._unshared[seat]
+                self._scheduler.start(seat, session, now, now - since)
+
+    def adopted(self, pieces: list[Piece], now: float) -> None:
+        for session in filter(None, (self._table.get(piece.session) for piece in pieces)):
+            seat = self._seats.by_phone.get(session.head.phone)
+            if seat is not None and seat.running and seat.session is session and seat.sent < len(session.tokens):
+                self._scheduler.start(seat, session, now, 0.0)
+
+    def close(self) -> None:
+        for seat in self._seats.by_phone.values():
+            self._forget(seat)
+
+    def touch_seated(self) -> None:
+        for seat in self._seats.by_phone.values():
+            if seat.session is not None and seat.session.touched < self._table.clock - TOUCHED_WITHIN_S:
+                self._scheduler.touch(seat.session)
+        self._scheduler.outbox.flush()
+
+    def fetched(self, answer: Fetched, now: float) -> None:
+        if (migration := self._migrations.answered(answer)) is not None:
+            self._welcome(migration, now)
+
+    def _welcome(self, migration: Migration, now: float) -> None:
+        """Only what the rider's old cell saved is taken, never the phone's word."""
+        connection, resume, piece = migration.connection, migration.resume, migration.longest
+        if piece is not None:
+            piece.touched = self._table.clock
+            self._table.merge(piece)
+            self._scheduler.outbox.pieces.append(piece)
+            self.adopted([piece], now)
+        session = self._table.get(resume.session)
+        if migration.final or (session is not None and resume.position <= len(session.tokens)):
+            self._resume(connection, resume, now)
+        else:
+            self._refuse(connection, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
+
+    def _inherit(self, now: float) -> None:
+        """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""
+        self._inherited = True
+        clock, seats = self._table.clock, self._seats
+        # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
+        recent = self._table.touched_since(clock - int(SEAT_KEPT_S))
+        for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
+            if session.head.phone not in seats.by_phone and len(seats) < MAX_SEATS:
+                seat = seats.reserve(session.head.phone, now)
+                seat.lost_at, seat.share_serial = now, seats.table.serial + 1
+                if not session.finish:
+                    self._verifier.expect(session.id, session.head.request, len(session.tokens))
+        seats.review(now)
+
+    def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
+        request = message.request if isinstance(message, Ask) else None
+        if not self.open or self._admission.early(connection.phone, now):
+            self._deferred[connection] = message
+        elif refusal := self._admission.pace(connection.phone, request, now):
+            self._refuse(connection, message.ticket, refusal, now)
+        elif isinstance(message, Ask):
+            self._ask(connection, message, now)
+        elif not self._migrations.fetch(connection, message, now):
+            self._resume(connection, message, now)
+
+    def _ask(self, connection: PhoneConnection, ask: Ask, now: float) -> None:
+        if reason := objection(ask.request) or self._verifier.objection(ask.request):
+            connection.send(encode(Error(ask.ticket, "bad_request", reason)))
+            return
+        name = session_id(connection.phone, ask.request)
+        if self._table.get(name) is not None:
+            self._resume(connection, Resume(ask.ticket, name, 0), now)
+            return
+        if self._contested(connection, ask.ticket, now):
+            return
+        seat = self._seats.by_phone.get(connection.phone)
+        others = len(self._seats) - (seat is not None)
+        refusal = self._admission.ask(connection.phone, seat is not None, others, now)
+        if not refusal and seat is not None:
+            self._forget(seat)
+        if not refusal and (self.closing or not self._verifier.reserve(name, ask.request)):
+            refusal = full(connection.phone, now)
+        if refusal:
+            if seat is not None and not seat.running:
+                self._free(seat, now)
+            self._refuse(connection, ask.ticket, refusal, now)
+            return
+        session = self._table.open(name, Head(connection.phone, ask.request))
+        self._seat(connection, Resume(ask.ticket, name, 0), session, now)
+
+    def _resume(self, connection: PhoneConnection, resume: Resume, now: float) -> None:
+        session = self._table.get(resume.session)
+        if session is not None and session.head.phone != connection.phone:
+            session = None
+        if session is not None and resume.position <= len(session.tokens):
+            if self._contested(connection, resume.ticket, now):
+                return
+            seated = connection.phone in self._seats.by_phone
+            if not seated and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
+                self._refuse(connection, resume.ticket, refusal, now)
+            else:
+                self._seat(connection, resume, session, now)
+        else:
+            self._scheduler.primary.survey.settle(partial(self._missing, connection, resume, now))
+
+    def _missing(self, connection: PhoneConnection, resume: Resume, asked_at: float, suspects: list[str]) -> None:
+        """A reply ends in an error only if no server may still have its tokens."""
+        session = self._table.get(resume.session)
+        if session is not None and session.head.phone != connection.phone:
+            session = None
+        if suspects:
+            reason = f"the session may be saved on {' or '.join(suspects)}, whose copy has not been merged yet"
+            self._refuse(connection, resume.ticket, (RETRY_RESUME_S, reason), asked_at)
+        elif session is not None and resume.position <= len(session.tokens):
+            self._refuse(connection, resume.ticket, (0, "the session has just been merged"), asked_at)
+        elif session is None:
+            error = Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired")
+            self._scheduler.outbox.post(connection, error)
+        else:
+            error = Error(resume.ticket, "position_not_saved", f"only {len(session.tokens)} tokens are saved")
+            self._scheduler.outbox.post(connection, error)
+
+    def _holder(self, seat: Seat, connection: PhoneConnection) -> PhoneConnection | None:
+        """Another link of the same phone, whose unfinished session has the seat."""
+        busy = seat.running or seat in self._unshared
+        return seat.connection if busy and seat.connection is not connection else None
+
+    def _contested(self, connection: PhoneConnection, ticket: int, now: float) -> bool:
+        """True if the request may be older than the one in the seat. The link has then been told to ask again."""
+        seat = self._seats.by_phone.get(connection.phone)
+        if seat is None or (holder := self._holder(seat, connection)) is None:
+            return False
+        if self._contests.wins(connection, ticket, seat, holder, now):
+            return False
+        connection.send(encode(Refuse(ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK)))
+        return True
+
+    def _seat(self, connection: PhoneConnection, resume: Resume, session: Session, now: float) -> None:
+        seats = self._seats
+        seat = seats.by_phone.get(connection.phone) or seats.take(connection.phone, now)
+        if (holder := self._holder(seat, connection)) is not None and seat.session is not session:
+            holder.send(encode(Error(seat.ticket, "replaced", "another session has taken this phone's seat")))
+        elif holder is not None:
+            holder.send(encode(Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK)))  # it may be the live one
+        # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
+        waited_s = inf if seat.running and seat.session is session else resume.waited_ms / 1000
+        waited_s = min(waited_s, LONGEST_CLAIMED_WAIT_S)
+        self._vacate(seat, now)
+        if seat.session is not session:
+            self._forget(seat)
+        within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
+        self._admission.seated(connection.phone, session, now)
+        seat.connection, seat.session, seat.lost_at = connection, session, None
+        seat.ticket, seat.sent, seat.until = resume.ticket, resume.position, seats.served_s + SEAT_KEPT_S
+        if seat.share_serial <= seats.table.applied:
+            self._scheduler.start(seat, session, now, waited_s)
+        else:
+            self._scheduler.touch(session)
+            self._unshared[seat] = (session, now - waited_s, now + within_s)
+
+    def _refuse(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> None:
+        self._admission.refused(connection.phone, refusal[0], now)
+        self._scheduler.meter.refused(refusal[1])
+        connection.send(encode(Refuse(ticket, int(refusal[0] * 1000), refusal[1])))
+
+    def _withdraw(self, connection: PhoneConnection) -> None:
+        self._deferred.pop(connection, None)
+        self._migrations.cancel(connection)
+
+    def _vacate(self, seat: Seat, now: float) -> None:
+        self._scheduler.stop(seat, now)
+        self._unshared.pop(seat, None)
+        seat.connection = None
+
+    def _free(self, seat: Seat, now: float) -> None:
+        self._vacate(seat, now)
+        self._forget(seat)
+        self._admission.seated(seat.phone, None, now)
+        self._seats.free(seat, now)
+
+    def _forget(self, seat: Seat) -> None:
+        if seat.session is not None:
+            self._verifier.forget(seat.session.id)

@@ -1,0 +1,218 @@
+"""Judges a history against the five promises, in one pass, so that memory follows sessions and not events."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from math import inf
+
+from draftcell.lab.check import events
+from draftcell.lab.check.batches import Batches
+from draftcell.lab.check.caches import Caches
+from draftcell.lab.check.primaries import Primaries
+from draftcell.lab.check.replies import Reply, check_ack, check_saved, check_stored
+from draftcell.lab.check.shares import ShareTables
+from draftcell.lab.check.verdicts import Verdicts
+from draftcell.lab.check.waits import RESUME_WITHIN_S, Waits
+from draftcell.lab.report.tally import Tally
+from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw_phones
+
+BASELINES = ("fifo", "naive", "verifier-only")
+ASKS_WITHIN_S = 5.0  # a phone that has been in the cell this long must appear in the history
+
+
+class Checker:
+    """`clock_slack_s` is how far apart the clocks of the machines that wrote the history may be.
+
+    Time before `waits_from_s` is not held against a wait or a share. That is for the simulator's storms of faults.
+    """
+
+    def __init__(self, scenario: Scenario, policy: str, clock_slack_s: float = 0.0, waits_from_s: float = -inf) -> None:
+        self.scenario = scenario
+        self.policy = policy
+        self.phones: list[PhoneSpec] = draw_phones(scenario)
+        self.verdicts = Verdicts()
+        self.waits = Waits(self.verdicts, scenario.cells, policy in BASELINES, clock_slack_s, waits_from_s)
+        self.tally = Tally(scenario)
+        self.replies: dict[str, Reply] = {}
+        self.loads: list[events.Load] = []
+        self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
+        self._batches = Batches(self.verdicts, scenario.verifier, clock_slack_s)
+        self._has_cache = scenario.verifier.prefill_token_ms > 0
+        self._caches = Caches(self.verdicts, scenario.verifier, self.replies)
+        self._primaries = Primaries(self.verdicts, self.waits, scenario.lend, self.replies)
+        self._waiting: dict[int, Reply] = {}  # by phone, the admitted reply that has not ended
+        self._latest: dict[int, Reply] = {}  # by phone
+        self._reads_s: defaultdict[int, list[float]] = defaultdict(list)  # by cell
+        self._seeds: set[int] = set()
+        self._now_s = -inf
+
+    def judge(self, history: Iterable[events.Event]) -> Verdicts:
+        for event in history:
+            self.add(event)
+        return self.finish()
+
+    def add(self, event: events.Event) -> None:
+        if event.t < self._now_s:
+            self.verdicts.broken("bench", event.t, "the history goes back in time")
+        self._now_s = event.t
+        match event:
+            case events.Ack():
+                self._ack(event)
+            case events.Batch():
+                self._batches.add(event)
+                self.tally.batch(event)
+                if self._has_cache:
+                    self._caches.add(event)
+                    self._primaries.add(event)
+            case events.Shares():
+                self._shares.apply(event)
+                self._primaries.shares(event)
+                self.tally.cells_with_shares.add(event.cell)
+            case events.Prefix():
+                self._prefix(event)
+            case events.Ask():
+                self._ask(event)
+            case events.Admit():
+                if reply := self._reply(event):
+                    self._admit(reply, event.t)
+            case events.Refuse():
+                if reply := self._reply(event):
+                    self.tally.refused(reply, event.t)
+            case events.Leave():
+                self._stop_waiting(event.phone, event.t)
+                self.tally.left_s[event.phone] = event.t
+            case events.Move():
+                self._move(event)
+                self._primaries.moved(event.phone)
+            case events.Fault():
+                self.waits.fault(event)
+                self._caches.fault(event)
+            case events.Repair():
+                self.waits.repair(event)
+                self._caches.repair(event)
+                if event.kind == "restart_shaper":
+                    self._shares.restart(event.cell, event.t)
+            case events.Load():
+                self.loads.append(event)
+            case events.Read():
+                self._reads_s[event.cell].append(event.t)
+            case events.Stored():
+                if reply := self.replies.get(event.session):
+                    check_stored(reply, event, self.verdicts)
+                    if event.gone and event.t < self._kept_until_s(reply):
+                        self.verdicts.broken("saved", event.t, f"{reply} was gone before it could have expired")
+                else:
+                    self.verdicts.broken("bench", event.t, f"session {event.session} is stored but was never asked")
+
+    def finish(self) -> Verdicts:
+        end_s = self.scenario.duration_s
+        for phone in list(self._waiting):
+            self._stop_waiting(phone, end_s)
+        self._batches.finish(end_s)
+        if self._has_cache:
+            self._caches.finish(end_s)
+            self._primaries.finish(end_s)
+        for reply in self.replies.values():
+            reads_s = (*self._reads_s[reply.cell], self._now_s)
+            if any(reply.progress_s <= t <= self._kept_until_s(reply) for t in reads_s):
+                check_saved(reply, self._now_s, self.verdicts)
+        if sum(reply.stored or 0 for reply in self.replies.values()) > self._batches.most_tokens:
+            self.verdicts.broken("bench", end_s, "more tokens are stored than the batches could yield")
+        for gap in self._gaps():
+            self.verdicts.broken("bench", end_s, gap)
+        return self.verdicts
+
+    def _kept_until_s(self, reply: Reply) -> float:
+        """Retention runs from the last save, and its ack may have taken a whole failover to arrive."""
+        return reply.progress_s + self.scenario.retention_s - RESUME_WITHIN_S
+
+    def _gaps(self) -> Iterable[str]:
+        """What the scenario calls for and the history lacks. An empty history would keep every promise."""
+        asked = {reply.phone for reply in self.replies.values()}
+        due = [spec for spec in self.phones if spec.join_s + ASKS_WITHIN_S < self.scenario.duration_s]
+        if missing := [spec.phone for spec in due if spec.phone not in asked and spec.phone not in self.tally.left_s]:
+            yield f"{len(missing)} phones never asked, starting with phone {missing[0]}"
+        served = {reply.cell for reply in self.replies.values() if reply.shown}
+        if not served:
+            yield "no phone was shown a token"
+        for cell in sorted({spec.cell for spec in due} - served):
+            yield f"no phone of cell {cell} was shown a token"
+        for cell in sorted(served - self.tally.cells_with_shares):
+            yield f"the shaper of cell {cell} never applied a share"
+        if not any(reply.stored for reply in self.replies.values()):
+            yield "no stored tokens were read back"
+        planned = Counter((str(fault.kind), fault.cell) for fault in self.scenario.faults)
+        for kind, cell in planned - Counter((outage.fault.kind, outage.fault.cell) for outage in self.waits.outages):
+            yield f"a {kind} fault of cell {cell} never happened"
+
+    def _reply(self, event: events.Admit | events.Refuse | events.Ack) -> Reply | None:
+        reply = self.replies.get(event.session)
+        if reply is None or reply.phone != event.phone:
+            self.verdicts.broken("exact", event.t, f"phone {event.phone} never asked for session {event.session}")
+            return None
+        return reply
+
+    def _prefix(self, prefix: events.Prefix) -> None:
+        if len(prefix.text.encode()) != self.scenario.prefix_bytes.get(prefix.name):
+            self.verdicts.broken("bench", prefix.t, f"the prefix {prefix.name} is not of the scenario's length")
+        self._caches.prefix(prefix)
+
+    def _ask(self, ask: events.Ask) -> None:
+        if ask.session in self.replies or ask.seed in self._seeds:
+            self.verdicts.broken("bench", ask.t, f"phone {ask.phone} used a session or a seed a second time")
+        self._seeds.add(ask.seed)
+        if ask.prefix is not None and ask.prefix not in self._caches.prefixes:
+            self.verdicts.broken("bench", ask.t, f"phone {ask.phone} used the prefix {ask.prefix} before it was given")
+        if 0 <= ask.phone < len(self.phones) and ask.prefix != self.phones[ask.phone].group.prefix:
+            self.verdicts.broken("bench", ask.t, f"phone {ask.phone} did not use its group's prefix")
+        reply = Reply(ask, self.scenario.seed, self._caches.prefixes.get(ask.prefix or "", ""))
+        self._latest[ask.phone] = self.replies.setdefault(ask.session, reply)
+
+    def _admit(self, reply: Reply, t: float) -> None:
+        if reply.admitted_s is not None:
+            return  # being admitted again does not restart the wait
+        if earlier := self._waiting.get(reply.phone):
+            self.verdicts.broken("resume", t, f"{earlier} was never finished, and its phone began another")
+            self._stop_waiting(reply.phone, t)
+        reply.admitted_s = reply.progress_s = t
+        self._waiting[reply.phone] = reply
+        self._shares.admit(reply.phone, reply.cell, t)
+        self.tally.seat(reply.cell, t, 1)
+
+    def _ack(self, ack: events.Ack) -> None:
+        reply = self._reply(ack)
+        if reply is None or not ack.tokens:
+            return
+        if reply.admitted_s is None:
+            self.verdicts.broken("bench", ack.t, f"{reply} was shown tokens without being admitted")
+            self._admit(reply, ack.t)
+        first = reply.shown == 0
+        if not (new := check_ack(reply, ack, self.verdicts)):
+            return
+        self._batches.spend(ack.t, new)
+        self.tally.shown(reply, ack.t, new, first)
+        if self._has_cache:
+            self._primaries.shown(reply, ack.t)
+        if self._waiting.get(reply.phone) is reply:
+            if reply.shown >= reply.length:
+                self._stop_waiting(reply.phone, ack.t)
+                self.tally.reply_times_s[reply.cell].append(ack.t - reply.asked_s)
+            else:
+                self.waits.judge(reply, ack.t)
+        reply.progress_s = ack.t
+
+    def _move(self, move: events.Move) -> None:
+        """The new cell has as long as a failover to take the session up."""
+        if reply := self._waiting.get(move.phone):
+            self._shares.release(move.phone, move.t)
+            self._shares.admit(move.phone, move.cell, move.t + RESUME_WITHIN_S)
+            self.tally.seat(reply.cell, move.t, -1)
+            self.tally.seat(move.cell, move.t, 1)
+            reply.cell, reply.moved_s = move.cell, move.t
+        elif (reply := self._latest.get(move.phone)) and reply.admitted_s is None:
+            reply.cell = move.cell
+
+    def _stop_waiting(self, phone: int, t: float) -> None:
+        if reply := self._waiting.pop(phone, None):
+            self.waits.judge(reply, max(t, reply.progress_s))
+            self._shares.release(phone, t)
+            self.tally.seat(reply.cell, t, -1)

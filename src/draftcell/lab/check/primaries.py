@@ -1,0 +1,83 @@
+"""Who may check a session: only its cell's primary unless servers lend, and nobody over text that is long saved."""
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Mapping
+from math import inf
+
+from draftcell.lab.check.caches import KILLS
+from draftcell.lab.check.events import Batch, Shares
+from draftcell.lab.check.replies import Reply
+from draftcell.lab.check.verdicts import Verdicts
+from draftcell.lab.check.waits import RESUME_WITHIN_S, Waits
+
+
+class Primaries:
+    """Owns, for each cell, the server that checks it now and how often that has changed.
+
+    A history does not name primaries, but each needs an epoch of its own. A deposed one may go on checking until it
+    could have heard the news.
+    """
+
+    def __init__(self, verdicts: Verdicts, waits: Waits, lend: bool, replies: Mapping[str, Reply]) -> None:
+        self._verdicts = verdicts
+        self._waits = waits
+        self._lend = lend
+        self._replies = replies
+        self._current: dict[int, int] = {}
+        self._deposed_s: dict[tuple[int, int], float] = {}  # by cell and server
+        self._terms: Counter[int] = Counter()
+        self._epochs: defaultdict[int, set[int]] = defaultdict(set)
+        self._moved: set[int] = set()  # phones whose sessions two cells may rightly hold
+        self._acks: deque[tuple[float, str, int]] = deque()
+        self._long_saved: dict[str, int] = {}
+
+    def shares(self, shares: Shares) -> None:
+        self._epochs[shares.cell].add(shares.epoch)
+
+    def moved(self, phone: int) -> None:
+        self._moved.add(phone)
+
+    def shown(self, reply: Reply, t: float) -> None:
+        self._acks.append((t, reply.session, reply.shown))
+
+    def add(self, batch: Batch) -> None:
+        while self._acks and self._acks[0][0] < batch.t - RESUME_WITHIN_S:
+            _, session, self._long_saved[session] = self._acks.popleft()
+        cells = set()
+        for job in batch.jobs or ():
+            reply = self._replies.get(job.name)
+            if job.position is None or reply is None or reply.phone in self._moved:
+                continue
+            cells.add(reply.cell)
+            if job.position < self._long_saved.get(job.name, 0) and not self._may_be_behind(batch):
+                self._verdicts.broken("bench", batch.t, f"server {batch.server} checked saved text of {reply}")
+        for cell in () if self._lend else cells:
+            self._note_checker(cell, batch)
+
+    def finish(self, t: float) -> None:
+        for cell, terms in self._terms.items():
+            epochs = len(self._epochs[cell])
+            if terms > max(epochs, 1) + len(self._waits.outages):  # a fault may end an epoch before the shaper sees it
+                what = f"{terms} servers in turn checked cell {cell}, which had {epochs} epochs and no lending"
+                self._verdicts.broken("bench", t, what)
+
+    def _note_checker(self, cell: int, batch: Batch) -> None:
+        current = self._current.get(cell)
+        if current == batch.server:
+            return
+        deposed_s = self._deposed_s.get((cell, batch.server), -inf)
+        if batch.t <= deposed_s + RESUME_WITHIN_S or (deposed_s > -inf and self._may_be_behind(batch)):
+            return
+        if current is not None:
+            self._deposed_s[cell, current] = batch.t
+        self._current[cell] = batch.server
+        self._terms[cell] += 1
+
+    def _may_be_behind(self, batch: Batch) -> bool:
+        """Whether a fault could have kept the news from this server. Another's death or pause could not."""
+        return batch.t <= self._waits.from_s or any(
+            batch.t <= outage.repaired_s + RESUME_WITHIN_S
+            and outage.fault.kind not in KILLS
+            and (outage.fault.kind != "pause" or outage.fault.server == batch.server)
+            for outage in self._waits.outages
+        )

@@ -1,0 +1,105 @@
+"""Exact, saved and once: every token in a history against the target model, worked out afresh."""
+
+from array import array
+from hashlib import sha256
+from math import inf
+
+from draftcell.lab.check.events import Ack, Ask, Stored
+from draftcell.lab.check.verdicts import Verdicts
+
+VOCABULARY = 32_000
+TOKEN_BYTES = 4
+
+
+def text_tokens(text: str) -> int:
+    return -(-len(text.encode()) // TOKEN_BYTES)
+
+
+class Reply:
+    """One session as its phone saw it, beside what the target alone would produce."""
+
+    __slots__ = (
+        "_state", "_target", "admitted_s", "asked_s", "cell", "length", "moved_s",
+        "phone", "prefix", "progress_s", "prompt_tokens", "session", "shown", "stored", "wrong",
+    )  # fmt: skip
+
+    def __init__(self, ask: Ask, model_seed: int, prefix_text: str = "") -> None:
+        self.session = ask.session
+        self.phone = ask.phone
+        self.cell = ask.cell
+        self.prefix = ask.prefix
+        self.prompt_tokens = text_tokens(ask.prompt)
+        self.asked_s = ask.t
+        self.admitted_s: float | None = None
+        self.progress_s = ask.t  # when the current wait began
+        self.shown = 0
+        self.moved_s = -inf
+        self.stored: int | None = None
+        self.length = ask.max_tokens  # until an end token turns up
+        self.wrong: dict[int, int] = {}  # by position, the tokens shown that were not the target's
+        seeds = model_seed.to_bytes(8, "little") + (ask.seed % 2**64).to_bytes(8, "little")
+        self._state = sha256(seeds + (prefix_text + ask.prompt).encode()).digest()
+        self._target = array("H")
+
+    def __str__(self) -> str:
+        return f"session {self.session} of phone {self.phone}"
+
+    def target(self, start: int, stop: int) -> list[int]:
+        """The target's tokens at these positions, cut where the reply ends."""
+        state, target = self._state, self._target
+        for _ in range(min(stop, self.length) - len(target)):
+            token = int.from_bytes(state[:8], "little") % VOCABULARY
+            target.append(token)
+            if token == 0:
+                self.length = len(target)
+                break
+            state = sha256(state + token.to_bytes(4, "little")).digest()
+        self._state = state
+        return target[start:stop].tolist()
+
+
+def check_ack(reply: Reply, ack: Ack, verdicts: Verdicts) -> int:
+    """Returns how many positions the phone had not seen before."""
+    if not ack.tokens:
+        return 0
+    stop = ack.position + len(ack.tokens)
+    if ack.position > reply.shown:
+        verdicts.broken("saved", ack.t, f"{reply} had {reply.shown} tokens and was sent position {ack.position}")
+    target = reply.target(ack.position, stop)
+    if reply.wrong or ack.tokens != target:
+        _explain(reply, ack, target, verdicts)
+    new = max(stop - max(reply.shown, ack.position), 0)
+    reply.shown = max(reply.shown, stop)
+    return new
+
+
+def _explain(reply: Reply, ack: Ack, target: list[int], verdicts: Verdicts) -> None:
+    for position, (token, right) in enumerate(zip(ack.tokens, target, strict=False), ack.position):
+        before = reply.wrong.get(position, right)
+        if position < reply.shown and token != before:
+            verdicts.broken("once", ack.t, f"{reply} was shown {before} and then {token} at position {position}")
+        if token != right:
+            reply.wrong.setdefault(position, token)
+            verdicts.broken("exact", ack.t, f"{reply} was shown {token} at position {position}, not {right}")
+    if len(ack.tokens) > len(target):
+        verdicts.broken("exact", ack.t, f"{reply} was shown tokens after its end at {reply.length}")
+
+
+def check_stored(reply: Reply, stored: Stored, verdicts: Verdicts) -> None:
+    """A rider who moved leaves a shorter copy behind, so the longest copy counts. All must be exact."""
+    reply.stored = max(reply.stored or 0, len(stored.tokens))
+    target = reply.target(0, len(stored.tokens))
+    if stored.tokens == target:
+        return
+    position = next((n for n, right in enumerate(target) if stored.tokens[n] != right), len(target))
+    if stored.tokens[position] in target[:position]:
+        verdicts.broken("once", stored.t, f"{reply} has an earlier token stored again at position {position}")
+    verdicts.broken("exact", stored.t, f"{reply} has a token stored at position {position} that is not the target's")
+
+
+def check_saved(reply: Reply, t: float, verdicts: Verdicts) -> None:
+    if reply.stored is None:
+        if reply.admitted_s is not None:
+            verdicts.broken("saved", t, f"{reply} was admitted and shown {reply.shown} tokens, but is not stored")
+    elif reply.stored < reply.shown:
+        verdicts.broken("saved", t, f"{reply} was shown {reply.shown} tokens, but only {reply.stored} are stored")

@@ -1,0 +1,1 @@
+"""A fleet as real processes, and a scenario run on it."""

@@ -1,0 +1,72 @@
+"""A scenario laid out over separate machines: one folder that all of them get, and each one's commands."""
+
+import shlex
+from collections.abc import Iterator, Sequence
+from itertools import count, cycle
+from math import ceil
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from draftcell.lab.cluster.certificates import local_tls, write_secret
+from draftcell.lab.cluster.fleet import FLEET_FILE, PHONES_A_PROCESS
+from draftcell.lab.cluster.processes import LOOPBACK
+from draftcell.lab.scenario.spec import Scenario, fleet_for
+from draftcell.lab.shaper.preamble import parse_address
+from draftcell.settings import ControlSettings, Fleet, RecordSettings, TlsSettings, load_fleet, save_fleet
+from draftcell.tomlfile import write_toml
+
+SCENARIO_FILE = "scenario.toml"
+
+
+def write_site(
+    scenario: Scenario,
+    control: ControlSettings,
+    server_hosts: Sequence[str],
+    shaper_hosts: Sequence[str],
+    etcd: Sequence[str],
+    tls: bool,
+    first_port: int,
+    folder: Path,
+) -> list[tuple[str, str]]:
+    """Returns shell commands by host. They use $STORE and $HISTORIES for folders, and $START for the start time."""
+    ports = count(first_port)
+    local = fleet_for(scenario, control, ports)
+    servers = tuple(replace(server, host=host) for server, host in zip(local.servers, cycle(server_hosts)))
+    cells = tuple(
+        replace(cell, shaper=f"{host}:{parse_address(cell.shaper or '')[1]}")
+        for cell, host in zip(local.cells, cycle(shaper_hosts))
+    )
+    fleet = replace(local, servers=servers, cells=cells, records=RecordSettings(etcd=tuple(etcd)), secret_file="secret")
+    folder.mkdir(0o700, parents=True, exist_ok=True)
+    if tls:
+        fleet = replace(fleet, tls=TlsSettings(ca="ca.pem", cert="cert.pem", key="key.pem"))
+    save_fleet(folder / FLEET_FILE, fleet)
+    load_fleet(folder / FLEET_FILE)  # which checks the hosts and URLs
+    if tls:
+        local_tls(folder, *server_hosts, *shaper_hosts)
+    write_secret(folder / "secret")
+    write_toml(folder / SCENARIO_FILE, scenario)
+    return list(_commands(scenario, fleet, folder, ports))
+
+
+def _commands(scenario: Scenario, fleet: Fleet, folder: Path, ports: Iterator[int]) -> Iterator[tuple[str, str]]:
+    def command(words: str, history: str) -> str:
+        return f"draftcell {words} --fleet {shlex.quote(str(folder / FLEET_FILE))} --history $HISTORIES/{history}.jsonl"
+
+    for server in fleet.servers:
+        name = server.name
+        yield server.host, command(f"serve --name {name} --listen {_listen(server.host)} --data $STORE/{name}", name)
+    phones = scenario.phone_counts
+    plan = shlex.quote(str(folder / SCENARIO_FILE))
+    for cell, port in zip(fleet.cells, ports, strict=False):
+        host, parts = parse_address(cell.shaper or "")[0], ceil(phones[cell.id] / PHONES_A_PROCESS)
+        yield host, command(f"shaper --cell {cell.id} --listen {_listen(host)}:{port}", f"shaper{cell.id}")
+        for part in range(parts):
+            which = f"--cell {cell.id} --part {part}/{parts} --shaper {cell.id}={LOOPBACK}:{port}"
+            yield host, command(f"phones {plan} {which} --start-at $START", f"phones{cell.id}-{part}")
+
+
+def _listen(host: str) -> str:
+    """A machine's own name often resolves to loopback on that machine, so it is no address to listen on."""
+    return host if host == LOOPBACK else "0.0.0.0"

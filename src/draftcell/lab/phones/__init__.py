@@ -1,0 +1,1 @@
+"""Simulated phones, which run the real client."""

@@ -1,0 +1,61 @@
+"""A process full of simulated phones, each on connections of its own through its cell's shaper."""
+
+import asyncio
+import contextlib
+import gc
+from collections.abc import Mapping, Sequence
+
+from draftcell.client.tls import phone_tls
+from draftcell.history import History
+from draftcell.lab.phones.lateness import Lateness
+from draftcell.lab.phones.rider import Rider, cell_urls
+from draftcell.lab.phones.wheel import Wheel
+from draftcell.lab.scenario.spec import PhoneSpec, Scenario
+from draftcell.lab.shaper.preamble import Address, through_shaper
+from draftcell.net.credentials import Credentials
+from draftcell.net.websocket import WebSocketNetwork
+from draftcell.settings import Fleet
+
+FLUSH_EVERY_S = 0.25
+GOODBYE_S = 0.1
+# Phones make many short-lived objects and hardly any cycles, and a full collection would stall them all.
+COLLECT_AFTER = (50_000, 20, 100)
+
+
+async def run_phones(
+    scenario: Scenario,
+    specs: Sequence[PhoneSpec],
+    fleet: Fleet,
+    shapers: Mapping[int, Address],
+    start: float,
+    history: History,
+    stop: asyncio.Event,
+) -> None:
+    """Run from `start` until the scenario ends or `stop` is set. Then every phone that is still there leaves."""
+    clock = Wheel()
+    credentials, tls = Credentials(fleet.secret_file), phone_tls(fleet.tls.ca) if fleet.tls else None
+    urls = {cell: cell_urls(fleet, cell) for cell in shapers}
+    riders = []
+    for spec in specs:
+        name = str(spec.phone)
+        credential = credentials.issue("phone", name)
+        opener = through_shaper(
+            shapers[spec.cell], name, spec.channel, spec.round_trip_ms, credential, spec.fading, spec.seed
+        )
+        network = WebSocketNetwork(tls, opener=opener)
+        riders.append(Rider(spec, scenario.seed, clock, network, urls[spec.cell], credential, history.add, start))
+    gc.freeze()
+    gc.set_threshold(*COLLECT_AFTER)
+    lateness = Lateness(clock, start)
+
+    while not stop.is_set() and (left_s := start + scenario.duration_s - clock.time()) > 0:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(stop.wait(), min(left_s, FLUSH_EVERY_S))
+        history.flush()
+
+    history.add(clock.time(), "load", phones=len(riders), **lateness.stop())
+    for rider in riders:
+        rider.leave()
+    history.flush()
+    clock.close()
+    await asyncio.sleep(GOODBYE_S)

@@ -1,0 +1,117 @@
+"""One simulated phone and the person who keeps asking it questions. It runs on real sockets and in the simulator."""
+
+import random
+from collections.abc import Sequence
+from typing import Protocol
+
+from draftcell.client.errors import ClientError
+from draftcell.client.phone import Phone
+from draftcell.client.session import Listener
+from draftcell.lab.scenario.spec import PhoneSpec, draw
+from draftcell.models.standin.drafter import HashDrafter
+from draftcell.ports import Clock, Network, Timer
+from draftcell.protocol.phone import Request, session_id
+from draftcell.settings import Fleet
+
+QUESTION = "Which platform is the next train to the harbour leaving from, and do I have time to change? "
+PAUSE_AFTER_ERROR_S = 1.0
+
+
+class Recorder(Protocol):
+    def __call__(self, t: float, event: str, **keys: object) -> object: ...
+
+
+def cell_urls(fleet: Fleet, cell: int) -> list[str]:
+    """Where a phone looks for a cell, its home first."""
+    names = [name for settings in fleet.cells if settings.id == cell for name in fleet.candidates(settings)]
+    return [fleet.phone_url(server) for name in names if (server := fleet.server(name))]
+
+
+class Rider(Listener):
+    """Joins `spec.join_s` after `start`, and asks until it vanishes or is told to `leave`."""
+
+    def __init__(
+        self,
+        spec: PhoneSpec,
+        model_seed: int,
+        clock: Clock,
+        network: Network,
+        servers: Sequence[str],
+        credential: str,
+        record: Recorder,
+        start: float = 0.0,
+    ) -> None:
+        self.phone: Phone | None = None  # while in the station
+        self._spec = spec
+        self._clock = clock
+        self._record = record
+        self._rng = random.Random(spec.seed)
+        self._drafter = HashDrafter(clock, model_seed, spec.seed, spec.draft_tokens_s, spec.agreement)
+        self._asked = 0
+        self._session = ""
+        self._vanishing: Timer | None = None
+
+        def join() -> None:
+            self.phone = Phone(clock, network, self._drafter, servers, spec.cell, credential)
+            if spec.stay_s is not None:
+                self._vanishing = clock.call_at(start + spec.join_s + spec.stay_s, self.vanish)
+            self._ask()
+
+        self._next = clock.call_at(start + spec.join_s, join)
+
+    def move(self, servers: Sequence[str], cell: int) -> None:
+        if self.phone is not None:
+            self._note("move", cell=cell)
+            self.phone.move(servers, cell)
+
+    def leave(self) -> None:
+        """Give up the seat and close every link."""
+        if phone := self._depart():
+            phone.close()
+
+    def vanish(self) -> None:
+        if phone := self._depart():
+            phone.vanish()
+
+    def admitted(self) -> None:
+        self._note("admit", session=self._session)
+
+    def refused(self, reason: str, retry_s: float) -> None:
+        self._note("refuse", session=self._session, retry_s=retry_s)
+
+    def acked(self, position: int, tokens: list[int]) -> None:
+        now = self._clock.time()
+        self._record(now, "ack", phone=self._spec.phone, session=self._session, position=position, tokens=tokens)
+
+    def ended(self, error: ClientError | None) -> None:
+        pause_s = draw(self._spec.group.think_s, self._rng)
+        if error is not None:
+            self._note("error", session=self._session, kind=type(error).__name__, message=str(error))
+            pause_s = max(pause_s, PAUSE_AFTER_ERROR_S)
+        self._next = self._clock.call_at(self._clock.time() + pause_s, self._ask)
+
+    def _ask(self) -> None:
+        if self.phone is None:
+            return
+        spec, group, rng = self._spec, self._spec.group, self._rng
+        size = round(draw(group.prompt_bytes, rng))
+        prompt = (QUESTION * (size // len(QUESTION) + 1))[:size]
+        request = Request(prompt, seed=spec.phone << 32 | self._asked, max_tokens=round(draw(group.reply_tokens, rng)))
+        self._drafter.agreement = spec.agreement + rng.uniform(-1, 1) * group.agreement_drift
+        self._asked += 1
+        self._session = session_id(str(spec.phone), request).hex()
+        cell, seed, max_tokens = self.phone.cell, request.seed, request.max_tokens
+        self._note("ask", cell=cell, session=self._session, prompt=prompt, seed=seed, max_tokens=max_tokens)
+        self.phone.ask(request, self)
+
+    def _depart(self) -> Phone | None:
+        self._next.cancel()
+        if self._vanishing is not None:
+            self._vanishing.cancel()
+        phone, self.phone = self.phone, None
+        if phone is not None:
+            self._note("leave")
+        return phone
+
+    def _note(self, event: str, **keys: object) -> None:
+        self._record(self._clock.time(), event, phone=self._spec.phone, **keys)

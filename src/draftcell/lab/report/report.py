@@ -1,0 +1,236 @@
+"""report.json: the checker's verdicts, and the figures of a run."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import accumulate
+from math import ceil, inf
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from draftcell.lab.check.checker import Checker
+from draftcell.lab.check.events import Event, Load
+from draftcell.lab.check.verdicts import Promise, Verdict
+from draftcell.lab.check.waits import LONGEST_WAIT_S, RESUME_WITHIN_S
+from draftcell.lab.report.resumes import FaultReport, Worst, fault_reports, worst_by_group
+from draftcell.lab.report.tally import WINDOW_S, Work
+from draftcell.lab.report.times import Times
+from draftcell.lab.scenario.spec import PhoneSpec, Scenario
+
+LEAST_STAY_S = 2.0  # a phone that was there for less of the measured time has no rate to speak of
+
+
+class PhoneReport(Struct):
+    phone: int
+    cell: int
+    draft_tokens_s: float
+    agreement: float
+    channel: float
+    round_trip_ms: float
+    tokens_s: float | None  # over its stay after the warm-up, with any thinking and refusals
+    refusals: int
+
+
+class CellReport(Struct):
+    cell: int
+    goodput_tokens_s: float
+    goodput_before_fault_tokens_s: float | None  # from the warm-up to the run's first fault, if that comes later
+    phones: int
+    slowest_5_percent_tokens_s: float
+    longest_wait_s: float
+    first_token_s: Times
+    first_token_outside_faults_s: Times
+    reply_s: Times
+    refusals: int
+    refusals_before_fault: int
+    seats_least: int  # admitted phones, looked at every second after the warm-up
+    seats_mean: float
+    seats_most: int
+
+
+class VerifierReport(Struct):
+    server: int
+    batches: int
+    batch_fill: float
+    drafted_per_sequence: float
+    prefilled_tokens_s: float
+    most_cached_tokens: int
+    busy: float
+
+
+class ProcessReport(Struct):
+    name: str
+    cpu_s: float
+    cpu_percent: float  # of one core
+    peak_memory_mb: float
+
+
+class Report(Struct, kw_only=True):
+    held: bool
+    policy: str
+    goodput_tokens_s: float
+    goodput_before_fault_tokens_s: float | None
+    slowest_5_percent_tokens_s: float  # the 5th percentile of the phones' rates
+    longest_wait_s: float
+    longest_wait_without_fault_s: float
+    baseline_waits_over_2_s: int  # which only a baseline is allowed
+    first_token_s: Times  # from the first attempt
+    first_token_outside_faults_s: Times
+    reply_s: Times
+    sessions: int
+    refusals: int
+    refusals_before_fault: int
+    refused_phones: int
+    promises: dict[Promise, Verdict]
+    goodput_by_5_s: list[float]  # from the start, with the warm-up
+    worst_resumes: dict[str, Worst]  # by group of faults
+    faults: list[FaultReport]
+    verifiers: list[VerifierReport]
+    load_lateness_s: Times | None
+    shaper_lateness_s: Times | None
+    processes: list[ProcessReport] = []  # the runner fills in these two
+    extra: dict[str, Any] = {}
+    worst_cell: CellReport  # the one with the least goodput
+    cells: list[CellReport]
+    phones: list[PhoneReport]
+
+
+def assess(history: Iterable[Event], scenario: Scenario, policy: str, clock_slack_s: float = 0.0) -> Report:
+    """Check a history and measure it."""
+    checker = Checker(scenario, policy, clock_slack_s)
+    verdicts = checker.judge(history)
+    tally, waits = checker.tally, checker.waits
+    phones = [_phone(spec, checker) for spec in checker.phones]
+    by_cell = defaultdict(list)
+    for phone in phones:
+        by_cell[phone.cell].append(phone)
+    calm_s = _first_tokens_outside_faults_s(checker)
+    cells = [_cell(cell, by_cell[cell], calm_s[cell], checker) for cell in scenario.cells]
+    faults = fault_reports(waits.outages, checker.phones)
+    return Report(
+        held=all(verdict.held for verdict in verdicts.values()),
+        policy=policy,
+        goodput_tokens_s=round(tally.cell_tokens.total() / _measured_s(scenario), 2),
+        goodput_before_fault_tokens_s=_before_fault(tally.tokens_before_fault.total(), checker),
+        slowest_5_percent_tokens_s=_slowest(phones),
+        longest_wait_s=round(max(waits.longest_s.values(), default=0), 4),
+        longest_wait_without_fault_s=round(waits.longest_without_fault_s, 4),
+        baseline_waits_over_2_s=waits.excused,
+        first_token_s=Times.of([end - start for spans in tally.first_tokens_s.values() for start, end in spans]),
+        first_token_outside_faults_s=Times.of([time for times in calm_s.values() for time in times]),
+        reply_s=Times.of([time for times in tally.reply_times_s.values() for time in times]),
+        sessions=len(checker.replies),
+        refusals=tally.refusals.total(),
+        refusals_before_fault=tally.refusals_before_fault.total(),
+        refused_phones=len(tally.refusals),
+        promises=dict(verdicts),
+        goodput_by_5_s=[
+            round(tokens / min(WINDOW_S, scenario.duration_s - index * WINDOW_S), 1)
+            for index, tokens in enumerate(tally.window_tokens)
+        ],
+        worst_resumes=worst_by_group(faults),
+        faults=faults,
+        verifiers=[_verifier(server, work, scenario) for server, work in sorted(tally.work.items())],
+        load_lateness_s=_lateness([load for load in checker.loads if load.of == "phones"]),
+        shaper_lateness_s=_lateness([load for load in checker.loads if load.of == "shaper"]),
+        worst_cell=min((cell for cell in cells if cell.phones), key=lambda cell: cell.goodput_tokens_s),
+        cells=cells,
+        phones=phones,
+    )
+
+
+def write_report(report: Struct, path: Path) -> None:
+    path.write_bytes(msgspec.json.format(msgspec.json.encode(report), indent=1) + b"\n")
+
+
+def _measured_s(scenario: Scenario) -> float:
+    return scenario.duration_s - scenario.warmup_s
+
+
+def _before_fault(tokens: int, checker: Checker) -> float | None:
+    measured_s = checker.tally.first_fault_s - checker.scenario.warmup_s
+    return round(tokens / measured_s, 2) if measured_s > 0 else None
+
+
+def _first_tokens_outside_faults_s(checker: Checker) -> defaultdict[int, list[float]]:
+    """By cell, for the requests that met no fault anywhere, nor the time to resume after its repair.
+
+    One that was kept waiting and never answered counts with the time that it had waited.
+    """
+    tally = checker.tally
+    spans = [(cell, *span) for cell, spans in tally.first_tokens_s.items() for span in spans]
+    for reply in checker.replies.values():
+        end_s = min(tally.left_s.get(reply.phone, inf), checker.scenario.duration_s)
+        if not reply.shown and end_s - reply.asked_s > LONGEST_WAIT_S:
+            spans.append((reply.cell, reply.asked_s, end_s))
+    faults = [(outage.fault.t, outage.repaired_s + RESUME_WITHIN_S) for outage in checker.waits.outages]
+    times_s = defaultdict(list)
+    for cell, start_s, end_s in spans:
+        if not any(start_s <= over_s and struck_s <= end_s for struck_s, over_s in faults):
+            times_s[cell].append(end_s - start_s)
+    return times_s
+
+
+def _lateness(loads: list[Load]) -> Times | None:
+    """The worst of each figure over the processes."""
+    rows = [(load.late_mean_ms, load.late_p50_ms, load.late_p99_ms, load.late_max_ms) for load in loads]
+    worst_s = [round(max(column) / 1000, 5) for column in zip(*rows, strict=True)]
+    return Times(sum(load.probes for load in loads), *worst_s) if loads else None
+
+
+def _slowest(phones: list[PhoneReport]) -> float:
+    rates = [phone.tokens_s for phone in phones if phone.tokens_s is not None]
+    return round(float(np.percentile(rates, 5)), 3) if rates else 0.0
+
+
+def _phone(spec: PhoneSpec, checker: Checker) -> PhoneReport:
+    scenario, tally = checker.scenario, checker.tally
+    stay_s = min(tally.left_s.get(spec.phone, inf), scenario.duration_s) - max(spec.join_s, scenario.warmup_s)
+    counts = stay_s >= min(LEAST_STAY_S, _measured_s(scenario))
+    return PhoneReport(
+        phone=spec.phone,
+        cell=spec.cell,
+        draft_tokens_s=spec.draft_tokens_s,
+        agreement=spec.agreement,
+        channel=spec.channel,
+        round_trip_ms=spec.round_trip_ms,
+        tokens_s=round(tally.phone_tokens[spec.phone] / stay_s, 3) if counts else None,
+        refusals=tally.refusals[spec.phone],
+    )
+
+
+def _cell(cell: int, phones: list[PhoneReport], calm_s: list[float], checker: Checker) -> CellReport:
+    tally = checker.tally
+    seats = list(accumulate(tally.seat_changes[cell]))
+    seats = seats[ceil(checker.scenario.warmup_s) :] or seats[-1:]
+    return CellReport(
+        cell=cell,
+        goodput_tokens_s=round(tally.cell_tokens[cell] / _measured_s(checker.scenario), 2),
+        goodput_before_fault_tokens_s=_before_fault(tally.tokens_before_fault[cell], checker),
+        phones=len(phones),
+        slowest_5_percent_tokens_s=_slowest(phones),
+        longest_wait_s=round(checker.waits.longest_s[cell], 4),
+        first_token_s=Times.of([end - start for start, end in tally.first_tokens_s[cell]]),
+        first_token_outside_faults_s=Times.of(calm_s),
+        reply_s=Times.of(tally.reply_times_s[cell]),
+        refusals=sum(phone.refusals for phone in phones),
+        refusals_before_fault=tally.refusals_before_fault[cell],
+        seats_least=min(seats),
+        seats_mean=round(sum(seats) / len(seats), 1),
+        seats_most=max(seats),
+    )
+
+
+def _verifier(server: int, work: Work, scenario: Scenario) -> VerifierReport:
+    return VerifierReport(
+        server=server,
+        batches=work.batches,
+        batch_fill=round(work.sequences / max(work.batches * scenario.verifier.max_batch, 1), 4),
+        drafted_per_sequence=round(work.drafted / max(work.sequences, 1), 3),
+        prefilled_tokens_s=round(work.prefilled / _measured_s(scenario), 1),
+        most_cached_tokens=work.most_cached,
+        busy=round(work.busy_s / _measured_s(scenario), 4),
+    )

@@ -1,0 +1,74 @@
+"""Running totals for the report, gathered during the checker's pass."""
+
+from collections import Counter, defaultdict
+from math import ceil
+
+from msgspec import Struct
+
+from draftcell.lab.check.events import Batch
+from draftcell.lab.check.replies import Reply
+from draftcell.lab.scenario.spec import Scenario
+
+WINDOW_S = 5.0
+
+
+class Work(Struct):
+    """What one verifier did after the warm-up."""
+
+    batches: int = 0
+    sequences: int = 0
+    drafted: int = 0
+    prefilled: int = 0
+    most_cached: int = 0
+    busy_s: float = 0.0
+
+
+class Tally:
+    def __init__(self, scenario: Scenario) -> None:
+        self._from_s, self._to_s = scenario.warmup_s, scenario.duration_s
+        self.first_fault_s = min((fault.at_s for fault in scenario.faults), default=scenario.duration_s)
+        self._seconds = ceil(scenario.duration_s)
+        self.phone_tokens: Counter[int] = Counter()  # these two leave out the warm-up
+        self.cell_tokens: Counter[int] = Counter()
+        self.tokens_before_fault: Counter[int] = Counter()  # these two by cell
+        self.refusals_before_fault: Counter[int] = Counter()
+        self.window_tokens = [0] * ceil(scenario.duration_s / WINDOW_S)
+        # By cell: when each reply was asked for and when its first token came, and how long each took in all.
+        self.first_tokens_s: defaultdict[int, list[tuple[float, float]]] = defaultdict(list)
+        self.reply_times_s: defaultdict[int, list[float]] = defaultdict(list)
+        self.refusals: Counter[int] = Counter()
+        self.left_s: dict[int, float] = {}
+        self.cells_with_shares: set[int] = set()
+        self.work: defaultdict[int, Work] = defaultdict(Work)
+        # For each cell, how the number of admitted phones changed on the way to each whole second.
+        self.seat_changes: defaultdict[int, list[int]] = defaultdict(lambda: [0] * self._seconds)
+
+    def shown(self, reply: Reply, t: float, tokens: int, first: bool) -> None:
+        if first:
+            self.first_tokens_s[reply.cell].append((reply.asked_s, t))
+        if 0 <= t < self._to_s:
+            self.window_tokens[int(t / WINDOW_S)] += tokens
+            if t >= self._from_s:
+                self.phone_tokens[reply.phone] += tokens
+                self.cell_tokens[reply.cell] += tokens
+                if t < self.first_fault_s:
+                    self.tokens_before_fault[reply.cell] += tokens
+
+    def refused(self, reply: Reply, t: float) -> None:
+        self.refusals[reply.phone] += 1
+        if t < self.first_fault_s:
+            self.refusals_before_fault[reply.cell] += 1
+
+    def seat(self, cell: int, t: float, change: int) -> None:
+        if ceil(t) < self._seconds:
+            self.seat_changes[cell][max(ceil(t), 0)] += change
+
+    def batch(self, batch: Batch) -> None:
+        work = self.work[batch.server]
+        work.busy_s += max(min(batch.end, self._to_s) - max(batch.t, self._from_s), 0)
+        if self._from_s <= batch.t < self._to_s:
+            work.batches += 1
+            work.sequences += batch.sequences
+            work.drafted += batch.drafted
+            work.prefilled += batch.prefilled
+            work.most_cached = max(work.most_cached, batch.cached or 0)

@@ -1,0 +1,1 @@
+"""Scenario files, and what a scenario's crowd could get at best."""

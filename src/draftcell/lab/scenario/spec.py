@@ -1,0 +1,336 @@
+"""Scenario files: a crowd of phones, the stand-ins that serve it, and the faults that befall them."""
+
+import random
+import string
+from collections import Counter
+from collections.abc import Callable, Iterator
+from itertools import count, pairwise
+from pathlib import Path
+from typing import Annotated, Literal, cast
+
+from msgspec import Meta, Struct, field
+from msgspec.structs import asdict, replace
+
+from draftcell.errors import UserError
+from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
+from draftcell.settings import (
+    CellSettings,
+    ControlSettings,
+    Fleet,
+    Jitter,
+    Milliseconds,
+    ModelSettings,
+    Name,
+    ServerSettings,
+    Table,
+    TokenLimit,
+)
+from draftcell.tomlfile import read_toml
+
+PACKAGED = Path(__file__).parents[1] / "scenarios"
+FIRST_PORT = 7400
+LONGEST_S = 1_000_000
+MOST_PHONES = 1_000_000
+MOST_SEED = 2**63 - 1
+MOST_PREFIX_BYTES = 1 << 20
+SPREAD_FORMS = "a number, [low, high], or [percentile, value] points from 0 to 100"
+
+Spread = Annotated[float | tuple[float | tuple[float, float], ...], Meta(description=SPREAD_FORMS)]
+Seconds = Annotated[float, Meta(ge=0, le=LONGEST_S)]
+CellId = Annotated[int, Meta(ge=0)]
+PrefixSizes = Annotated[
+    dict[Name, Annotated[int, Meta(ge=1, le=MOST_PREFIX_BYTES)]],
+    Meta(description=f"a table of names, each with a length from 1 to {MOST_PREFIX_BYTES}"),
+]
+Target = Literal["primary", "standby"]
+FaultKind = Literal[
+    "kill",
+    "pause",
+    "partition",
+    "wipe",
+    "rollback",
+    "power_cut",
+    "drop_phones",
+    "mute",
+    "deafen",
+    "drain",
+    "corrupt",
+    "full_disk",
+    "slow_disk",
+    "hang_verifier",
+    "clock_jump",
+    "restart_shaper",
+    "etcd_down",
+    "etcd_leader",
+    "lose_record",
+    "rollback_record",
+]
+
+_LETTERS = ((string.ascii_lowercase + " " * 6) * 8).encode()  # one for each value of a byte
+_SPREAD_RANGES = {
+    "join_s": (0, LONGEST_S),
+    "stay_s": (0, LONGEST_S),
+    "draft_tokens_s": (0.001, 100_000),
+    "agreement": (0, 1),
+    "channel": (1e-6, 1),
+    "round_trip_ms": (0, 60_000),
+    "prompt_bytes": (0, MAX_PROMPT_BYTES),
+    "reply_tokens": (1, MAX_REPLY_TOKENS),
+    "think_s": (0, LONGEST_S),
+    "confidence_bias": (0, 100),
+    "fading": (0, 1),
+    "gap_s": (1, LONGEST_S),
+    "for_s": (0, LONGEST_S),
+}
+
+
+def points(spread: Spread) -> list[tuple[float, float]]:
+    """Any spread as [percentile, value] points; none if it is not well formed."""
+    if isinstance(spread, int | float):
+        return [(0, spread), (100, spread)]
+    pairs = [point for point in spread if not isinstance(point, int | float)]
+    if not pairs and len(spread) == 2:
+        low, high = cast(tuple[float, float], spread)
+        return [(0, low), (100, high)] if low <= high else []
+    if len(pairs) < max(len(spread), 2) or (pairs[0][0], pairs[-1][0]) != (0, 100):
+        return []
+    return pairs if all(left[0] <= right[0] for left, right in pairwise(pairs)) else []
+
+
+def draw(spread: Spread, rng: random.Random) -> float:
+    """Always takes one number from `rng`, so that changing one spread leaves the other draws alone."""
+    percentile = rng.random() * 100
+    (x0, y0), (x1, y1) = next(pair for pair in pairwise(points(spread)) if percentile < pair[1][0])
+    return y0 + (y1 - y0) * (percentile - x0) / (x1 - x0)
+
+
+def random_text(size_bytes: int, rng: random.Random) -> str:
+    return rng.randbytes(size_bytes).translate(_LETTERS).decode()
+
+
+def _check_spreads(table: Table) -> None:
+    for key, (least, most) in _SPREAD_RANGES.items():
+        if (spread := getattr(table, key, None)) is None:
+            continue
+        if not points(spread):
+            raise ValueError(f"{key}: must be {SPREAD_FORMS}")
+        if not all(least <= value <= most for _, value in points(spread)):
+            raise ValueError(f"{key}: every value must be from {least} to {most}")
+
+
+class VerifierSpec(Table, frozen=True, kw_only=True):
+    max_batch: Annotated[int, Meta(ge=1, le=1024)]
+    fixed_ms: Milliseconds
+    per_sequence_ms: Milliseconds = 0.0
+    per_token_ms: Milliseconds = 0.0
+    prefill_token_ms: Milliseconds = 0.0
+    jitter: Jitter = 0.0
+    max_batch_tokens: TokenLimit | None = None
+    cache_tokens: TokenLimit | None = None
+
+
+class UplinkSpec(Table, frozen=True, kw_only=True):
+    capacity_mbit_s: Annotated[float, Meta(gt=0, le=1e6)]
+    bytes_per_draft_token: Annotated[int, Meta(ge=0, le=65_536)] = 0
+    packet_overhead_bytes: Annotated[int, Meta(ge=0, le=1400)] = 52
+
+
+class Group(Table, frozen=True, kw_only=True):
+    cell: CellId = 0
+    cells: Annotated[int, Meta(ge=1, le=1000)] = 1  # `count` phones in each of this many cells, from `cell` up
+    count: Annotated[int, Meta(ge=0, le=MOST_PHONES)]
+    join_s: Spread = 0.0
+    stay_s: Spread | None = None
+    draft_tokens_s: Spread
+    agreement: Spread
+    agreement_drift: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    channel: Spread
+    round_trip_ms: Spread
+    prompt_bytes: Spread
+    reply_tokens: Spread
+    think_s: Spread = 0.0
+    prefix: Name | None = None
+    ranked: Annotated[int, Meta(ge=0, le=4)] = 0  # guesses a step; 0 is a plain drafter, with no confidences
+    confidence_bias: Spread = 1.0
+    fading: Spread = 0.0
+
+    def __post_init__(self) -> None:
+        _check_spreads(self)
+
+
+class Fault(Table, frozen=True, kw_only=True):
+    at_s: Seconds
+    kind: FaultKind
+    target: Target = "primary"
+    cell: CellId = 0
+    for_s: Seconds
+
+
+class RandomFaults(Table, frozen=True, kw_only=True):
+    """Faults one after another, drawn from the scenario's seed. Each kind comes once before any comes again."""
+
+    kinds: Annotated[tuple[FaultKind, ...], Meta(min_length=1)]
+    gap_s: Spread  # from one repair to the next fault
+    for_s: Spread
+
+    def __post_init__(self) -> None:
+        _check_spreads(self)
+
+
+class Scenario(Table, frozen=True, kw_only=True):
+    seed: Annotated[int, Meta(ge=0, le=MOST_SEED)]
+    duration_s: Annotated[float, Meta(gt=0, le=LONGEST_S)]
+    warmup_s: Seconds = 0.0
+    servers: Annotated[int, Meta(ge=2, le=1000)] = 3
+    lend: bool = False
+    standbys: Annotated[int, Meta(ge=1, le=4)] = 2
+    retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
+    station_round_trip_ms: Milliseconds = 0.0
+    verifier: VerifierSpec
+    uplink: UplinkSpec
+    prefix_bytes: PrefixSizes = field(default_factory=dict)
+    phones: Annotated[tuple[Group, ...], Meta(min_length=1)]
+    faults: tuple[Fault, ...] = ()
+    random_faults: RandomFaults | None = None
+
+    def __post_init__(self) -> None:
+        if self.warmup_s >= self.duration_s:
+            raise ValueError(f"warmup_s: must be less than duration_s, which is {self.duration_s:g}")
+        if not 0 < sum(group.count * group.cells for group in self.phones) <= MOST_PHONES:
+            raise ValueError(f"phones: the counts must add up to between 1 and {MOST_PHONES}")
+        for index, group in enumerate(self.phones):
+            if group.prefix is not None and group.prefix not in self.prefix_bytes:
+                raise ValueError(f"phones[{index}].prefix: must be a name in [prefix_bytes], not {group.prefix!r}")
+            if group.cell >= self.servers:
+                raise ValueError(f"phones[{index}].cell: must be from 0 to {self.servers - 1}, a server's number")
+            if group.cells > (room := self.servers - group.cell):
+                raise ValueError(f"phones[{index}].cells: must be from 1 to {room}, so that each has a home server")
+        for index, fault in enumerate(self.faults):
+            if fault.cell not in self.cells:
+                raise ValueError(f"faults[{index}].cell: must be a cell with phones, one of {self.cells}")
+            if fault.at_s >= self.duration_s:
+                raise ValueError(f"faults[{index}].at_s: must be less than duration_s, which is {self.duration_s:g}")
+
+    def __hash__(self) -> int:
+        return hash((self.seed, self.verifier, self.phones))  # the default would fail on the table of prefixes
+
+    @property
+    def cells(self) -> list[int]:
+        return sorted({cell for cell, _ in self.placed()})
+
+    @property
+    def phone_counts(self) -> Counter[int]:
+        return sum((Counter({cell: group.count}) for cell, group in self.placed()), Counter[int]())
+
+    @property
+    def prefixes(self) -> dict[str, str]:
+        """Each prefix's text, which follows from the seed and its name."""
+        sizes = self.prefix_bytes.items()
+        return {name: random_text(size, random.Random(f"{self.seed}/prefix/{name}")) for name, size in sizes}
+
+    def placed(self) -> list[tuple[int, Group]]:
+        return [(group.cell + step, group) for group in self.phones for step in range(group.cells)]
+
+
+class PhoneSpec(Struct, frozen=True, kw_only=True):
+    """One phone's true parameters. Neither its client code nor the server may see them."""
+
+    phone: int
+    cell: int
+    seed: int  # for its drafter and its draws for each request
+    join_s: float
+    stay_s: float | None  # counted from `join_s`
+    draft_tokens_s: float
+    agreement: float
+    channel: float
+    round_trip_ms: float
+    confidence_bias: float = 1.0
+    fading: float = 0.0
+    group: Group  # holds the spreads that are drawn for each request
+
+
+def scenario_path(source: str | Path) -> Path:
+    """The file itself, or else the packaged scenario of that name."""
+    names = sorted(path.stem for path in PACKAGED.glob("*.toml"))
+    if str(source) in names and not Path(source).is_file():
+        return PACKAGED / f"{source}.toml"
+    if not Path(source).exists():
+        raise UserError(f"{source}: no such file; the packaged scenarios are {', '.join(names)}")
+    return Path(source)
+
+
+def load_scenario(source: str | Path, seed: int | None = None) -> Scenario:
+    """Read a scenario, with another seed if one is given. Its random faults come back drawn, among `faults`."""
+    scenario = read_toml(scenario_path(source), Scenario)
+    if seed is not None:
+        if not 0 <= seed <= MOST_SEED:
+            raise UserError(f"--seed: must be from 0 to {MOST_SEED}")
+        scenario = replace(scenario, seed=seed)
+    return replace(scenario, faults=(*scenario.faults, *_draw_faults(scenario)), random_faults=None)
+
+
+def _draw_faults(scenario: Scenario) -> Iterator[Fault]:
+    if (plan := scenario.random_faults) is None:
+        return
+    rng = random.Random(f"{scenario.seed}/faults")
+    at_s = scenario.warmup_s
+    while True:
+        for kind in rng.sample(plan.kinds, len(plan.kinds)):
+            for_s, gap_s = round(draw(plan.for_s, rng), 1), round(draw(plan.gap_s, rng), 1)
+            if at_s + for_s + gap_s > scenario.duration_s:
+                return
+            target: Target = "primary" if rng.random() < 0.5 else "standby"
+            yield Fault(at_s=round(at_s, 1), kind=kind, target=target, cell=rng.choice(scenario.cells), for_s=for_s)
+            at_s += for_s + gap_s
+
+
+def draw_phones(scenario: Scenario) -> list[PhoneSpec]:
+    """Each phone draws from a generator of its own, so no policy or split over processes changes it."""
+    places = (place for place in scenario.placed() for _ in range(place[1].count))
+    return [_draw_phone(phone, cell, group, scenario.seed) for phone, (cell, group) in enumerate(places)]
+
+
+def _draw_phone(phone: int, cell: int, group: Group, seed: int) -> PhoneSpec:
+    rng, optional = random.Random(f"{seed}/{phone}"), random.Random(f"{seed}/{phone}/optional")
+    return PhoneSpec(
+        phone=phone,
+        cell=cell,
+        seed=rng.getrandbits(63),
+        join_s=draw(group.join_s, rng),
+        draft_tokens_s=draw(group.draft_tokens_s, rng),
+        agreement=draw(group.agreement, rng),
+        channel=draw(group.channel, rng),
+        round_trip_ms=draw(group.round_trip_ms, rng),
+        stay_s=None if group.stay_s is None else draw(group.stay_s, rng),
+        confidence_bias=draw(group.confidence_bias, optional),
+        fading=draw(group.fading, optional),
+        group=group,
+    )
+
+
+def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int] | None = None) -> Fleet:
+    """The scenario's servers and cells on loopback, with ports taken from `ports`, or from 7400 up."""
+    port: Callable[[], int] = (ports or count(FIRST_PORT)).__next__
+    verifier, uplink = scenario.verifier, scenario.uplink
+    return Fleet(
+        servers=tuple(
+            ServerSettings(name=f"s{number}", port=port(), peer_port=port(), admin_port=port())
+            for number in range(scenario.servers)
+        ),
+        cells=tuple(
+            CellSettings(
+                id=cell,
+                home=f"s{cell}",
+                capacity_mbit_s=uplink.capacity_mbit_s,
+                bytes_per_draft_token=uplink.bytes_per_draft_token,
+                packet_overhead_bytes=uplink.packet_overhead_bytes,
+                shaper=f"127.0.0.1:{port()}",
+            )
+            for cell in scenario.cells
+        ),
+        standbys=min(scenario.standbys, scenario.servers - 1),
+        lend=scenario.lend,
+        retention_s=scenario.retention_s,
+        model=ModelSettings(seed=scenario.seed, **asdict(verifier)),
+        control=control,
+    )

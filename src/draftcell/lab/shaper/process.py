@@ -1,0 +1,123 @@
+"""The shaper process: a TCP proxy that holds one cell's phones to the uplink's rules."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from draftcell.errors import UserError
+from draftcell.history import History
+from draftcell.lab.phones.lateness import Lateness
+from draftcell.lab.shaper.preamble import Address, parse_address, preamble_decoder
+from draftcell.lab.shaper.proxy import PhoneEnd
+from draftcell.lab.shaper.shares import ShareTable
+from draftcell.lab.shaper.uplink import Pipe, Uplink
+from draftcell.net import websocket
+from draftcell.net.clock import RealClock
+from draftcell.net.credentials import Credentials
+from draftcell.net.tls import server_context
+from draftcell.settings import Fleet
+
+MOST_LINKS = 16_384
+MOST_CONTROL_BYTES = 1 << 20
+EVERYWHERE = ("0.0.0.0", "::")
+
+log = logging.getLogger(__name__)
+
+
+class Shaper:
+    def __init__(self, fleet: Fleet, cell: int, history: Path | None) -> None:
+        settings = next((settings for settings in fleet.cells if settings.id == cell), None)
+        if settings is None or settings.shaper is None:
+            shaped = [settings.id for settings in fleet.cells if settings.shaper]
+            raise UserError(f"--cell: must be one of the fleet's cells that name a shaper, {shaped}")
+        self._cell = cell
+        self._control_address = parse_address(settings.shaper)
+        self._tls = server_context(fleet.tls)
+        self._credentials = Credentials(fleet.secret_file)
+        self._clock = RealClock()
+        self._uplink = Uplink(settings, self._clock)
+        self._table = ShareTable(cell, self._uplink, self._record)
+        self._phones: set[PhoneEnd] = set()
+        self._on_air = True
+        try:
+            self._history = History(history) if history else None
+            self._forgotten = _standing_shares(history) if history else set()
+        except OSError as error:
+            raise UserError(f"{history}: cannot open the history: {error.strerror}") from None
+        self.reload(fleet)
+
+    @asynccontextmanager
+    async def serving(self, listen: Address) -> AsyncIterator[None]:
+        host, port = self._control_address
+        host = listen[0] if listen[0] in EVERYWHERE else host
+        for each in (listen[0], host):
+            self._credentials.check_listening(each)
+        allows = partial(self._credentials.allows, "peer")
+        try:
+            control = await websocket.listen(
+                host, port, self._table.accept, tls=self._tls, most_bytes=MOST_CONTROL_BYTES, authorized=allows
+            )
+            accept = partial(PhoneEnd, self._route, self._phones)
+            phones = await asyncio.get_running_loop().create_server(accept, *listen, backlog=4096)
+        except OSError as error:
+            raise UserError(f"cannot listen: {error.strerror}") from None
+        log.info("cell %d takes phones on %s:%d and shares on %s:%d", self._cell, *listen, host, port)
+        lateness = Lateness(self._clock, 0)
+        with closing(control), closing(phones):
+            yield
+        figures = lateness.stop()
+        self.go_dark()
+        if self._history:
+            self._history.add(self._clock.time(), "load", of="shaper", **figures)
+            self._history.close()
+
+    def reload(self, fleet: Fleet) -> None:
+        """Only the servers' phone ports can be reached, so this is no open proxy."""
+        self._servers = {f"{server.host}:{server.port}": (server.host, server.port) for server in fleet.servers}
+
+    def go_dark(self) -> None:
+        """Cut every phone connection, and fail new ones until `restore`."""
+        self._on_air = False
+        for phone in list(self._phones):
+            phone.cut()
+
+    def restore(self) -> None:
+        self._on_air = True
+
+    def _route(self, line: bytes) -> tuple[Pipe, Address, bool] | None:
+        if not self._on_air or len(self._phones) > MOST_LINKS:
+            return None
+        try:
+            preamble = preamble_decoder.decode(line)
+        except (msgspec.DecodeError, UnicodeError):
+            return None
+        server = self._servers.get(preamble.server)
+        if not server or self._credentials.subject("phone", preamble.credential or preamble.phone) != preamble.phone:
+            return None
+        pipe = self._uplink.open(
+            preamble.phone, preamble.channel, preamble.round_trip_ms, preamble.fading, preamble.seed
+        )
+        return pipe, server, preamble.confirm
+
+    def _record(self, epoch: int, shares: dict[str, float], whole: bool) -> None:
+        if self._history:
+            shares, self._forgotten = dict.fromkeys(self._forgotten, 0.0) | shares, set()
+            self._history.add(self._clock.time(), "shares", cell=self._cell, epoch=epoch, set=shares, whole=whole)
+            self._history.flush()
+
+
+def _standing_shares(history: Path) -> set[str]:
+    """Who held a share when an earlier shaper stopped. The next event takes those away, so the history adds up."""
+    shares: dict[str, float] = {}
+    with history.open("rb") as lines:
+        for line in lines:
+            try:
+                shares |= msgspec.json.decode(line).get("set", {})
+            except msgspec.DecodeError:
+                continue  # the line that it was writing
+    return {phone for phone, share in shares.items() if share}

@@ -1,0 +1,73 @@
+"""The shaper's side of its control port: which share changes it takes."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from draftcell.lab.shaper.uplink import Uplink
+from draftcell.ports import Link
+from draftcell.protocol.limits import WHOLE_UPLINK
+from draftcell.protocol.shaper import Applied, Shares, shares_decoder
+
+# Called with the epoch, each phone's new share as a fraction of 1, and whether that is a whole table.
+OnShares = Callable[[int, dict[str, float], bool], object]
+
+
+class ShareTable:
+    """Shares stay in force when a link closes, so that phones keep their uplink through a failover."""
+
+    def __init__(self, cell: int, uplink: Uplink, on_shares: OnShares) -> None:
+        self.shares: dict[str, int] = {}
+        self._cell = cell
+        self._uplink = uplink
+        self._on_shares = on_shares
+        self._epoch = self._serial = 0
+        self._author: Link | None = None  # only the link that sent this epoch's latest whole table may amend it
+
+    def accept(self, link: Link) -> "_Control":
+        return _Control(self, link)
+
+    def apply(self, message: Shares, link: Link) -> str:
+        """Take the change whole, or say why none of it was taken."""
+        if message.cell != self._cell:
+            return f"this is the shaper of cell {self._cell}"
+        if message.epoch < self._epoch:
+            return f"epoch {self._epoch} has begun"
+        if message.epoch > self._epoch:
+            self._epoch, self._serial, self._author = message.epoch, 0, None
+        if link is not self._author and message.serial < self._serial:
+            return "a later table has come on another link"
+        if not message.whole and link is not self._author:
+            return "each epoch and each link must start with a whole table"
+        if any(share < 0 for share in message.shares.values()):
+            return "a share cannot be negative"
+        changes = dict.fromkeys(self.shares, 0) | message.shares if message.whole else message.shares
+        table = self.shares | changes
+        if sum(table.values()) > WHOLE_UPLINK:
+            return "the shares would exceed the capacity"
+        for phone, share in changes.items():
+            if not share:
+                del table[phone]
+        self.shares, self._serial, self._author = table, message.serial, link
+        self._uplink.set_shares(changes)
+        if changes or message.whole:
+            fractions = {phone: share / WHOLE_UPLINK for phone, share in changes.items()}
+            self._on_shares(message.epoch, fractions, message.whole)
+        return ""
+
+
+class _Control:
+    def __init__(self, table: ShareTable, link: Link) -> None:
+        self._table = table
+        self._link = link
+
+    def received(self, data: bytes) -> None:
+        try:
+            message = shares_decoder.decode(data)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            self._link.close(f"not a share change: {error}")
+        else:
+            self._link.send(msgspec.msgpack.encode(Applied(message.serial, self._table.apply(message, self._link))))
+
+    def closed(self, reason: str) -> None:
+        pass

@@ -1,0 +1,136 @@
+"""The stand-in target: a hash chain, and a verifier that makes a batch take as long as an accelerator would."""
+
+from collections import deque
+from collections.abc import Callable, Iterable
+from functools import partial
+from hashlib import sha256
+from random import Random
+
+from draftcell.errors import BrokenPromiseError
+from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verified
+from draftcell.models.standin import cache as hashed_cache
+from draftcell.models.standin.words import END_TOKEN as END_TOKEN
+from draftcell.models.standin.words import VOCABULARY as VOCABULARY
+from draftcell.models.standin.words import Words
+from draftcell.models.stops import cut_at_stop
+from draftcell.ports import Clock
+from draftcell.protocol.phone import Finish, Request
+from draftcell.settings import ModelSettings
+
+TOKENIZER = Words.tokenizer
+CACHED_SESSIONS = 8192
+
+
+def first_state(model_seed: int, request: Request) -> bytes:
+    seeds = model_seed.to_bytes(8, "little") + request.seed.to_bytes(8, "little")
+    return sha256(seeds + request.text.encode()).digest()
+
+
+def next_token(state: bytes) -> int:
+    return int.from_bytes(state[:8], "little") % VOCABULARY
+
+
+def advance(state: bytes, tokens: Iterable[int]) -> bytes:
+    for token in tokens:
+        state = sha256(state + token.to_bytes(4, "little")).digest()
+    return state
+
+
+class HashVerifier:
+    patience_s = 0.7
+    tokenizer = TOKENIZER
+    context_tokens = NO_LIMIT
+
+    def __init__(self, settings: ModelSettings, clock: Clock) -> None:
+        self.max_batch = settings.max_batch
+        self.max_batch_tokens = settings.max_batch_tokens or NO_LIMIT
+        self.cache_tokens = (settings.cache_tokens or NO_LIMIT) if settings.prefill_token_ms else 0
+        self.fingerprint = f"hash, seed {settings.seed}"
+        self._settings = settings
+        self._clock = clock
+        self._busy_until = 0.0
+        self._states: dict[bytes, tuple[int, bytes]] = {}  # position and state, to save hashing a text again
+        self._cache = hashed_cache.CountingCache()
+        self._drops: deque[list[bytes]] = deque()  # for each batch submitted, the keys to drop after it
+        self._jitter = Random(f"jitter {settings.seed}")
+
+    def objection(self, request: Request) -> str:
+        return ""
+
+    def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
+        return hashed_cache.parts(session, request)
+
+    def reserve(self, session: bytes, request: Request) -> bool:
+        return True
+
+    def expect(self, session: bytes, request: Request, position: int) -> None:
+        pass
+
+    def rebuild_s(self, sessions: Iterable[bytes]) -> float:
+        return 0.0
+
+    def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
+        cost = self._settings
+        tokens = len(jobs) + sum(len(job.draft) for job in jobs)
+        prefilled = sum(job.prefill for job in jobs) if self.cache_tokens else 0
+        if tokens + prefilled > self.max_batch_tokens:
+            raise BrokenPromiseError(f"a batch has {tokens + prefilled} tokens, of {self.max_batch_tokens} at most")
+        took_ms = cost.fixed_ms + cost.per_sequence_ms * len(jobs) + cost.per_token_ms * tokens
+        took_ms += cost.prefill_token_ms * prefilled
+        start = max(self._clock.time(), self._busy_until)
+        end = self._busy_until = start + took_ms * (1 + cost.jitter * self._jitter.random()) / 1000
+        self._drops.append([])
+        self._clock.call_at(end, partial(self._finish, jobs, done, start, end))
+
+    def forget(self, session: bytes) -> None:
+        self._states.pop(session, None)
+        if self._drops:
+            self._drops[-1].append(session)
+        else:
+            self._cache.drop(session)
+
+    def _finish(self, jobs: list[Job], done: Callable[[Verified], object], start: float, end: float) -> None:
+        if self.cache_tokens:
+            verdicts = [self._run_cached(job) for job in jobs]
+        else:
+            verdicts = [self._check_to_stop(job) if job.request.stop else self._check(job) for job in jobs]
+        while len(self._states) > CACHED_SESSIONS:
+            del self._states[next(iter(self._states))]
+        cached = self._cache.tokens
+        if cached > self.cache_tokens:
+            raise BrokenPromiseError(f"a batch left {cached} tokens in a cache of {self.cache_tokens}")
+        for key in self._drops.popleft():
+            self._cache.drop(key)
+        done(Verified(verdicts, start, end, cached=cached))
+
+    def _run_cached(self, job: Job) -> Verdict:
+        self._cache.prefill(job)
+        if not job.check:
+            return Verdict([], Finish.NOT_YET)
+        verdict = self._check_to_stop(job) if job.request.stop else self._check(job)
+        self._cache.add(job.session, len(verdict.tokens))
+        return verdict
+
+    def _check_to_stop(self, job: Job) -> Verdict:
+        return cut_at_stop(job, self._check(job), Words().piece)
+
+    def _check(self, job: Job) -> Verdict:
+        position, state = self._states.pop(job.session, (0, b""))
+        if not state or position > job.position:
+            position, state = 0, first_state(self._settings.seed, job.request)
+        if position < job.position:
+            state = advance(state, job.tokens[position : job.position])
+        room = job.request.max_tokens - job.position
+        tokens: list[int] = []
+        for guess in (*job.draft, None):
+            token = next_token(state)
+            tokens.append(token)
+            if token == END_TOKEN:
+                return Verdict(tokens, Finish.END_TOKEN)
+            if len(tokens) == room:
+                return Verdict(tokens, Finish.LENGTH)
+            state = advance(state, (token,))
+            if token != guess:
+                break
+        self._states[job.session] = job.position + len(tokens), state
+        return Verdict(tokens, Finish.NOT_YET)

@@ -1,0 +1,84 @@
+"""A primary's side of the cell record: whom it must await, and the swaps that change that."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from draftcell.protocol.peer import Member, Record
+from draftcell.replication.context import Context, stored_value
+
+AUDIT_EVERY_S = 5.0
+RETRY_S = 0.1
+
+
+class Membership:
+    """The awaited standbys always include every one that the record lists or may yet list.
+
+    A swap that timed out may still land, so a standby stops being awaited only when a later swap that omits it is
+    known to have succeeded.
+    """
+
+    def __init__(
+        self, context: Context, record: Record, changed: Callable[[], object], deposed: Callable[[str], object]
+    ) -> None:
+        self.record = record
+        self.trouble = ""  # why the record store cannot be used
+        self.damaged_at: float | None = None  # when the stored record was found to be missing or old
+        self.bound = list(record.standbys)  # listed, or named in a swap that may yet land
+        self._context = context
+        self._changed = changed
+        self._deposed = deposed
+        self._stored: bytes | None = stored_value(record)
+        self._stale = False  # the stored value is unknown, and must be read before the next swap
+        self._busy = False
+        self._retry_at = 0.0
+        self._audit_at = context.clock.time() + AUDIT_EVERY_S
+
+    def steer(self, now: float, standbys: tuple[Member, ...] | None, unmerged: tuple[str, ...]) -> None:
+        """Work towards membership `standbys`. None means that no standby is confirming, so nothing may change."""
+        if self._busy or now < self._retry_at:
+            return
+        if self._stale or now >= self._audit_at:
+            self._busy = True
+            self._audit_at = now + AUDIT_EVERY_S
+            self._context.read_record(self._read, self._failed)
+        elif standbys and not (self._settled(standbys) and unmerged == self.record.unmerged):
+            version = self.record.version + 1
+            self._swap(replace(self.record, version=version, standbys=standbys, quorum=0, unmerged=unmerged))
+
+    def _settled(self, standbys: tuple[Member, ...]) -> bool:
+        listed = set(self.record.standbys)
+        return set(standbys) == listed == set(self.bound) and self._stored == stored_value(self.record)
+
+    def _swap(self, record: Record) -> None:
+        def answered(landed: bool) -> None:
+            self._busy, self._stale, self.trouble = False, not landed, ""
+            if landed:
+                self.record, self._stored, self.bound = record, stored_value(record), list(record.standbys)
+                self.damaged_at = None
+                self._changed()
+
+        self._busy = True
+        self.bound += [member for member in record.standbys if member not in self.bound]
+        self._context.records.swap(self._context.cell, self._stored, stored_value(record), answered, self._failed)
+
+    def _read(self, record: Record | None, value: bytes | None) -> None:
+        self._busy, self._stale, self.trouble = False, False, ""
+        if record is not None and record.epoch >= self.record.epoch:
+            if (record.epoch, record.primary) != (self.record.epoch, self.record.primary):
+                self._deposed(f"the record names {record.primary.name} in epoch {record.epoch}")
+                return
+            if record.newer_than(self.record):
+                self.record = record
+        if record == self.record:
+            self.damaged_at = None
+        elif self.damaged_at is None:
+            self.damaged_at = self._context.clock.time()
+            self._context.log("the cell record is missing or old, and will be written once every standby confirms")
+        self._stored = value
+
+    def _failed(self, reason: str) -> None:
+        if not self.trouble:
+            self._context.log(f"the record store does not answer ({reason}), so the standbys cannot change")
+        self._busy, self._stale, self.trouble = False, True, reason or "no answer"
+        self._retry_at = self._context.clock.time() + RETRY_S

@@ -1,0 +1,1 @@
+"""Uplink shares, and what enforces them."""
