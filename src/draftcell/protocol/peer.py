@@ -24,6 +24,8 @@ class Record(Struct, frozen=True, gc=False):
     standbys: tuple[Member, ...]
     quorum: int = 0  # during a recovery: the whole copies that the primary must merge, short of all
     unmerged: tuple[str, ...] = ()  # servers whose disks may hold more than those of the listed processes
+    skips: bool = False  # acks may skip one standby, so whoever takes over must first merge another server's copy
+    reserve: Member | None = None  # awaited while a standby is skipped
 
     @property
     def members(self) -> tuple[Member, ...]:
@@ -102,6 +104,7 @@ class Join(Step):
     """The epoch and its primary are on the standby's disk."""
 
     condition: Condition
+    skippable: bool = False  # it honours `Record.skips`
 
 
 class Compare(Step):
@@ -109,6 +112,9 @@ class Compare(Step):
 
     seq: int
     sums: dict[int, int]
+    first: int = 0  # earlier seconds are left out
+    most: int = 0  # sessions to list in the answer, roughly; 0 for no limit
+    clock: int = 0
 
 
 class Holdings(Step):
@@ -117,12 +123,14 @@ class Holdings(Step):
     mark: int
     seconds: list[int]  # whose sums differ
     sessions: dict[bytes, tuple[int, int]]  # of those seconds: each one's length, and when it was touched
+    more: bool = False  # later seconds differ too
 
 
 class Fill(Step):
     seq: int
     pieces: list[Piece]
     wanted: list[tuple[bytes, int]]  # sessions that the standby has more of, and from where
+    most_bytes: int = 0  # of those in the answer, roughly; 0 for no limit
 
 
 class Filled(Step):
@@ -169,6 +177,7 @@ class Witness(Message):
     whole: bool  # its copy once completed a catch-up
     condition: Condition
     holds: bool = True  # its copy has sessions
+    clock: int = 0
 
 
 class Fetch(Message):
