@@ -9,7 +9,7 @@ import pytest
 from draftcell.lab.shaper.shares import ShareTable
 from draftcell.lab.shaper.uplink import Uplink
 from draftcell.lab.sim.world import World
-from draftcell.protocol.shaper import Applied, Shares, applied_decoder
+from draftcell.protocol.shaper import Shares, applied_decoder
 from draftcell.settings import CellSettings
 
 # A million bytes a second, so that a share in millionths is also a rate in bytes a second.
@@ -182,7 +182,7 @@ class Primary:
 
     def set(self, epoch, shares, whole=False, cell=0):
         self.receiver.received(msgspec.msgpack.encode(Shares(cell, epoch, 7, whole, shares)))
-        return self.answer == Applied(7)
+        return (self.answer.serial, self.answer.refusal) == (7, "")
 
 
 @pytest.fixture

@@ -250,6 +250,8 @@ export class Links {
     }
 
     if (!switched) return;
+    // Handshakes would share a thin uplink with the resume, and can be made again once tokens flow.
+    for (const other of this.#links.values()) if (!other.status) this.#drop(other, 0);
     this.trouble = this.#deniedAt = null;
     this.#options.onSwitch();
   }

@@ -94,7 +94,7 @@ export class Phone {
     const session = this.#running;
     if (session) {
       session.tick();
-      this.#links.dial({ spares: session.chain.final.length > 0 });
+      this.#links.dial({ spares: session.wantsSpares });
     } else {
       clearInterval(this.#timer);
       this.#timer = null;

@@ -5,6 +5,7 @@ import { PhoneError } from "./error.js";
 const ALIVE_MS = 2000;
 const ANSWER_MS = 3000;
 const SLOWEST_UPLOAD_MS_A_BYTE = 4;
+const MOST_DOUBLINGS = 3;
 const FINISHES = [null, "end", "length", "stop"];
 
 export class Session extends EventTarget {
@@ -19,6 +20,9 @@ export class Session extends EventTarget {
   #admitted = null;
   /** When to ask again. It is null once the primary has admitted the session. */
   #askAt = 0;
+  /** How many asks in a row have had no answer. */
+  #repeats = 0;
+  #refused = false;
   #sentAt = 0;
   #progressAt = performance.now();
 
@@ -39,6 +43,11 @@ export class Session extends EventTarget {
     return this.#admitted !== null;
   }
 
+  /** Tokens are coming, or the phone has been told to wait, so a handshake holds up nothing urgent. */
+  get wantsSpares() {
+    return this.chain.final.length > 0 || this.#refused;
+  }
+
   enter(cell, links) {
     this.#cell = cell;
     this.#links = links;
@@ -46,15 +55,18 @@ export class Session extends EventTarget {
   }
 
   /** Sends `Ask` or `Resume`, if there is a primary to hear it. */
-  ask() {
+  ask(repeats = 0) {
     this.chain.unsend();
     const bytes = this.#send({ ticket: this.#ticket, ...(this.#admitted ? this.#resume() : this.#firstAsk()) });
-    this.#askAt = performance.now() + ANSWER_MS + bytes * SLOWEST_UPLOAD_MS_A_BYTE;
+    // Each repeat waits twice as long, since on a thin uplink it only queues behind the one before.
+    const waitMs = (ANSWER_MS + bytes * SLOWEST_UPLOAD_MS_A_BYTE) * 2 ** Math.min(repeats, MOST_DOUBLINGS);
+    this.#askAt = performance.now() + waitMs;
+    this.#repeats = repeats + 1;
   }
 
   tick() {
     const now = performance.now();
-    if (this.#askAt !== null && now >= this.#askAt) this.ask();
+    if (this.#askAt !== null && now >= this.#askAt) this.ask(this.#repeats);
     else if (this.#admitted && now - this.#sentAt >= ALIVE_MS) this.#send({ type: "Alive", ...this.chain.timing });
   }
 
@@ -63,7 +75,7 @@ export class Session extends EventTarget {
     if (message.type === "Ack") this.#takeAck(message, fromPrimary);
     else if (message.type === "Admit") this.#admit(message.session, fromPrimary);
     else if (!fromPrimary) return;
-    else if (message.type === "Refuse") this.#askAt = performance.now() + message.retry_ms;
+    else if (message.type === "Refuse") this.#refuse(message.retry_ms);
     else if (message.type === "Error") this.#end({ error: new PhoneError(message.code, message.message) });
   }
 
@@ -97,6 +109,12 @@ export class Session extends EventTarget {
       waited_ms: Math.round(performance.now() - this.#progressAt),
       from_cell: cell === this.#cell ? null : cell,
     };
+  }
+
+  #refuse(retryMs) {
+    this.#askAt = performance.now() + retryMs;
+    this.#repeats = 0;
+    this.#refused = true;
   }
 
   #admit(session, fromPrimary) {

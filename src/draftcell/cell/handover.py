@@ -21,8 +21,12 @@ UNREACHED = "it hears neither the shaper nor any phone"
 
 
 class Handover:
-    def __init__(self, primary: Primary, sweep: Callable[[float], float]) -> None:
-        """`sweep` starts giving every session a turn, and returns how long that will take."""
+    def __init__(self, primary: Primary, sweep: Callable[[float], float], linking: Callable[[float], bool]) -> None:
+        """`sweep` starts giving every session a turn, and returns how long that will take.
+
+        `linking` says whether some phones could not yet follow a planned move in time.
+        """
+        self._linking = linking
         self._primary = primary
         self._sweep = sweep
         self._swept_at = -inf
@@ -37,14 +41,14 @@ class Handover:
         return now >= self._look_at
 
     def closing(self, now: float) -> bool:
-        """Whether to refuse new sessions, since a successor would have to rebuild a real model's caches for them."""
+        """Whether to refuse new sessions, since they would need caches rebuilt, or links opened, after a move."""
         return self._emptying or now < self._closed_at + CLOSED_S
 
     def consider(self, now: float, home: str, own: Condition, trouble: str, rebuild_s: float) -> None:
         """`trouble` is why this server cannot serve the cell, if it cannot."""
         self._look_at = now + LOOK_EVERY_S
         self._draining_since = (self._draining_since or now) if own.draining else None
-        self._emptying = own.draining and (self._emptying or rebuild_s > 0)
+        self._emptying = own.draining and (self._emptying or rebuild_s > 0 or self._linking(now))
         if rebuild_s:
             # Reading, here or on a successor, makes a batch longer than the controller allows for.
             # So no session may sit out more than one.
@@ -56,7 +60,7 @@ class Handover:
             # Phones that have a spare link to the successor resume in a round trip; the others must dial.
             quiet_s = now - self._linked[follower.name][1]
             linked = condition.phones >= own.phones or quiet_s > (STRAGGLERS_S if condition.phones else FIRST_LINK_S)
-            light = rebuild_s <= LONGEST_REBUILD_S
+            light = rebuild_s <= LONGEST_REBUILD_S and not self._linking(now)
             smooth = not condition.draining and ((linked and light) or out_of_patience)
             settled = now - max(follower.in_step_at, self._crowd[1]) >= SETTLED_S
             homeward = follower.name == home and settled and linked and not condition.draining

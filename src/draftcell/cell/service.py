@@ -77,7 +77,7 @@ class Service:
         self.session_manager: SessionManager = SessionManager(
             self.scheduler, table, resources.verifier, migrations, Contests(links), self._most_seats
         )
-        self.handover = Handover(primary, self._sweep)
+        self.handover = Handover(primary, self._sweep, controller.linking)
         self.borrower = Borrower(context, self.scheduler)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
         resources.loop.schedulers.append(self.scheduler)

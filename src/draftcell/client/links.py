@@ -165,6 +165,7 @@ class Links:
         switch = status.serving and (self.primary is None or status.epoch > self.epoch)
         if switch:
             self._drop_backlog(line)
+            self._drop_handshakes()
             self.primary, self.epoch, self.flowing = line, status.epoch, False
         if self.primary is not None and (switch or opened):
             self._hold_off(SPARE_GAP_S, self._spread_s)
@@ -194,6 +195,12 @@ class Links:
         if self.padding and last is not None and last is not successor and self._lines.get(last.url) is last:
             last.link.close()
             self._forget(last, "it has stopped serving", REDIAL_S)
+
+    def _drop_handshakes(self) -> None:
+        """They would share a thin uplink with the resume, and can be made again once tokens flow."""
+        for line in [line for line in self._lines.values() if line.status is None]:
+            line.link.close()
+            self._forget(line, "another server answered first", 0)
 
     def _newest_epoch(self) -> int:
         return max((line.status.epoch for line in self._lines.values() if line.status), default=0)

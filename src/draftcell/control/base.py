@@ -49,6 +49,9 @@ class Controller(Protocol):
     def most_seats(self) -> int:
         """How many phones the uplink can keep the promises for, given those that are seated."""
 
+    def linking(self, now: float) -> bool:
+        """Whether the uplink is so thin that phones which were lately seated may still lack their spare links."""
+
     def excused_s(self, seat: int) -> float:
         """How much longer than usual the phone may be silent, since its message may still be on the way."""
 

@@ -38,10 +38,11 @@ class Policy(ABC):
         self.least_share = np.full(MAX_SEATS, FLOOR)  # what each phone needs in order to be heard
         self._walked_out_after = np.full(MAX_SEATS, np.nan)  # the turn since which it has done so
         self._shares_changed = False
-        self._equalised_at = -np.inf
+        self._equalised_at = self._seated_at = -np.inf
 
     def seat(self, seat: int, phone: str, now: float) -> None:
         self.seated[seat] = True
+        self._seated_at = now
         self.served_at[seat] = -np.inf
         self.share[seat] = self.least_share[seat] = FLOOR
         self.estimates.reset(seat)
@@ -76,8 +77,11 @@ class Policy(ABC):
     def most_seats(self) -> int:
         return self.reserves.most_seats
 
+    def linking(self, now: float) -> bool:
+        return now < self._seated_at + self.reserves.linking_s
+
     def excused_s(self, seat: int) -> float:
-        return self.uploads.excused_s(seat)
+        return self.uploads.excused_s(seat) if self.active[seat] else self.reserves.reconnecting_s(seat)
 
     @abstractmethod
     def ready(self, now: float) -> int: ...

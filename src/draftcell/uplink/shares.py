@@ -10,7 +10,7 @@ from draftcell.protocol.phone import encode
 from draftcell.protocol.shaper import Shares, applied_decoder
 from draftcell.replication.context import Context
 
-RETURNING_SHARE = WHOLE_UPLINK // 50  # the most that a phone is given to reconnect with
+RETURNING_SHARE = WHOLE_UPLINK // 50  # the largest boost that a phone is given to reconnect with
 HEADROOM_SEATS = 4  # left free after a squeeze, so that the next joins do not change every share
 REDIAL_S = 0.1
 PING_EVERY_S = 0.5
@@ -18,16 +18,21 @@ ANSWER_WITHIN_S = 2.5
 
 
 def allot(wishes: Mapping[str, float], returning: list[str], capacity: int = WHOLE_UPLINK) -> dict[str, int]:
-    """Give every phone the floor. What is left goes first to those that are reconnecting, then as wished."""
+    """Give every phone the floor. What is left goes first to those that are reconnecting, then as wished.
+
+    Those that are reconnecting get their own wishes, which are largest for the weakest, and then an equal boost.
+    """
     spare = max(0, capacity - FLOOR_SHARE * len(wishes))
-    boost = min(RETURNING_SHARE, spare // len(returning)) if returning else 0
-    spare -= boost * len(returning)
     extras = {phone: max(0, int(wish * WHOLE_UPLINK) - FLOOR_SHARE) for phone, wish in wishes.items()}
+    first = _fit({phone: min(extras.pop(phone), RETURNING_SHARE) for phone in returning}, spare)
+    spare -= sum(first.values()) - FLOOR_SHARE * len(first)
+    boost = min(RETURNING_SHARE, spare // len(returning)) if returning else 0
+    return _fit(extras, spare - boost * len(returning)) | {phone: share + boost for phone, share in first.items()}
+
+
+def _fit(extras: dict[str, int], spare: int) -> dict[str, int]:
     wished = max(sum(extras.values()), spare, 1)
-    shares = {phone: FLOOR_SHARE + extra * spare // wished for phone, extra in extras.items()}
-    for phone in returning:
-        shares[phone] += boost
-    return shares
+    return {phone: FLOOR_SHARE + extra * spare // wished for phone, extra in extras.items()}
 
 
 class ShareTable:
@@ -37,6 +42,7 @@ class ShareTable:
         self.shares: dict[str, int] = {}
         self.serial = 0  # of the last message sent
         self.applied = 0
+        self.inherited: dict[str, int] = {}  # the last primary's, which knew each phone's channel
         self.heard_at = context.clock.time()
         self.url = url
         self._context = context
@@ -95,6 +101,7 @@ class ShareTable:
             self.closed(applied.refusal)
         else:
             self.applied, self._trouble = applied.serial, ""
+            self.inherited = applied.before or self.inherited
             self._on_applied()
 
     def closed(self, reason: str) -> None:

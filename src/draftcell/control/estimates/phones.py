@@ -19,6 +19,7 @@ PRIOR_PACE_S = 0.05
 PACE_LIMITS_S = 0.002, 2.0
 STALL_MS = 20
 PRIOR_ROUND_TRIP_S, ROUND_TRIP_SPREAD_S = 0.04, 0.05
+LONG_ROUND_TRIP_S = PRIOR_ROUND_TRIP_S + 4 * ROUND_TRIP_SPREAD_S
 PRIOR_SLOWNESS, SLOWNESS_SPREAD = 1.4, 1.5  # slowness is one over the channel
 JITTER_S, UPLOAD_JITTER = 0.005, 0.1
 LONGEST_TRANSIT_S = STAMP_MS / 1000 - 1  # a longer one is a short one, rounded to below zero
@@ -39,6 +40,7 @@ class Estimates:
         self._matches = np.zeros(MAX_SEATS)
         self._trials = np.zeros(MAX_SEATS)
         self._link = np.zeros((5, MAX_SEATS))  # the normal equations of transit = round trip + upload * slowness
+        self._spread = np.full(MAX_SEATS, SLOWNESS_SPREAD)
         self._heard_at = [0.0] * MAX_SEATS
         self._sample_at = [-np.inf] * MAX_SEATS
         self._messages: list[float] = []
@@ -108,7 +110,9 @@ class Estimates:
         took_s = np.where(alone, transit_s, gap_s)
         share = self._airtime.mean_share(seats, heard_at - took_s.clip(1e-3, LONGEST_TRANSIT_S), heard_at)
         upload_s = self._uplink.airtime_s(size + FRAME_BYTES) / share
-        weight = (transit_s < LONGEST_TRANSIT_S) / (JITTER_S**2 + (UPLOAD_JITTER * upload_s) ** 2)
+        weight = (transit_s < LONGEST_TRANSIT_S) / (JITTER_S**2 + (UPLOAD_JITTER * took_s) ** 2)
+        # No round trip explains a very slow message, so it loosens the prior that the channel is good.
+        self._spread[seats] = SLOWNESS_SPREAD + np.maximum(took_s - LONG_ROUND_TRIP_S, 0) / upload_s
         bound = np.minimum(upload_s / (np.minimum(transit_s, gap_s) + JITTER_S), 1.0)
         self.least_channel[seats] = np.maximum(BOUND_FADE * self.least_channel[seats], bound)
         terms = (alone, alone * upload_s, upload_s**2, alone * took_s, upload_s * took_s)
@@ -117,7 +121,7 @@ class Estimates:
 
         ones, cross, squares, times, products = self._link
         ones, times = ones + ROUND_TRIP_SPREAD_S**-2, times + PRIOR_ROUND_TRIP_S * ROUND_TRIP_SPREAD_S**-2
-        squares, products = squares + SLOWNESS_SPREAD**-2, products + PRIOR_SLOWNESS * SLOWNESS_SPREAD**-2
+        squares, products = squares + self._spread**-2, products + PRIOR_SLOWNESS * self._spread**-2
         # Whatever else held a message up, such as a handshake on another link, the quickest shows what is possible.
         slowest = 1 / np.maximum(BOUND_FADE * self.least_channel, 1e-6)
         slowness = np.clip((ones * products - cross * times) / (ones * squares - cross**2), 1, slowest)

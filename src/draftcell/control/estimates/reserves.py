@@ -8,8 +8,10 @@ from draftcell.protocol.limits import MAX_SEATS
 
 # A WebSocket's opening, a hello and a resume; and the same with a TLS handshake and a signed token.
 PLAIN_RECONNECT, TLS_RECONNECT = (200, 3), (640, 5)  # bytes and packets
-RECONNECT_S = 3.5  # what is left of the promised 5 s, once a server has started
+RECONNECT_S = 3.0  # the rest of the promised 5 s is for a server to start, and for the turn that follows
+LINKING_S = 3 * RECONNECT_S  # for a newcomer on a thin uplink to be timed, and to open two spare links
 LARGEST_SHARE = 0.05
+SLACK = 0.08  # of a thin uplink, kept for phones that turn out weaker than was thought
 CAUTIOUS_CHANNEL = 0.25  # until a phone's first message has been timed
 
 
@@ -28,11 +30,13 @@ class Reserves:
         # A weaker phone could not reconnect in time on the largest share, or open its first link on none.
         self.weakest_channel = self._perfect_share / LARGEST_SHARE
         self._newcomer = float(np.clip(self._perfect_share / CAUTIOUS_CHANNEL, FLOOR, LARGEST_SHARE))
-        self.most_seats = _whole_seats(1 / self._newcomer)
+        self.thin = self._newcomer > FLOOR
+        self.linking_s = LINKING_S if self.thin else 0.0
+        self._seated_share = 1 - SLACK * self.thin
+        self.most_seats = _whole_seats(self._seated_share / self._newcomer)
 
-    def channel(self, seat: int) -> float:
-        estimates = self._estimates
-        return float(estimates.crowd.channel[seat]) if estimates.least_channel[seat] else CAUTIOUS_CHANNEL
+    def reconnecting_s(self, seat: int) -> float:
+        return min(self.reconnect_s / (FLOOR * float(self._estimates.crowd.channel[seat])), RECONNECT_S)
 
     def review(self, seats: Ints) -> Floats:
         """The share to hold for each seat. A phone can feign a weak channel, so what one can claim is bounded."""
@@ -40,7 +44,8 @@ class Reserves:
         needed = np.maximum(self._perfect_share / self._estimates.crowd.channel[seats], FLOOR)
         counted = np.minimum(needed, max(MOST_SHARES * FLOOR, MOST_SHARES * self._perfect_share))
         newcomer = max(self._newcomer, float(counted[known].mean()) if known.any() else 0.0)
-        self.most_seats = _whole_seats(len(seats) + (1 - float(np.where(known, counted, newcomer).sum())) / newcomer)
+        left = self._seated_share - float(np.where(known, counted, newcomer).sum())
+        self.most_seats = _whole_seats(len(seats) + left / newcomer)
         largest = min(MOST_SHARES / max(len(seats), 1), LARGEST_SHARE)
         return np.where(known, needed, self._newcomer).clip(FLOOR, largest)
 

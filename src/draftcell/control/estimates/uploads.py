@@ -6,7 +6,7 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import FLOOR, Flags, Floats, Ints, Uplink
 from draftcell.control.estimates.phones import Estimates
-from draftcell.control.estimates.reserves import LARGEST_SHARE, Reserves
+from draftcell.control.estimates.reserves import CAUTIOUS_CHANNEL, LARGEST_SHARE, Reserves
 from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_SEATS, SEAT_KEPT_S
 
 SILENT_S = ALIVE_EVERY_S + 0.2  # a phone that has not been heard for this long is stuck in an upload, or gone
@@ -112,6 +112,8 @@ class Uploads:
 
     def _needed_s(self, seat: int) -> float:
         """The airtime after which a phone that is still silent must be gone. It may be opening a link as well."""
-        reserves = self._reserves
-        channel = max(float(self._estimates.least_channel[seat]) / MARGIN, reserves.weakest_channel)
-        return self._unheard_s[seat] / channel + MARGIN * reserves.reconnect_s / reserves.channel(seat)
+        reserves, shown = self._reserves, float(self._estimates.least_channel[seat])
+        channel = max(shown / MARGIN, reserves.weakest_channel)
+        # On an ample uplink a phone that has never been heard is likelier to be gone than to be that weak.
+        linking = channel if shown or reserves.thin else CAUTIOUS_CHANNEL / MARGIN
+        return self._unheard_s[seat] / channel + reserves.reconnect_s / linking

@@ -56,6 +56,7 @@ class Seats:
         self._free = list(reversed(range(MAX_SEATS)))
         self._wishes: Mapping[int, float] = {}
         self._returning: list[str] = []
+        self._inherited = table.inherited
 
     def __len__(self) -> int:
         return len(self.by_phone)
@@ -84,17 +85,23 @@ class Seats:
         """Move the spare uplink to the phones that are not back yet. Returns the seats whose time is up."""
         seats = self.by_phone.values()
         returning = [s.phone for s in seats if s.lost_at is not None and now - s.lost_at < RETURN_WITHIN_S]
-        if returning != self._returning:
-            self._returning = returning
+        if returning != self._returning or self._inherited is not self.table.inherited:
+            self._returning, self._inherited = returning, self.table.inherited
             self.share_out()
         due = [seat for seat in seats if seat.until <= self.served_s]
-        return [s for s in due if not s.running or s.until + self._controller.excused_s(s.number) <= self.served_s]
+        return [seat for seat in due if seat.until + self._excused_s(seat) <= self.served_s]
 
     def follow_controller(self, now: float) -> None:
         if (wishes := self._controller.shares(now)) is not None:
             self._wishes = wishes
             self.share_out()
 
+    def _excused_s(self, seat: Seat) -> float:
+        return self._controller.excused_s(seat.number) if seat.running or seat.lost_at is not None else 0.0
+
     def share_out(self, capacity: int = WHOLE_UPLINK) -> None:
         wishes = {phone: self._wishes.get(seat.number, 0.0) for phone, seat in self.by_phone.items()}
-        self.table.replace(allot(wishes, [phone for phone in self._returning if phone in wishes], capacity))
+        returning = [phone for phone in self._returning if phone in wishes]
+        if self.served_s < RETURN_WITHIN_S and self._inherited:
+            wishes |= {phone: self._inherited.get(phone, 0) / WHOLE_UPLINK for phone in returning}
+        self.table.replace(allot(wishes, returning, capacity))

@@ -6,7 +6,7 @@ import msgspec
 
 from draftcell.lab.shaper.uplink import Uplink
 from draftcell.ports import Link
-from draftcell.protocol.limits import WHOLE_UPLINK
+from draftcell.protocol.limits import FLOOR_SHARE, WHOLE_UPLINK
 from draftcell.protocol.shaper import Applied, Shares, shares_decoder
 
 # Called with the epoch, each phone's new share as a fraction of 1, and whether that is a whole table.
@@ -21,7 +21,7 @@ class ShareTable:
         self._cell = cell
         self._uplink = uplink
         self._on_shares = on_shares
-        self._epoch = self._serial = 0
+        self.epoch = self._serial = 0
         self._author: Link | None = None  # only the link that sent this epoch's latest whole table may amend it
 
     def accept(self, link: Link) -> "_Control":
@@ -31,10 +31,10 @@ class ShareTable:
         """Take the change whole, or say why none of it was taken."""
         if message.cell != self._cell:
             return f"this is the shaper of cell {self._cell}"
-        if message.epoch < self._epoch:
-            return f"epoch {self._epoch} has begun"
-        if message.epoch > self._epoch:
-            self._epoch, self._serial, self._author = message.epoch, 0, None
+        if message.epoch < self.epoch:
+            return f"epoch {self.epoch} has begun"
+        if message.epoch > self.epoch:
+            self.epoch, self._serial, self._author = message.epoch, 0, None
         if link is not self._author and message.serial < self._serial:
             return "a later table has come on another link"
         if not message.whole and link is not self._author:
@@ -66,8 +66,12 @@ class _Control:
             message = shares_decoder.decode(data)
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             self._link.close(f"not a share change: {error}")
-        else:
-            self._link.send(msgspec.msgpack.encode(Applied(message.serial, self._table.apply(message, self._link))))
+            return
+        table = self._table
+        replaced = table.shares if message.epoch > table.epoch and message.whole else {}
+        before = {phone: share for phone, share in replaced.items() if share > FLOOR_SHARE}
+        refusal = table.apply(message, self._link)
+        self._link.send(msgspec.msgpack.encode(Applied(message.serial, refusal, {} if refusal else before)))
 
     def closed(self, reason: str) -> None:
         pass
