@@ -11,7 +11,7 @@ from tools import need
 from draftcell.client import Request
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.etcd import LocalEtcd
-from draftcell.settings import ModelSettings
+from draftcell.settings import ModelSettings, RecordSettings
 
 pytestmark = pytest.mark.cluster
 
@@ -99,3 +99,18 @@ def test_etcd_is_replaced_only_by_the_operator(tmp_path):
 
     need("etcd")
     asyncio.run(run())
+
+
+def test_a_copy_of_the_records_is_another_store(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        fleet.kill("c")
+        inside = tmp_path / "c/records.sqlite"
+        fleet.write(replace(fleet.settings, records=RecordSettings(sqlite=str(inside))))
+        assert "must lie outside the data folder" in refusal(fleet, "c")
+
+        (tmp_path / "elsewhere").mkdir()
+        copy = shutil.copy(tmp_path / "records.sqlite", tmp_path / "elsewhere")
+        fleet.write(replace(fleet.settings, records=RecordSettings(sqlite=copy)))
+        fleet.start("c")
+        until(lambda: "refused a: servers of one fleet must share one record store" in fleet.log("c"))
+        assert fleet.cell("a")["standbys"] == ["b"]

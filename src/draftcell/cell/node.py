@@ -82,6 +82,10 @@ class Node:
             elif settings.id in self.copies or self.me.name in fleet.candidates(settings):
                 self._hold(settings)
 
+    def belong_to(self, fleet: str) -> None:
+        """Refuse from now on any server that describes its fleet otherwise."""
+        self._peers.greeting.fleet = fleet
+
     def drain(self) -> None:
         """Move this server's work to the others. `drained` says when that is done."""
         if not self.resources.draining:

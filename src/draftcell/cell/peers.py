@@ -26,7 +26,10 @@ IDLE_S = 30.0
 MOST_UNECHOED = 50_000
 POKE = peer.encode(None)
 SHARED_SETTINGS = ("servers", "cells", "standbys", "lend", "retention_s", "control")  # the rest may be local
+MOST_DISPLACED = 1000
 OTHER_MODEL = "servers of one fleet must run the same model and protocol"
+OTHER_FLEET = "servers of one fleet must share one record store: etcd, or one SQLite file on one machine"
+OTHER_PROCESS = "another process has this name, and answers at its address in the fleet file"
 
 
 class Peers:
@@ -49,6 +52,7 @@ class Peers:
         self.inbound: dict[str, Inbound] = {}
         self.refused: set[Member] = set()
         self.newest: dict[str, tuple[Member, int]] = {}  # the last link that each server was greeted on
+        self.displaced: deque[Member] = deque(maxlen=MOST_DISPLACED)  # by another process of the same name
         self.round_trips = RoundTrips()
         self.failures: dict[str, tuple[float, str]] = {}  # since when each has not answered, and the latest reason
         self.their_settings: dict[str, dict[str, int]] = {}
@@ -60,6 +64,20 @@ class Peers:
     def reload(self, fleet: Fleet) -> None:
         self.fleet = fleet
         self.settings = {key: zlib.crc32(peer.encode(getattr(fleet, key))) for key in SHARED_SETTINGS}
+
+    def objection(self, theirs: peer.Greeting) -> tuple[str, str] | None:
+        """Why a server is refused, and the two sides."""
+        ours, sender = self.greeting, theirs.sender
+        if (theirs.version, theirs.model) != (ours.version, ours.model):
+            return OTHER_MODEL, f"it runs {theirs.model} (protocol {theirs.version}), and this one {ours.model}"
+        if theirs.fleet and ours.fleet != theirs.fleet:
+            return OTHER_FLEET, f"it is of {theirs.fleet}, and this one of {ours.fleet}"
+        if sender in self.displaced and sender != self.newest[sender.name][0]:
+            # Two processes of one name would displace each other for ever, so the one that can be dialled wins.
+            outbound = self.outbound.get(sender.name) or self._dial(sender.name)
+            if outbound is None or outbound.start != sender.start:
+                return OTHER_PROCESS, "stop the one that runs elsewhere"
+        return None
 
     def failed(self, name: str, reason: str) -> None:
         self.failures[name] = self.failures.get(name, (self.clock.time(),))[0], reason
@@ -101,6 +119,7 @@ class Outbound:
     def __init__(self, peers: Peers, name: str, network: Network, url: str) -> None:
         self.quiet_s = 0.0  # since the last echo, or since one became due
         self.expecting = True
+        self.start = 0  # of the process that answers
         self._peers = peers
         self._name = name
         self._sent_at: deque[float] = deque(maxlen=MOST_UNECHOED)  # of the messages that no echo has covered
@@ -131,7 +150,7 @@ class Outbound:
         if echo is None or not 0 < echo.received - self._echoed <= len(self._sent_at):
             return
         covered = [self._sent_at.popleft() for _ in range(echo.received - self._echoed)]
-        self._echoed = echo.received
+        self._echoed, self.start = echo.received, echo.start
         peers.round_trips.add(self._name, peers.clock.time() - covered[-1])
         if echo.settings is not None:
             peers.their_settings[self._name] = echo.settings
@@ -170,7 +189,7 @@ class Inbound:
         if now >= self._echo_at:
             self._echo_at = now + ECHO_EVERY_S
             news, self._told = None if self._told is peers.settings else peers.settings, peers.settings
-            self.link.send(peer.encode(peer.Echo(self._received, news)))
+            self.link.send(peer.encode(peer.Echo(self._received, news, peers.greeting.sender.start)))
         if not isinstance(message, peer.Greeting):
             peers.receive(self._sender, message)
 
@@ -182,18 +201,18 @@ class Inbound:
 
     def _greeted(self, greeting: peer.Greeting) -> None:
         peers, sender = self._peers, greeting.sender
-        ours = peers.greeting
-        if (greeting.version, greeting.model) != (ours.version, ours.model):
-            self.link.close(OTHER_MODEL)
+        if (objection := peers.objection(greeting)) is not None:
+            self.link.close(objection[0])
             if sender not in peers.refused:
                 peers.refused.add(sender)
-                runs = f"it runs {greeting.model} (protocol {greeting.version}), and this one {ours.model}"
-                logger.warning("%s: refused %s: %s; %s", ours.sender.name, sender.name, OTHER_MODEL, runs)
+                logger.warning("%s: refused %s: %s; %s", peers.greeting.sender.name, sender.name, *objection)
             return
         member, link = peers.newest.get(sender.name, (None, 0))
         if member == sender and greeting.link < link:
             self.link.close("a newer link has opened")
             return
+        if member is not None and member != sender:
+            peers.displaced.append(member)
         self._sender, peers.newest[sender.name] = sender, (sender, greeting.link)
         older, peers.inbound[sender.name] = peers.inbound.get(sender.name), self
         if older is not None:

@@ -75,6 +75,7 @@ class Greeting(Struct, array_like=True):
     sender: Member
     model: str
     link: int = 0  # counts the sender's links, so that one that opens late cannot displace a newer one
+    fleet: str = ""  # its id and record store, if the sender knows them
 
 
 class Echo(Struct, array_like=True, gc=False):
@@ -82,6 +83,7 @@ class Echo(Struct, array_like=True, gc=False):
 
     received: int  # messages, so that the sender can time the last of them
     settings: dict[str, int] | None  # checksums of the fleet file's parts, whenever they have changed
+    start: int = 0  # of the process that answers
 
 
 class Message(Struct, array_like=True, tag=True, gc=False):

@@ -63,6 +63,8 @@ async def run_server(launch: Launch) -> None:
     if server is None:
         names = ", ".join(server.name for server in fleet.servers)
         raise UserError(f"{launch.fleet_file}: servers: none is named {launch.name}; the names are {names}")
+    if not fleet.records.etcd and Path(fleet.records.sqlite).resolve().is_relative_to(launch.data.resolve()):
+        raise UserError(f"records.sqlite must lie outside the data folder {launch.data}, or the two are lost together")
     host, credentials, tls = launch.listen or server.host, Credentials(fleet.secret_file), server_context(fleet.tls)
     credentials.check_listening(host)
     asyncio.get_running_loop().set_exception_handler(_crash)
@@ -103,7 +105,9 @@ async def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, st
         number = [server.name for server in fleet.servers].index(launch.name)
         on_batch = partial(_record_batch, History(launch.history), number)
     start = secrets.randbits(48) + 1
-    return Node(launch.name, start, fleet, clock, network, disk, records, verifier, credentials, on_batch)
+    node = Node(launch.name, start, fleet, clock, network, disk, records, verifier, credentials, on_batch)
+    binding.follow(lambda now: node.belong_to(f"fleet {now.fleet}.{now.generation}, with its records {store.site}"))
+    return node
 
 
 def _page_allowed(node: Node, origin: str) -> bool:

@@ -25,6 +25,7 @@ class EtcdStore:
 
     def __init__(self, settings: RecordSettings) -> None:
         self.place = f"the prefix {settings.prefix}"
+        self.site = f"in etcd under {settings.prefix}"
         self._preferred = 0
         self._prefix = settings.prefix
         tls, account = client_context(settings.tls, identify=True), _account(settings)

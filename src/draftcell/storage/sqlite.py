@@ -20,6 +20,7 @@ from draftcell.storage.store import LINEAGE, TRY_FOR_S, Identity, OtherStoreErro
 
 WORKER = Path(__file__).with_name("sqlite_worker.py")
 MOST_LINE_BYTES = 1 << 20
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 CLUSTER = "a SQLite file"
 
 
@@ -29,6 +30,9 @@ class SqliteStore:
         file = Path(path).absolute()
         if file.is_dir() or not file.parent.is_dir():
             raise UserError(f"records.sqlite: {path} must be a file in a folder that exists")
+        # Containers that share the file see it under other paths and host names, but agree on these.
+        boot, folder = BOOT_ID.read_text()[:8] if BOOT_ID.exists() else "", file.resolve().parent.stat()
+        self.site = f"in {file.name} of folder {folder.st_dev}:{folder.st_ino} on machine {boot}"
         self.place = str(file.resolve())
         self._worker = Worker(file)
 
