@@ -93,7 +93,8 @@ class Primary:
         for seat, order in self.control.orders(self.now):
             assert seat in self.remaining
             self.check(order)
-        if shares := self.control.shares(self.now):
+        self.control.plan(self.now)
+        if shares := self.control.shares():
             assert set(shares) == self.seated
             assert min(shares.values()) >= FLOOR - 1e-12
             assert sum(shares.values()) <= 1 + FLOOR * len(SEATS)  # a seat taken since the plan has the floor

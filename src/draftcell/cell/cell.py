@@ -20,6 +20,8 @@ from draftcell.settings import CellSettings
 
 
 class Cell:
+    """Owns this server's replica of one cell, its phones' connections, and the service while it is the primary."""
+
     def __init__(self, settings: CellSettings, context: Context, resources: Resources) -> None:
         self.settings = settings
         self.context = context
@@ -66,7 +68,9 @@ class Cell:
     def condition(self) -> Condition:
         resources, now = self._resources, self.context.clock.time()
         loop = resources.loop
-        healthy = loop.measured and not loop.hung(now) and self.context.copy.stalled_s(now) < STALLED_DISK_S
+        healthy = (
+            loop.runner.measured and not loop.runner.hung(now) and self.context.copy.stalled_s(now) < STALLED_DISK_S
+        )
         return Condition(healthy, resources.draining, resources.seats(), len(self.connections))
 
     def status(self) -> CellStatus:
@@ -119,7 +123,7 @@ class Cell:
 
         def settled(suspects: list[str]) -> None:
             if not suspects:
-                service.scheduler.outbox.afterwards.append(partial(self._answer, sender, fetch, final=True))
+                service.scheduler.outbox.when_saved(partial(self._answer, sender, fetch, final=True))
 
         session = self.context.copy.table.get(fetch.session)
         if session is not None and fetch.position <= len(session.tokens):

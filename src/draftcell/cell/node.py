@@ -7,7 +7,9 @@ from draftcell.cell.peers import Peers
 from draftcell.cell.service import STALLED_DISK_S, Resources
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.lending.lender import Lender
-from draftcell.engine.loop import BatchLoop, OnBatch
+from draftcell.engine.loop import BatchLoop
+from draftcell.engine.planner import BatchPlanner
+from draftcell.engine.runner import BatchRunner, OnBatch
 from draftcell.engine.seating.connections import PhoneListener
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
@@ -28,6 +30,8 @@ FIXED_AT_START = ("model", "tls", "secret_file", "records")
 
 
 class Node:
+    """Owns one server's cells, batch loop and peer links, and routes messages and ticks to them."""
+
     def __init__(
         self,
         name: str,
@@ -52,9 +56,9 @@ class Node:
         self._listener = PhoneListener(clock, tokens, verifier.tokenizer, self.cells.get)
         cost = VerifierCost(verifier.max_batch)
         self.lender = Lender(cost, clock, self._send)
-        self.resources = Resources(
-            fleet, network, verifier, cost, BatchLoop(verifier, cost, clock, self.lender, on_batch)
-        )
+        runner = BatchRunner(verifier, cost, clock, on_batch)
+        loop = BatchLoop(BatchPlanner(verifier.max_batch, self.lender), runner, self.lender, clock)
+        self.resources = Resources(fleet, network, verifier, cost, loop)
         self.accept_phone = self._listener.accept
         self.accept_peer = self._peers.accept
         self.reload(fleet)
@@ -123,7 +127,7 @@ class Node:
     def problem(self) -> str:
         """Why work is waiting here while nothing advances."""
         now = self._clock.time()
-        if self.resources.loop.hung(now):
+        if self.resources.loop.runner.hung(now):
             return "the verifier has hung"
         if any(cell.context.copy.stalled_s(now) > STALLED_DISK_S for cell in self.cells.values()):
             return "the disk has stalled"

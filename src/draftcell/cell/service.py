@@ -8,9 +8,10 @@ from draftcell.cell.handover import UNREACHED, Handover
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.engine.lending.borrower import Borrower
-from draftcell.engine.loop import LEAVING_WEIGHT, BatchLoop
+from draftcell.engine.loop import BatchLoop
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
+from draftcell.engine.planner import LEAVING_WEIGHT
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import Contests
@@ -52,6 +53,8 @@ class Resources:
 
 
 class Service:
+    """Owns one epoch's scheduler, session manager, borrower and handover, and ticks them."""
+
     def __init__(
         self,
         context: Context,
@@ -78,7 +81,7 @@ class Service:
             self.scheduler, table, resources.verifier, migrations, Contests(links), self._most_seats
         )
         self.handover = Handover(primary, self._sweep, controller.linking)
-        self.borrower = Borrower(context, self.scheduler)
+        self.borrower = Borrower(context, self.scheduler, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
         resources.loop.schedulers.append(self.scheduler)
 
@@ -93,7 +96,9 @@ class Service:
         self.session_manager.closing = self.handover.closing(now)
         if not self.session_manager.open:
             self.heard_at = now  # phones and the shaper have no reason to speak yet
-        self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.measured)
+        self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.runner.measured)
+        if self.session_manager.open:
+            self.scheduler.replan(now)
         sessions = resources.loop.running()
         packed = (
             resources.fleet.lend and self.scheduler.running and sessions > PACKED_BATCHES * resources.verifier.max_batch
@@ -113,7 +118,7 @@ class Service:
 
     def trouble(self, now: float) -> str:
         """Why another server might serve this cell where this one cannot."""
-        if self._resources.loop.hung(now):
+        if self._resources.loop.runner.hung(now):
             return "its verifier has hung"
         if self._context.copy.stalled_s(now) > STALLED_DISK_S:
             return "its disk has stalled"

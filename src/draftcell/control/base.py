@@ -70,8 +70,11 @@ class Controller(Protocol):
     def orders(self, now: float) -> list[tuple[int, Order]]:
         """Orders that should not wait for an ack, as when a round begins. Asked after every batch and tick."""
 
-    def shares(self, now: float) -> Mapping[int, float] | None:
-        """Each seat's fraction of the uplink, or None for no change. Asked every tick.
+    def plan(self, now: float) -> None:
+        """Revise lengths and shares, if it is time to. Called at every tick."""
+
+    def shares(self) -> Mapping[int, float] | None:
+        """Each seat's fraction of the uplink, or None if the last `plan` changed nothing.
 
         The primary raises any seat that is missing or below the floor, and scales the rest to fit.
         """

@@ -38,6 +38,7 @@ class Policy(ABC):
         self.least_share = np.full(MAX_SEATS, FLOOR)  # what each phone needs in order to be heard
         self._walked_out_after = np.full(MAX_SEATS, np.nan)  # the turn since which it has done so
         self._shares_changed = False
+        self._new_shares: Mapping[int, float] | None = None
         self._equalised_at = self._seated_at = -np.inf
 
     def seat(self, seat: int, phone: str, now: float) -> None:
@@ -109,13 +110,16 @@ class Policy(ABC):
     def orders(self, now: float) -> list[tuple[int, Order]]:
         return []
 
-    def shares(self, now: float) -> Mapping[int, float] | None:
+    def plan(self, now: float) -> None:
         self._tick(now)
-        if not self._shares_changed:
-            return None
-        self._shares_changed = False
-        seats = np.flatnonzero(self.seated)
-        return dict(zip(seats.tolist(), self.share[seats].tolist(), strict=True))
+        self._new_shares = None
+        if self._shares_changed:
+            self._shares_changed = False
+            seats = np.flatnonzero(self.seated)
+            self._new_shares = dict(zip(seats.tolist(), self.share[seats].tolist(), strict=True))
+
+    def shares(self) -> Mapping[int, float] | None:
+        return self._new_shares
 
     @abstractmethod
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:

@@ -1,13 +1,15 @@
 """Writing acks. A phone that is not drafting does not need each token at once, so its acks are gathered."""
 
 from draftcell.engine.outbox import Outbox
-from draftcell.engine.seating.seats import Seat
+from draftcell.engine.seating.seat import Seat
 from draftcell.protocol.phone import NO_DRAFT, Ack, Order, stamp
 
 GATHER_S = 0.05  # shorter than anyone can see, and ten batches of a fast verifier
 
 
 class Acks:
+    """Owns the acks that are being gathered, and how far each seat has been sent."""
+
     def __init__(self, outbox: Outbox) -> None:
         self._outbox = outbox
         self._owed: dict[Seat, None] = {}
@@ -27,9 +29,7 @@ class Acks:
         session, position = seat.session, seat.sent
         if session is not None and seat.connection is not None:
             tokens = session.tokens[position:].tolist()
-            self._outbox.messages.append(
-                (seat.connection, Ack(seat.ticket, position, tokens, session.finish, at, order))
-            )
+            self._outbox.add_message(seat.connection, Ack(seat.ticket, position, tokens, session.finish, at, order))
             seat.sent = position + len(tokens)
             seat.gather_until = now + GATHER_S if tokens and not order.draft_max else 0.0
 

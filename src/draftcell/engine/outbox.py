@@ -13,10 +13,12 @@ GATHER_S = 0.004  # what happens between batches shares a write
 
 
 class Outbox:
+    """Owns the pieces for the next write, and the messages and callbacks that are held until it is saved."""
+
     def __init__(self, primary: Primary, clock: Clock) -> None:
-        self.pieces: list[Piece] = []
-        self.messages: list[tuple[PhoneConnection, ToPhone]] = []
-        self.afterwards: list[Callable[[], object]] = []
+        self._pieces: list[Piece] = []
+        self._messages: list[tuple[PhoneConnection, ToPhone]] = []
+        self._afterwards: list[Callable[[], object]] = []
         self._primary = primary
         self._clock = clock
         self._timer: Timer | None = None
@@ -26,16 +28,26 @@ class Outbox:
             self._timer.cancel()
             self._timer = None
 
+    def add_piece(self, piece: Piece) -> None:
+        self._pieces.append(piece)
+
+    def add_message(self, connection: PhoneConnection, message: ToPhone) -> None:
+        self._messages.append((connection, message))
+
+    def when_saved(self, callback: Callable[[], object]) -> None:
+        self._afterwards.append(callback)
+
     def post(self, connection: PhoneConnection, message: ToPhone) -> None:
-        self.messages.append((connection, message))
+        """Add a message that no batch is about to flush."""
+        self.add_message(connection, message)
         if self._timer is None:
             self._timer = self._clock.call_at(self._clock.time() + GATHER_S, self.flush)
 
     def flush(self) -> None:
         self.close()
-        if self.pieces or self.messages or self.afterwards:
-            pieces, release = self.pieces, partial(_release, self.messages, self.afterwards)
-            self.pieces, self.messages, self.afterwards = [], [], []
+        if self._pieces or self._messages or self._afterwards:
+            pieces, release = self._pieces, partial(_release, self._messages, self._afterwards)
+            self._pieces, self._messages, self._afterwards = [], [], []
             self._primary.write(pieces, release)
 
 

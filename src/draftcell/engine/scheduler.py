@@ -6,12 +6,12 @@ from draftcell.control.base import Controller, Outcome, Room
 from draftcell.engine.acks import Acks
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
-from draftcell.engine.seating.seats import Seat, Seats
+from draftcell.engine.seating.seat import READY, Seat
+from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job, Verdict, Verifier
 from draftcell.protocol.phone import NO_DRAFT, Admit, Draft, stamp
 from draftcell.replication.primary import Primary
-from draftcell.sessions.drafts import Chain
 from draftcell.sessions.table import Session, Table
 
 UNSAVED_S = 1.0  # with a write held this long, more batches would only pile up
@@ -20,6 +20,8 @@ Turn = tuple[Seat, Job]
 
 
 class CellScheduler:
+    """Owns one cell's turns: it asks the controller whom to check, and is the only place where tokens are committed."""
+
     def __init__(
         self,
         primary: Primary,
@@ -42,17 +44,16 @@ class CellScheduler:
         self._table = table
         self._verifier = verifier
 
-    def start(self, seat: Seat, session: Session, now: float, waited_s: float) -> None:
-        """Admit the session, show the phone all that it lacks, and give it turns."""
-        connection = seat.connection
-        if connection is None:
+    def start(self, seat: Seat, now: float, waited_s: float) -> None:
+        """Admit the seat's session, show the phone all that it lacks, and give it turns."""
+        connection, session = seat.connection, seat.session
+        if connection is None or session is None:
             return
-        self.stop(seat, now)
-        seat.session, seat.chain = session, Chain()
+        self._end_turns(seat, now)
+        seat.start(bool(session.finish))
         self.touch(session)
         order = NO_DRAFT
         if not session.finish:
-            seat.running = True
             self.running += 1
             self.meter.started(seat.number, now, len(session.tokens))
             remaining = session.head.request.max_tokens - len(session.tokens)
@@ -61,16 +62,17 @@ class CellScheduler:
         self._acks.write(seat, order, now, stamp(now))
 
     def stop(self, seat: Seat, now: float) -> None:
-        seat.job = None
-        self._acks.forget(seat)
-        if seat.running:
-            seat.running = False
-            self.running -= 1
-            self.controller.stop(seat.number, now)
+        self._end_turns(seat, now)
+        seat.detach()
+
+    def replan(self, now: float) -> None:
+        """Let the controller revise its lengths and shares, and put the shares in force."""
+        self.controller.plan(now)
+        self.seats.follow_controller()
 
     def touch(self, session: Session) -> None:
         session.touched = self._table.clock
-        self.outbox.pieces.append(session.piece(len(session.tokens)))
+        self.outbox.add_piece(session.piece(len(session.tokens)))
 
     def drafted(self, seat: Seat, draft: Draft, size: int, now: float) -> None:
         if seat.running and seat.session is not None:
@@ -89,23 +91,24 @@ class CellScheduler:
         for number, length in self.controller.pick(now, room):
             seat = by_number[number]
             session = seat.session
-            if session is None or not seat.running or seat.job is not None:
+            if session is None:
                 raise BrokenPromiseError("the controller picked a seat that cannot have a turn")
             request, position = session.head.request, len(session.tokens)
             draft = seat.chain.held[: min(length, request.max_tokens - position - 1)]
-            job = seat.job = Job(session.id, request, session.tokens, position, draft)
+            job = Job(session.id, request, session.tokens, position, draft)
+            seat.verify(job)
             turns.append((seat, job))
         return turns
 
     def hurry(self, now: float) -> None:
         """Give every session a turn soon, the longest wait first."""
         seats = self.seats.by_number.values()
-        self.controller.returned([seat.number for seat in seats if seat.running and seat.job is None], now)
+        self.controller.returned([seat.number for seat in seats if seat.state is READY], now)
 
     def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict]) -> None:
         """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""
         outcomes, gained, finished, empty = [], [], [], turns[len(verdicts) :]
-        clock, pieces = self._table.clock, self.outbox.pieces
+        clock, add_piece = self._table.clock, self.outbox.add_piece
         for (seat, job), verdict in zip(turns, verdicts, strict=False):
             session, tokens = seat.session, verdict.tokens
             if seat.job is not job or session is None:
@@ -115,18 +118,19 @@ class CellScheduler:
                 continue
             if job.position != len(session.tokens) or session.finish:
                 raise BrokenPromiseError(f"position {job.position} of session {session.id.hex()} is already committed")
-            seat.job = None
             session.tokens.extend(tokens)
             session.finish, session.touched = verdict.finish, clock
-            pieces.append(session.piece(job.position))
+            add_piece(session.piece(job.position))
             seat.chain.committed(tokens)
             remaining = 0 if verdict.finish else job.request.max_tokens - len(session.tokens)
             outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), len(seat.chain.held), remaining))
             gained.append(seat)
             if verdict.finish:
                 finished.append((seat, session))
+            else:
+                seat.settle()
         if outcomes:
-            self.outbox.afterwards.append(partial(self.meter.acknowledged, now, outcomes))
+            self.outbox.when_saved(partial(self.meter.acknowledged, now, outcomes))
             self._acks.gained(gained, self.controller.verified(now, outcomes), now)
         for seat, session in finished:
             self._finish(seat, session, now)
@@ -145,12 +149,19 @@ class CellScheduler:
     def _finish(self, seat: Seat, session: Session, now: float) -> None:
         """The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long."""
         self.meter.finished(seat.number, now, session.finish, len(session.tokens))
-        self.stop(seat, now)
+        self._end_turns(seat, now)
+        seat.settle(finished=True)
         self._verifier.forget(session.id)
+
+    def _end_turns(self, seat: Seat, now: float) -> None:
+        self._acks.forget(seat)
+        if seat.running:
+            self.running -= 1
+            self.controller.stop(seat.number, now)
 
     def _give_back(self, now: float, turns: list[Turn]) -> None:
         seats = [seat for seat, job in turns if seat.job is job]
         for seat in seats:
-            seat.job = None
+            seat.settle()
         if seats:
             self.controller.returned([seat.number for seat in seats], now)

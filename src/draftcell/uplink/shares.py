@@ -36,6 +36,8 @@ def _fit(extras: dict[str, int], spare: int) -> dict[str, int]:
 
 
 class ShareTable:
+    """Owns the shares in force, and the link to the shaper."""
+
     def __init__(
         self, context: Context, epoch: int, network: Network, url: str | None, on_applied: Callable[[], object]
     ) -> None:

@@ -5,7 +5,7 @@ profit: the tokens a second that it earns above those prices. A phone's bid for 
 for a turn now, and be no worse off than with its best later turn. The lowest bid that wins moves the price.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -83,14 +83,13 @@ class Flow(Policy):
             self.market.turned(now - picked_at)
         return super().verified(now, outcomes)
 
-    def shares(self, now: float) -> Mapping[int, float] | None:
-        planned = super().shares(now)
-        if not self._idle_shares.on:
-            return planned
-        seats = np.flatnonzero(self.seated)
-        channel, least = self.estimates.crowd.channel[seats], self.least_share[seats]
-        shares = self._idle_shares.shares(now, seats, self.share[seats], channel, least)
-        return dict(zip(seats.tolist(), shares.tolist(), strict=True))
+    def plan(self, now: float) -> None:
+        super().plan(now)
+        if self._idle_shares.on:
+            seats = np.flatnonzero(self.seated)
+            channel, least = self.estimates.crowd.channel[seats], self.least_share[seats]
+            shares = self._idle_shares.shares(now, seats, self.share[seats], channel, least)
+            self._new_shares = dict(zip(seats.tolist(), shares.tolist(), strict=True))
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         market, auction, home = self.market, self._auction, room.verifier == OWN_VERIFIER
@@ -146,9 +145,9 @@ class Flow(Policy):
         every_s = HURRIED_PLAN_EVERY_S if self.market.hurried else PLAN_EVERY_S
         if next(self._planning, True) and now >= self._planned_at + every_s:
             self._planned_at = now
-            self._planning = self._plan(now)
+            self._planning = self._plan_steps(now)
 
-    def _plan(self, now: float) -> Iterator[None]:
+    def _plan_steps(self, now: float) -> Iterator[None]:
         """One step at each tick, since a fast verifier would run dry during all of them together."""
         market = self.market
         market.settle()

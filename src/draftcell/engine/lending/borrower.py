@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import cast
 
 from draftcell.control.base import Room
+from draftcell.engine.loop import BatchLoop
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import Verdict
 from draftcell.protocol.peer import Borrow, Lent, Loan, Need, Offer
@@ -24,7 +25,10 @@ class Out:
 
 
 class Borrower:
-    def __init__(self, context: Context, scheduler: CellScheduler) -> None:
+    """Owns one cell's turns that are out on loan."""
+
+    def __init__(self, context: Context, scheduler: CellScheduler, loop: BatchLoop) -> None:
+        self._loop = loop
         self._context = context
         self._scheduler = scheduler
         self._numbers: dict[str, int] = {}
@@ -40,7 +44,7 @@ class Borrower:
         for serial, out in list(self._out.items()):
             if now > out.until:
                 self._shunned_until[out.lender] = now + SHUN_S
-                self._settle(serial, [], now)
+                self._settle(serial, [])
         if now >= self._ask_at:
             self._ask_at = now + ASK_EVERY_S
             for name in neighbours:
@@ -60,8 +64,7 @@ class Borrower:
 
     def lent(self, lent: Lent, now: float) -> None:
         if lent.serial in self._out:
-            self._settle(lent.serial, [Verdict(tokens, finish) for tokens, finish in lent.verdicts], now)
+            self._settle(lent.serial, [Verdict(tokens, finish) for tokens, finish in lent.verdicts])
 
-    def _settle(self, serial: int, verdicts: list[Verdict], now: float) -> None:
-        self._scheduler.commit(now, self._out.pop(serial).turns, verdicts)
-        self._scheduler.save(now)
+    def _settle(self, serial: int, verdicts: list[Verdict]) -> None:
+        self._loop.lent(self._scheduler, self._out.pop(serial).turns, verdicts)

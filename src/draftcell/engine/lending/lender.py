@@ -39,6 +39,8 @@ class Guests:
 
 
 class Lender:
+    """Owns the neighbours' sequences that wait for this server's verifier."""
+
     def __init__(self, cost: VerifierCost, clock: Clock, send: Callable[[str, PeerMessage], object]) -> None:
         self.sequences = 0  # verified for others
         self._cost = cost

@@ -76,6 +76,8 @@ class PhoneListener:
 
 
 class PhoneConnection:
+    """Owns one link from a phone, and its allowance of messages."""
+
     __slots__ = ("_allowance", "_counted_at", "_link", "_listener", "grant", "host", "phone", "quiet")
 
     def __init__(self, listener: PhoneListener, link: Link) -> None:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.engine.seating.seats import Seat
+from draftcell.engine.seating.seat import Seat
 
 ASK_AGAIN_S = 0.3
 EARLIEST_S = 0.8 * ASK_AGAIN_S  # the phone's clock may run fast

@@ -3,50 +3,16 @@
 from collections.abc import Mapping
 
 from draftcell.control.base import Controller
-from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.models.base import Job
+from draftcell.engine.seating.seat import Seat
 from draftcell.protocol.limits import FLOOR_SHARE, MAX_SEATS, SEAT_KEPT_S, WHOLE_UPLINK
-from draftcell.sessions.drafts import Chain
-from draftcell.sessions.table import Session
 from draftcell.uplink.shares import HEADROOM_SEATS, ShareTable, allot
 
 RETURN_WITHIN_S = 5.0  # a phone that has lost its link gets the spare uplink for this long
 
 
-class Seat:
-    __slots__ = (
-        "chain",
-        "connection",
-        "gather_until",
-        "job",
-        "lost_at",
-        "number",
-        "phone",
-        "running",
-        "sent",
-        "session",
-        "share_serial",
-        "ticket",
-        "until",
-    )
-
-    def __init__(self, number: int, phone: str, until: float) -> None:
-        self.number = number
-        self.phone = phone
-        self.until = until  # by the serving clock
-        self.share_serial = 0  # the message to the shaper that gave it a share
-        self.session: Session | None = None
-        self.connection: PhoneConnection | None = None
-        self.lost_at: float | None = None  # since when its phone is expected back
-        self.ticket = 0
-        self.sent = 0  # the position up to which acks have been written for this ticket
-        self.gather_until = 0.0  # before this, an ack with no order waits for more tokens
-        self.running = False  # the controller is giving it turns
-        self.chain = Chain()
-        self.job: Job | None = None  # its sequence in a batch
-
-
 class Seats:
+    """Owns the cell's seats, and gives each its share of the uplink."""
+
     def __init__(self, controller: Controller, table: ShareTable) -> None:
         self.by_phone: dict[str, Seat] = {}
         self.by_number: dict[int, Seat] = {}
@@ -91,8 +57,8 @@ class Seats:
         due = [seat for seat in seats if seat.until <= self.served_s]
         return [seat for seat in due if seat.until + self._excused_s(seat) <= self.served_s]
 
-    def follow_controller(self, now: float) -> None:
-        if (wishes := self._controller.shares(now)) is not None:
+    def follow_controller(self) -> None:
+        if (wishes := self._controller.shares()) is not None:
             self._wishes = wishes
             self.share_out()
 

@@ -9,7 +9,7 @@ from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusa
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import ASK_AGAIN_S, Contests
 from draftcell.engine.seating.migration import Migration, Migrations
-from draftcell.engine.seating.seats import Seat
+from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.models.base import Verifier
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
@@ -26,6 +26,8 @@ OTHER_LINK = "another link holds this phone's seat; ask again to take it"
 
 
 class SessionManager:
+    """Owns the requests that are waiting for an answer, and decides which session each seat holds."""
+
     def __init__(
         self,
         scheduler: CellScheduler,
@@ -45,7 +47,7 @@ class SessionManager:
         self._contests = contests
         self._admission = Admission(most_seats)
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
-        self._unshared: dict[Seat, tuple[Session, float, float]] = {}  # waiting for the shaper: since, and until
+        self._starting: dict[Seat, tuple[float, float]] = {}  # waiting for the shaper: since, and until
         self._inherited = False
         self._review_at = 0.0
 
@@ -101,20 +103,19 @@ class SessionManager:
                 if seat.running and seat.connection is not None:
                     self._refuse(seat.connection, seat.ticket, (0, "the phone was silent, and its seat was freed"), now)
                 self._free(seat, now)
-        seats.follow_controller(now)
 
     def start_shared(self, now: float) -> None:
         """Start the sessions whose shares are in force, so that no admitted phone is without one."""
-        for seat, (session, since, until) in list(self._unshared.items()):
+        for seat, (since, until) in list(self._starting.items()):
             if seat.share_serial <= self._seats.table.applied or now > until:
-                del self._unshared[seat]
-                self._scheduler.start(seat, session, now, now - since)
+                del self._starting[seat]
+                self._scheduler.start(seat, now, now - since)
 
     def adopted(self, pieces: list[Piece], now: float) -> None:
         for session in filter(None, (self._table.get(piece.session) for piece in pieces)):
             seat = self._seats.by_phone.get(session.head.phone)
             if seat is not None and seat.running and seat.session is session and seat.sent < len(session.tokens):
-                self._scheduler.start(seat, session, now, 0.0)
+                self._scheduler.start(seat, now, 0.0)
 
     def close(self) -> None:
         for seat in self._seats.by_phone.values():
@@ -136,7 +137,7 @@ class SessionManager:
         if piece is not None:
             piece.touched = self._table.clock
             self._table.merge(piece)
-            self._scheduler.outbox.pieces.append(piece)
+            self._scheduler.outbox.add_piece(piece)
             self.adopted([piece], now)
         session = self._table.get(resume.session)
         if migration.final or (session is not None and resume.position <= len(session.tokens)):
@@ -228,7 +229,7 @@ class SessionManager:
 
     def _holder(self, seat: Seat, connection: PhoneConnection) -> PhoneConnection | None:
         """Another link of the same phone, whose unfinished session has the seat."""
-        busy = seat.running or seat in self._unshared
+        busy = seat.running or seat.state is STARTING
         return seat.connection if busy and seat.connection is not connection else None
 
     def _contested(self, connection: PhoneConnection, ticket: int, now: float) -> bool:
@@ -256,13 +257,12 @@ class SessionManager:
             self._forget(seat)
         within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
         self._admission.seated(connection.phone, session, now)
-        seat.connection, seat.session, seat.lost_at = connection, session, None
-        seat.ticket, seat.sent, seat.until = resume.ticket, resume.position, seats.served_s + SEAT_KEPT_S
+        seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
         if seat.share_serial <= seats.table.applied:
-            self._scheduler.start(seat, session, now, waited_s)
+            self._scheduler.start(seat, now, waited_s)
         else:
             self._scheduler.touch(session)
-            self._unshared[seat] = (session, now - waited_s, now + within_s)
+            self._starting[seat] = (now - waited_s, now + within_s)
 
     def _refuse(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> None:
         self._admission.refused(connection.phone, refusal[0], now)
@@ -275,8 +275,7 @@ class SessionManager:
 
     def _vacate(self, seat: Seat, now: float) -> None:
         self._scheduler.stop(seat, now)
-        self._unshared.pop(seat, None)
-        seat.connection = None
+        self._starting.pop(seat, None)
 
     def _free(self, seat: Seat, now: float) -> None:
         self._vacate(seat, now)

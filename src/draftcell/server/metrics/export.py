@@ -82,10 +82,10 @@ class Exporter(Collector):
         yield "healthy", {}, not node.problem()
         yield "draining", {}, resources.draining
         yield "batch_slots", {}, resources.verifier.max_batch
-        yield "batch_sequences_total", {}, resources.loop.meter.sequences
+        yield "batch_sequences_total", {}, resources.loop.runner.meter.sequences
         yield "lent_sequences_total", {}, node.lender.sequences
-        yield "batch_seconds", {}, resources.loop.meter.seconds
-        yield "iteration_tokens", {}, resources.loop.meter.tokens
+        yield "batch_seconds", {}, resources.loop.runner.meter.seconds
+        yield "iteration_tokens", {}, resources.loop.runner.meter.tokens
         for cell in node.cells.values():
             labels = {"cell": str(cell.settings.id)}
             yield from _standing(cell, labels)

@@ -129,7 +129,7 @@ class Live(logging.Handler):
         return view
 
     def _count(self, cell: Cell) -> Totals:
-        meter, batches = cell.meter, self._node.resources.loop.meter
+        meter, batches = cell.meter, self._node.resources.loop.runner.meter
         ours = meter.tokens, meter.drafted, meter.accepted, meter.saves.count, meter.saves.sum
         return Totals(self._time(), *ours, batches.seconds.count, batches.sequences)
 
