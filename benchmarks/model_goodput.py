@@ -25,11 +25,10 @@ from msgspec.structs import replace
 from draftcell.client import Client, ClientError, Request
 from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
 from draftcell.lab.cluster.processes import Children, Ports
-from draftcell.lab.phones.rider import cell_urls
 from draftcell.lab.scenario.spec import fleet_for, load_scenario
 from draftcell.models.load import load_drafter, load_model, load_text
 from draftcell.models.text import ChatMessage
-from draftcell.settings import ControlSettings, ModelSettings, PolicyName, save_fleet
+from draftcell.settings import ControlSettings, ModelSettings, PolicyName, cell_urls, save_fleet
 
 TARGET, DRAFTER = "HuggingFaceTB/SmolLM2-360M-Instruct", "HuggingFaceTB/SmolLM2-135M-Instruct"
 QUESTIONS = Path(__file__).with_name("questions.txt").read_text().splitlines()[:12]

@@ -149,6 +149,12 @@ class Fleet(Table, frozen=True, kw_only=True):
         return [other for other in nearest if other != name]
 
 
+def cell_urls(fleet: Fleet, cell: int) -> list[str]:
+    """Where a phone looks for a cell, its home first."""
+    names = [name for settings in fleet.cells if settings.id == cell for name in fleet.candidates(settings)]
+    return [fleet.phone_url(server) for name in names if (server := fleet.server(name))]
+
+
 def load_fleet(path: Path) -> Fleet:
     """Read a fleet file. The paths in it count from its folder, and come back absolute."""
     fleet = read_toml(path, Fleet)

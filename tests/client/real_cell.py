@@ -5,12 +5,11 @@ from msgspec.structs import replace
 from draftcell.client import Client, load_text, phone_tls
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.fleet import cluster_for
-from draftcell.lab.phones.rider import cell_urls
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
-from draftcell.settings import ControlSettings
+from draftcell.settings import ControlSettings, cell_urls
 
 SCENARIO = load_scenario("quiet")
 

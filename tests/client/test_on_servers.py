@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from draftcell.client import Request
 from draftcell.lab.check.target import target_reply
-from draftcell.lab.phones.rider import cell_urls
 from draftcell.models.standin.words import FIRST_HALVES, Words
+from draftcell.settings import cell_urls
 
 pytestmark = pytest.mark.cluster
 CELLS = (0, 2, 4)

@@ -12,9 +12,9 @@ from client.stub_cell import in_loop
 from draftcell.client import Client, DeniedError, Request, phone_tls
 from draftcell.lab.cluster.fleet import FLEET_FILE
 from draftcell.lab.cluster.processes import running
-from draftcell.lab.phones.rider import cell_urls
 from draftcell.net.admin_client import AdminClient
 from draftcell.net.credentials import Credentials
+from draftcell.settings import cell_urls
 
 pytestmark = pytest.mark.cluster
 PROMPT = "user: Next train?\nassistant:"

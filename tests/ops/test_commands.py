@@ -7,7 +7,7 @@ from importlib.metadata import version
 
 import pytest
 
-from draftcell.cli.main import COMMANDS
+from draftcell.cli.commands import COMMANDS
 from draftcell.net.credentials import Credentials
 
 FLEET = 'servers = [{name = "a"}, {name = "b", host = "localhost"}]\ncells = []\n'

@@ -66,7 +66,7 @@ def test_a_second_study_makes_only_the_missing_runs_and_gives_the_same_report(tm
     assert (tmp_path / "report.html").read_bytes() == first
 
 
-def test_bad_input_gets_one_line(tmp_path, monkeypatch):
+def test_bad_input_gets_one_line(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(UserError, match="flor: a question must be one of lengths, "):
         command.study("flor", out=tmp_path)
@@ -74,7 +74,4 @@ def test_bad_input_gets_one_line(tmp_path, monkeypatch):
         command.study(jobs=0, out=tmp_path)
     with pytest.raises(UserError, match="Not a directory"):
         command.study(out=tmp_path / "file")
-    monkeypatch.setattr(command, "find_spec", lambda name: None)
-    with pytest.raises(UserError, match=r"pip install 'draftcell\[study\]'"):
-        command.study(out=tmp_path)
     assert [path.name for path in tmp_path.iterdir()] == ["file"]

@@ -12,12 +12,12 @@ from cyclopts import Parameter, validators
 from rich.console import Console
 
 from draftcell.cli.connection import Connection, Phones
+from draftcell.cli.main import INTERRUPTED
 from draftcell.cli.screen import ReplyScreen, printable
 from draftcell.client import Client, ClientError, Finish, Request, RequestError
 from draftcell.models.text import ChatMessage, ReplyText, Text
-from draftcell.protocol.limits import MAX_REPLY_TOKENS
+from draftcell.protocol.limits import MAX_REPLY_TOKENS, MAX_TEMPERATURE
 
-INTERRUPTED = 130
 HINT_AFTER_S = 2.0
 
 
@@ -28,7 +28,7 @@ def chat(
     connection: Connection | None = None,
     system: str | None = None,
     max_tokens: Annotated[int, Parameter(validator=validators.Number(gte=1, lte=MAX_REPLY_TOKENS))] = 256,
-    temperature: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=10))] = 0.0,
+    temperature: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=MAX_TEMPERATURE))] = 0.0,
     seed: Annotated[int | None, Parameter(validator=validators.Number(gte=0, lt=2**64))] = None,
 ) -> None:
     """Ask questions and watch the replies stream, with drafted text dim until it is final.

@@ -15,13 +15,12 @@ from draftcell.client import Client, load_drafter, load_text, phone_tls
 from draftcell.client.phone import check_station
 from draftcell.errors import UserError
 from draftcell.gateway.stations import Stations
-from draftcell.lab.phones.rider import cell_urls
 from draftcell.models.base import Drafter
 from draftcell.models.load import STAND_IN
 from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
-from draftcell.settings import ModelSettings, load_fleet
+from draftcell.settings import ModelSettings, cell_urls, load_fleet
 
 LOCAL_SERVERS = ["ws://127.0.0.1:7400", "ws://127.0.0.1:7403", "ws://127.0.0.1:7406"]
 STAND_IN_TOKENS_S = 60.0

@@ -1,76 +1,29 @@
-"""The `draftcell` command. Each subcommand is imported only when it runs, so a server restarts quickly."""
+"""The `draftcell` command's entry point. It imports little, so that Ctrl-C is handled from the first moment."""
 
+import os
+import signal
 import sys
-from importlib.metadata import version
-from pathlib import Path
 
-from cyclopts import App, CycloptsError, Group, config
-
-from draftcell.errors import UserError
-from draftcell.tomlfile import read_toml
-
-COMMANDS = {
-    "Try it": {
-        "demo": "Run a cell for half a minute, kill its primary, and check the promises.",
-        "up": "Start a whole cell on this machine, and keep it running.",
-        "chat": "Ask questions and watch the replies stream.",
-        "gateway": "Serve the OpenAI API on this device.",
-    },
-    "Run a fleet": {
-        "serve": "Run one server.",
-        "status": "Show every cell's primary, standbys, phones and goodput.",
-        "drain": "Move a server's work to the others, or undo that.",
-        "reload": "Make servers read the fleet file again.",
-        "recover": "Rebuild a lost cell record.",
-        "switch-model": "Change the fleet's model, ending its saved sessions.",
-        "adopt-store": "Move the fleet to a new record store, after the old one was lost.",
-        "secret": "Make the secret that signs tokens.",
-        "token": "Print tokens for phones, operators and scrapers.",
-    },
-    "Measure on real processes": {
-        "bench": "Run a scenario, and check its history against the promises.",
-        "compare": "Run a scenario under several policies.",
-        "stage": "Lay a scenario out for separate machines.",
-        "shaper": "Run a cell's uplink shaper.",
-        "phones": "Run simulated phones.",
-        "readback": "Add what the servers have saved to a history.",
-        "check": "Merge histories, and check them against the promises.",
-    },
-    "Simulate": {
-        "simulate": "Run a scenario in virtual time.",
-        "chaos": "Check the promises under seeded random faults.",
-        "scale": "Show how costs grow with the number of cells.",
-        "study": "Sweep the policies over many cells, and write a report with plots.",
-    },
-}
-
-FLAGS_FILE = Path("draftcell.toml")
-HELP = """Let hundreds of weak phones share one strong verifier.
-
-Start with `draftcell demo`. Each command's `--help` has examples.
-
-Any flag can also come from the environment, as `DRAFTCELL_FLEET` for `--fleet`, or from the command's table in
-`./draftcell.toml`, as `fleet = "..."` under `[status]`. A flag beats the environment, which beats the file.
-"""
-
-app = App(
-    name="draftcell",
-    help=HELP,
-    version=lambda: version("draftcell"),
-)
-for title, commands in COMMANDS.items():
-    group = Group.create_ordered(title)
-    for place, (name, summary) in enumerate(commands.items()):
-        shown = None if name in sys.argv[1:2] else summary  # a summary would hide the command's own help
-        module = name.replace("-", "_")
-        app.command(f"draftcell.cli.{module}:{module}", name=name, help=shown, group=group, sort_key=place)
+INTERRUPTED = 130
 
 
 def main() -> None:
+    # An import that is interrupted can fail in any way at all, so until the command starts, Ctrl-C just exits.
+    usual = signal.getsignal(signal.SIGINT)
+    if usual is signal.default_int_handler:
+        signal.signal(signal.SIGINT, _exit_now)
+    from draftcell.cli.commands import one_line_errors, parse
+
     try:
-        flags = read_toml(FLAGS_FILE, dict) if FLAGS_FILE.exists() else {}
-        app.config = [config.Env("DRAFTCELL_", command=False, show=False), config.Dict(flags, source=str(FLAGS_FILE))]
-        app(exit_on_error=False, print_error=False)
-    except (CycloptsError, UserError) as error:
-        print("draftcell:", *str(error).splitlines(), file=sys.stderr)
-        sys.exit(2)
+        with one_line_errors():
+            command = parse()
+            signal.signal(signal.SIGINT, usual)
+            command()
+    except KeyboardInterrupt:
+        print("draftcell: interrupted", file=sys.stderr)
+        sys.exit(INTERRUPTED)
+
+
+def _exit_now(*arguments: object) -> None:
+    os.write(sys.stderr.fileno(), b"draftcell: interrupted\n")
+    os._exit(INTERRUPTED)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TypeVar
 
+import matplotlib  # noqa: F401  # first, since its extra brings the lab's too
 from rich.console import Console
 from rich.progress import track
 

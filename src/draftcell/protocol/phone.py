@@ -34,7 +34,7 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     prompt: str
     seed: Annotated[int, Meta(ge=0)]
     max_tokens: int
-    temperature: Annotated[float, Meta(ge=0, le=10)] = 0.0
+    temperature: Annotated[float, Meta(ge=0, le=limits.MAX_TEMPERATURE)] = 0.0
     stop: Annotated[tuple[StopString, ...], Meta(max_length=limits.MAX_STOPS)] = ()
     prefix: tuple[str, ...] = ()  # blocks of text before the prompt, which other requests may begin with too
 

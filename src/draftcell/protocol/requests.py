@@ -3,7 +3,6 @@
 from draftcell.protocol import limits
 from draftcell.protocol.phone import Request
 
-MAX_TEMPERATURE = 10
 TOO_LONG = "the prompt has"  # how a reason starts if a shorter prompt would be taken; any other starts with its field
 
 
@@ -15,8 +14,8 @@ def objection(request: Request) -> str:
         return f"max_tokens must be from 1 to {limits.MAX_REPLY_TOKENS}"
     if not 0 <= request.seed < 2**64:
         return "seed must be from 0 to 2^64 - 1"
-    if not 0 <= request.temperature <= MAX_TEMPERATURE:
-        return f"temperature must be within its limits, 0 to {MAX_TEMPERATURE}"
+    if not 0 <= request.temperature <= limits.MAX_TEMPERATURE:
+        return f"temperature must be within its limits, 0 to {limits.MAX_TEMPERATURE}"
     if len(request.stop) > limits.MAX_STOPS or not all(0 < len(s) <= limits.MAX_STOP_CHARS for s in request.stop):
         return f"stop may have {limits.MAX_STOPS} strings at most, each of 1 to {limits.MAX_STOP_CHARS} characters"
     return ""

@@ -13,7 +13,6 @@ from pathlib import Path
 from typing import Any
 
 from draftcell.cell.node import Node
-from draftcell.cell.unstamped import check_sessions
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.models.load import load_verifier
@@ -26,6 +25,7 @@ from draftcell.ports import Link, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
+from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.binding import Binding
 from draftcell.storage.folder import DataFolder

@@ -8,13 +8,13 @@ from collections.abc import Mapping, Sequence
 from draftcell.client.tls import phone_tls
 from draftcell.history import History
 from draftcell.lab.phones.lateness import Lateness
-from draftcell.lab.phones.rider import Rider, cell_urls
+from draftcell.lab.phones.rider import Rider
 from draftcell.lab.phones.wheel import Wheel
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario
 from draftcell.lab.shaper.preamble import Address, through_shaper
 from draftcell.net.credentials import Credentials
 from draftcell.net.websocket import WebSocketNetwork
-from draftcell.settings import Fleet
+from draftcell.settings import Fleet, cell_urls
 
 FLUSH_EVERY_S = 0.25
 GOODBYE_S = 0.1

@@ -11,7 +11,6 @@ from draftcell.lab.scenario.spec import PhoneSpec, draw
 from draftcell.models.standin.drafter import HashDrafter
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.phone import Request, session_id
-from draftcell.settings import Fleet
 
 QUESTION = "Which platform is the next train to the harbour leaving from, and do I have time to change? "
 PAUSE_AFTER_ERROR_S = 1.0
@@ -19,12 +18,6 @@ PAUSE_AFTER_ERROR_S = 1.0
 
 class Recorder(Protocol):
     def __call__(self, t: float, event: str, **keys: object) -> object: ...
-
-
-def cell_urls(fleet: Fleet, cell: int) -> list[str]:
-    """Where a phone looks for a cell, its home first."""
-    names = [name for settings in fleet.cells if settings.id == cell for name in fleet.candidates(settings)]
-    return [fleet.phone_url(server) for name in names if (server := fleet.server(name))]
 
 
 class Rider(Listener):

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from draftcell.lab.check.events import KNOWN, Event
-from draftcell.lab.phones.rider import Rider, cell_urls
+from draftcell.lab.phones.rider import Rider
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw_phones
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.network import Backhaul
@@ -17,7 +17,7 @@ from draftcell.lab.sim.radio import Handset, Station
 from draftcell.lab.sim.records import RecordStore
 from draftcell.lab.sim.world import ViolationError, World
 from draftcell.protocol.peer import Record
-from draftcell.settings import Fleet
+from draftcell.settings import Fleet, cell_urls
 
 STEP_S = 0.02
 READY_WITHIN_S = 30.0

@@ -1,0 +1,90 @@
+"""The subcommands of `draftcell`. Each is imported only when it runs, so a server restarts quickly."""
+
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from importlib.metadata import version
+from pathlib import Path
+
+from cyclopts import App, CycloptsError, Group, config
+
+from draftcell.errors import UserError
+from draftcell.extras import optional_imports
+from draftcell.tomlfile import read_toml
+
+COMMANDS = {
+    "Try it": {
+        "demo": "Run a cell for half a minute, kill its primary, and check the promises.",
+        "up": "Start a whole cell on this machine, and keep it running.",
+        "chat": "Ask questions and watch the replies stream.",
+        "gateway": "Serve the OpenAI API on this device.",
+    },
+    "Run a fleet": {
+        "serve": "Run one server.",
+        "status": "Show every cell's primary, standbys, phones and goodput.",
+        "drain": "Move a server's work to the others, or undo that.",
+        "reload": "Make servers read the fleet file again.",
+        "recover": "Rebuild a lost cell record.",
+        "switch-model": "Change the fleet's model, ending its saved sessions.",
+        "adopt-store": "Move the fleet to a new record store, after the old one was lost.",
+        "secret": "Make the secret that signs tokens.",
+        "token": "Print tokens for phones, operators and scrapers.",
+    },
+    "Measure on real processes": {
+        "bench": "Run a scenario, and check its history against the promises.",
+        "compare": "Run a scenario under several policies.",
+        "stage": "Lay a scenario out for separate machines.",
+        "shaper": "Run a cell's uplink shaper.",
+        "phones": "Run simulated phones.",
+        "readback": "Add what the servers have saved to a history.",
+        "check": "Merge histories, and check them against the promises.",
+    },
+    "Simulate": {
+        "simulate": "Run a scenario in virtual time.",
+        "chaos": "Check the promises under seeded random faults.",
+        "scale": "Show how costs grow with the number of cells.",
+        "study": "Sweep the policies over many cells, and write a report with plots.",
+    },
+}
+
+FLAGS_FILE = Path("draftcell.toml")
+HELP = """Let hundreds of weak phones share one strong verifier.
+
+Start with `draftcell demo`. Each command's `--help` has examples.
+
+Any flag can also come from the environment, as `DRAFTCELL_FLEET` for `--fleet`, or from the command's table in
+`./draftcell.toml`, as `fleet = "..."` under `[status]`. A flag beats the environment, which beats the file.
+"""
+
+app = App(
+    name="draftcell",
+    help=HELP,
+    version=lambda: version("draftcell"),
+)
+for title, commands in COMMANDS.items():
+    group = Group.create_ordered(title)
+    for place, (name, summary) in enumerate(commands.items()):
+        shown = None if name in sys.argv[1:2] else summary  # a summary would hide the command's own help
+        module = name.replace("-", "_")
+        app.command(f"draftcell.cli.{module}:{module}", name=name, help=shown, group=group, sort_key=place)
+
+
+def parse() -> Callable[[], object]:
+    """Import the command that the command line names, and bind its arguments."""
+    flags = read_toml(FLAGS_FILE, dict) if FLAGS_FILE.exists() else {}
+    app.config = [config.Env("DRAFTCELL_", command=False, show=False), config.Dict(flags, source=str(FLAGS_FILE))]
+    command, bound, _ = app.parse_args(exit_on_error=False, print_error=False)
+    return partial(command, *bound.args, **bound.kwargs)
+
+
+@contextmanager
+def one_line_errors() -> Iterator[None]:
+    """Whatever the user can put right is one line and exit code 2."""
+    try:
+        with optional_imports("this command"):
+            yield
+    except (CycloptsError, UserError, OSError) as error:
+        said = f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else str(error)
+        print("draftcell:", *said.splitlines(), file=sys.stderr)
+        sys.exit(2)
