@@ -57,9 +57,12 @@ class Cohorts(Policy):
         cohorts, served_at = self._cohort[seats], self.served_at[seats]
         batch_s = self.cost.predict(self.cost.max_batch, 0)
         late = served_at < now - LONGEST_WAIT_S + 2 * batch_s
-        # A late seat takes its cohort with it, unless a turn for everyone takes so long that others could not wait.
-        alone = late & (len(seats) / self.cost.max_batch * batch_s > LONGEST_WAIT_S / 2)
-        if not alone.any():
+        alone = np.zeros(len(seats), dtype=bool)
+        if self._crowded():  # seats that were served together fall due together, so a wave must start early
+            oldest = np.sort(served_at)
+            turns_at = now + (2 + np.arange(len(seats)) // self.cost.max_batch) * batch_s
+            late = alone = served_at <= oldest[turns_at > oldest + LONGEST_WAIT_S].max(initial=-np.inf)
+        elif late.any():  # a late seat takes its cohort with it
             late = np.bincount(cohorts, late)[cohorts] > 0
         drafting = np.bincount(cohorts, self._ready_at[seats] > now)[cohorts] > 0
         resting = np.bincount(cohorts, self._rests_until[seats] < now)[cohorts] == 0
@@ -68,10 +71,15 @@ class Cohorts(Policy):
         order = np.lexsort((served_at, cohorts, since[cohorts], resting & ~late, np.where(alone, served_at, np.inf)))
         return seats[order[(late | ~drafting)[order]]]
 
+    def _crowded(self) -> bool:
+        """A turn for everyone takes so long that no slot can be left empty, or given out of order."""
+        batches = np.count_nonzero(self.waiting) / self.cost.max_batch
+        return bool(batches * self.cost.predict(self.cost.max_batch, 0) > LONGEST_WAIT_S / 2)
+
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         queue = self._queue(now)
         seats = queue[: room.slots]
-        if 0 < room.slots < len(queue):
+        if 0 < room.slots < len(queue) and not self._crowded():
             # A cohort that drafts is split only if it must be, since its parts would fall out of step.
             whole = self._cohort[seats] != self._cohort[queue[room.slots]]
             if whole.any() and self._ordered[seats[~whole]].any():
