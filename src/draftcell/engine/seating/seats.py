@@ -1,6 +1,7 @@
 """Who is admitted to a cell. A seat holds a share of the uplink and one session at a time."""
 
 from collections.abc import Mapping
+from math import inf
 
 from draftcell.control.base import Controller
 from draftcell.engine.seating.seat import Seat
@@ -8,6 +9,7 @@ from draftcell.protocol.limits import FLOOR_SHARE, MAX_SEATS, SEAT_KEPT_S, WHOLE
 from draftcell.uplink.shares import HEADROOM_SEATS, ShareTable, allot
 
 RETURN_WITHIN_S = 5.0  # a phone that has lost its link gets the spare uplink for this long
+CROWD = 3  # phones that come back between two reviews
 
 
 class Seats:
@@ -22,6 +24,8 @@ class Seats:
         self._free = list(reversed(range(MAX_SEATS)))
         self._wishes: Mapping[int, float] = {}
         self._returning: list[str] = []
+        self._lost: dict[Seat, float] = {}  # as of the last review
+        self._crowd_back_at = -inf
         self._inherited = table.inherited
 
     def __len__(self) -> int:
@@ -50,7 +54,11 @@ class Seats:
     def review(self, now: float) -> list[Seat]:
         """Move the spare uplink to the phones that are not back yet. Returns the seats whose time is up."""
         seats = self.by_phone.values()
-        returning = [s.phone for s in seats if s.lost_at is not None and now - s.lost_at < RETURN_WITHIN_S]
+        lost, self._lost = self._lost, {seat: seat.lost_at for seat in seats if seat.lost_at is not None}
+        if sum(seat.lost_at is None for seat in lost) > CROWD:
+            self._crowd_back_at = now  # the radio is back, so the others' time starts now
+        due_s = now - RETURN_WITHIN_S
+        returning = [seat.phone for seat, lost_at in self._lost.items() if max(lost_at, self._crowd_back_at) > due_s]
         if returning != self._returning or self._inherited is not self.table.inherited:
             self._returning, self._inherited = returning, self.table.inherited
             self.share_out()

@@ -152,7 +152,10 @@ class SessionManager:
         # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
         recent = self._table.touched_since(clock - int(SEAT_KEPT_S))
         for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
-            if session.head.phone not in seats.by_phone and len(seats) < MAX_SEATS:
+            # Most of those phones have given up their seats, and a thin uplink has no shares to spare for them.
+            long_over = session.finish and session.touched < clock - TOUCHED_WITHIN_S
+            most_seats = self._scheduler.controller.most_seats() if long_over else MAX_SEATS
+            if session.head.phone not in seats.by_phone and len(seats) < most_seats:
                 seat = seats.reserve(session.head.phone, now)
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
                 if not session.finish:
