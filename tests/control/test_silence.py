@@ -45,7 +45,7 @@ def silent_until_unseated(token_bytes, others):
     control.uploads.ordered(0, 1, 0.0)
     ticks = 0
     while (now := ticks / 20) < SEAT_KEPT_S + control.excused_s(0):
-        control.shares(now)
+        control.plan(now)
         ticks += 1
     return now
 

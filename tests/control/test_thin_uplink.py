@@ -26,7 +26,7 @@ def measured(channels, mbit_s, tls=False, policy="flow"):
         control.seat(seat, str(seat), 0.0)
     for second in range(40):
         for tick in range(10):
-            control.shares(second + tick / 10)
+            control.plan(second + tick / 10)
         if second % 10 == 9:
             took_s = 0.03 + (ALIVE_BYTES + 6 + 52) * 8 / (mbit_s * 1e6 * control.share[: len(channels)] * channels)
             for seat, transit_s in enumerate(took_s.tolist()):
@@ -57,7 +57,7 @@ def test_a_phone_that_feigns_a_dead_channel_takes_few_seats():
 
 def test_a_kill_and_the_return_home_keep_every_promise_on_a_scarce_uplink(tmp_path):
     whole = load_scenario("scarce-uplink")
-    scenario = replace(whole, duration_s=46, faults=(replace(whole.faults[0], at_s=15),))
+    scenario = replace(whole, duration_s=62, faults=(replace(whole.faults[0], at_s=15),))
     assert simulate(scenario, ControlSettings(), tmp_path).held
     rows = [json.loads(line) for line in (tmp_path / "history.jsonl").open() if '"batch"' in line or '"ack"' in line]
     assert [row["server"] for row in rows if row["event"] == "batch"][-1] == 0
