@@ -101,6 +101,9 @@ class Fleet(Table, frozen=True, kw_only=True):
     lend: bool = False
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
     secret_file: FileName | None = None
+    other_secret_files: tuple[FileName, ...] = ()  # accepted but not signed with, during a rotation
+    revoked: tuple[str, ...] = ()  # names whose tokens are refused
+    plaintext: bool = False  # whether a server may listen beyond loopback without TLS
     origins: tuple[Origin, ...] | None = None  # of the web pages that may be phones
     tls: TlsSettings | None = None
     records: RecordSettings = RecordSettings()
@@ -111,6 +114,8 @@ class Fleet(Table, frozen=True, kw_only=True):
         names = [server.name for server in self.servers]
         if len(set(names)) < len(names):
             raise ValueError("servers: each needs a name of its own")
+        if self.other_secret_files and self.secret_file is None:
+            raise ValueError("other_secret_files: needs secret_file")
         if len({cell.id for cell in self.cells}) < len(self.cells):
             raise ValueError("cells: each needs an id of its own")
         for cell in self.cells:
@@ -168,7 +173,14 @@ def load_fleet(path: Path) -> Fleet:
 
     records = replace(fleet.records, sqlite=placed(fleet.records.sqlite), tls=placed_tls(fleet.records.tls))
     records = replace(records, password_file=placed(records.password_file))
-    return replace(fleet, secret_file=placed(fleet.secret_file), tls=placed_tls(fleet.tls), records=records)
+    others = tuple(map(placed, fleet.other_secret_files))
+    return replace(
+        fleet,
+        secret_file=placed(fleet.secret_file),
+        other_secret_files=others,
+        tls=placed_tls(fleet.tls),
+        records=records,
+    )
 
 
 def save_fleet(path: Path, fleet: Fleet) -> None:

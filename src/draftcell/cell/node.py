@@ -26,7 +26,6 @@ from draftcell.settings import CellSettings, Fleet
 TICK_S = 0.02
 LONGEST_TICK_S = 0.1  # time that this process spent paused says nothing about the others
 STUCK_S = 2.0
-FIXED_AT_START = ("model", "tls", "secret_file", "records")
 
 
 class Node:
@@ -67,11 +66,7 @@ class Node:
 
     def reload(self, fleet: Fleet) -> None:
         """Take on a changed fleet file. A cell's own settings and the policy apply from its next epoch."""
-        resources = self.resources
-        for key in FIXED_AT_START:
-            if getattr(fleet, key) != getattr(resources.fleet, key):
-                raise UserError(f"{key}: changing this needs a restart; nothing was reloaded")
-        resources.fleet = fleet
+        self.resources.fleet = fleet
         self._peers.reload(fleet)
         wanted = {settings.id: settings for settings in fleet.cells}
         for cell_id in [cell_id for cell_id in self.cells if cell_id not in wanted]:
@@ -83,6 +78,8 @@ class Node:
                 context.candidates = fleet.candidates(settings)
                 context.standbys, context.retention_s = fleet.standbys, fleet.retention_s
                 cell.announce()
+                for connection in [link for name in fleet.revoked for link in cell.connections.get(name, ())]:
+                    self._listener.confirm(connection)
             elif settings.id in self.copies or self.me.name in fleet.candidates(settings):
                 self._hold(settings)
 

@@ -1,5 +1,6 @@
 """The options that `chat` and `gateway` share: where the cell is, who is asking, and with which models."""
 
+import contextlib
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -70,15 +71,13 @@ class Phones:
         ca = options.ca or (fleet.tls.ca if fleet and fleet.tls else None)
         self._tls = phone_tls(ca) if ca else None
         self.tokens = None if options.token_file is None else TokenFile(options.token_file)
+        self._fleet_file = path
         self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
         self.text = load_text(self.model)
 
     def client(self, number: int = 0) -> Client:
         """Call inside the event loop. With a token file, `number` picks the token."""
-        if self.tokens:
-            credential = partial(self.tokens.current, number)
-        else:
-            credential = partial(self._issuer.issue, "phone", secrets.token_hex(4))
+        credential = partial(self.tokens.current, number) if self.tokens else partial(self._issue, secrets.token_hex(4))
         try:
             return Client(
                 self.stations.servers[self.stations.cell],
@@ -91,6 +90,13 @@ class Phones:
             )
         except ValueError as error:
             raise UserError(str(error)) from None
+
+    def _issue(self, name: str) -> str:
+        """The fleet file is read again, since the secret may have been rotated."""
+        if self._fleet_file is not None:
+            with contextlib.suppress(UserError):  # it is being replaced, and the secret in hand may still be good
+                self._issuer = Credentials(load_fleet(self._fleet_file).secret_file)
+        return self._issuer.issue("phone", name)
 
     def _new_drafter(self, number: int) -> Drafter | None:
         if self.drafter == STAND_IN:

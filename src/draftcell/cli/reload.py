@@ -9,9 +9,10 @@ from draftcell.settings import Fleet, ServerSettings, load_fleet
 
 
 def reload(*servers: str, fleet: FleetFile = LOCAL_FLEET) -> None:
-    """Make servers read their fleet files again. Exits with 1 if any did not; those keep their old settings.
+    """Make servers read their fleet files, secrets and certificates again.
 
-    Each server reads the copy on its own machine, so put the new file there first.
+    Exits with 1 if any did not; those keep their old settings. Each server reads the copy on its own machine, so put
+    the new file there first.
 
     Examples: `draftcell reload --fleet fleet.toml`, `draftcell reload north south --fleet fleet.toml`
 
@@ -30,7 +31,8 @@ def reload(*servers: str, fleet: FleetFile = LOCAL_FLEET) -> None:
 async def _reload(fleet: Fleet, servers: list[ServerSettings]) -> int:
     async def ask(server: ServerSettings) -> bool:
         try:
-            await admin.call("POST", server, "/reload")
+            if postponed := (await admin.call("POST", server, "/reload")).postponed:
+                print(f"{server.name}: {postponed}")
         except AdminError as error:
             print(error, file=sys.stderr)
             return False

@@ -22,7 +22,7 @@ def secret(file: Path, /) -> None:
         with os.fdopen(os.open(file, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as out:
             out.write(secrets.token_urlsafe(LEAST_SECRET_BYTES) + "\n")
     except FileExistsError:
-        raise UserError(f"{file}: already exists, and a new secret would void every token") from None
+        raise UserError(f"{file}: already exists, so give a new secret another name") from None
     except OSError as error:
         raise UserError(f"{file}: cannot write the secret: {error.strerror}") from None
     print(f"Wrote {file}. Every server needs a copy, and no phone may have one.")

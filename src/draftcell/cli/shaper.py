@@ -18,7 +18,8 @@ from draftcell.settings import load_fleet
 def shaper(*, fleet: Path, listen: str, cell: int = 0, history: Path | None = None) -> None:
     """Stand in for one cell's radio: carry its simulated phones' traffic, and enforce their uplink shares.
 
-    SIGUSR1 cuts every phone connection and fails new ones, until SIGUSR2. SIGHUP reads the servers again.
+    SIGUSR1 cuts every phone connection and fails new ones, until SIGUSR2.
+    SIGHUP reads the servers, secrets and certificates again.
 
     Example: `draftcell shaper --fleet fleet.toml --cell 0 --listen 127.0.0.1:7500`
 
@@ -44,7 +45,7 @@ async def _run(fleet: Path, cell: int, listen: Address, history: Path | None) ->
         try:
             process.reload(load_fleet(fleet))
         except UserError as error:
-            logging.warning("keeping the old servers: %s", error)
+            logging.warning("nothing was reloaded: %s", error)
 
     loop, stop = asyncio.get_running_loop(), stop_signal()
     loop.add_signal_handler(signal.SIGUSR1, process.go_dark)

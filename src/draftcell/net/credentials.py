@@ -4,6 +4,8 @@ import ipaddress
 import math
 import socket
 import time
+from collections.abc import Iterable
+from hashlib import sha256
 from pathlib import Path
 from typing import Any, Literal
 
@@ -19,37 +21,54 @@ DAY_S = 86_400
 USUAL_DAYS = 30
 MOST_DAYS = 3650
 LEEWAY_S = 60  # the issuer's clock may be this far ahead of a server's
+NOT_SIGNED = "the token is not signed with this fleet's secret and HS256"
 
 
 class Credentials:
     """Issues and checks tokens. Without a secret, a phone's credential is just its name, and all others are let in."""
 
-    def __init__(self, secret_file: str | None) -> None:
-        self._secret = jwt.Key.load(_read_secret(Path(secret_file)), "HS256") if secret_file else None
+    def __init__(self, secret_file: str | None, others: Iterable[str] = (), revoked: Iterable[str] = ()) -> None:
+        """Tokens are signed with the first secret, and accepted if signed with any."""
+        secrets = [_read_secret(Path(name)) for name in (secret_file, *others) if name]
+        self._secrets = {sha256(secret).digest(): jwt.Key.load(secret, "HS256") for secret in secrets}
+        self._revoked = frozenset(revoked)
+
+    def become(self, newer: "Credentials") -> None:
+        self._secrets, self._revoked = newer._secrets, newer._revoked
+
+    def accepts_tokens_of(self, other: "Credentials") -> bool:
+        return not self._secrets or next(iter(other._secrets), None) in self._secrets
 
     def issue(self, audience: Audience, subject: str, valid_s: float = USUAL_DAYS * DAY_S) -> str:
-        if self._secret is None:
+        if not self._secrets:
             return subject
         claims = {"aud": audience, "sub": subject, "exp": int(time.time() + valid_s)}
-        return jwt.encode(claims, self._secret, "HS256", headers={"typ": None})
+        return jwt.encode(claims, next(iter(self._secrets.values())), "HS256", headers={"typ": None})
 
     def grant(self, audience: Audience, credential: str) -> Grant:
         """Whose credential this is, and until when. Raises `TokenError` if it is not good."""
-        grant = Grant(credential, math.inf)
-        if self._secret is not None:
-            claims = _claims(credential, self._secret, audience)
-            grant = Grant(claims["sub"], int(claims["exp"]))
-            if grant.expires > time.time() + (MOST_DAYS + 1) * DAY_S:
-                raise TokenError(f"the token's exp is over {MOST_DAYS} days away: it must be in seconds since 1970")
+        grant = self._verify(audience, credential) if self._secrets else Grant(credential, math.inf)
         if not 0 < len(grant.name) <= MAX_NAME_CHARS:
             raise TokenError(f"the token's name must have from 1 to {MAX_NAME_CHARS} characters")
-        self.confirm(grant)
+        self.confirm(grant, revocable=audience != "peer")  # a phone may have a server's name
         return grant
 
-    def confirm(self, grant: Grant) -> None:
+    def confirm(self, grant: Grant, revocable: bool = True) -> None:
         """Raise `TokenError` if a token that was once accepted is no longer good."""
+        if revocable and grant.name in self._revoked:
+            raise TokenError("the token has been revoked")
         if grant.expires <= time.time():
             raise TokenError("the token has expired")
+        if self._secrets and grant.signer not in self._secrets:
+            raise TokenError(NOT_SIGNED)
+
+    def _verify(self, audience: Audience, token: str) -> Grant:
+        for signer, secret in self._secrets.items():
+            if (claims := _claims(token, secret, audience)) is not None:
+                if int(claims["exp"]) > time.time() + (MOST_DAYS + 1) * DAY_S:
+                    raise TokenError(f"the token's exp is over {MOST_DAYS} days away: it must be in seconds since 1970")
+                return Grant(claims["sub"], int(claims["exp"]), signer)
+        raise TokenError(NOT_SIGNED)
 
     def subject(self, audience: Audience, credential: str) -> str | None:
         """Whose credential this is, or None if it is not good."""
@@ -64,7 +83,7 @@ class Credentials:
     def objection(self, audience: Audience, header: str) -> str:
         """Why this Authorization header is not good; empty if it is."""
         try:
-            if self._secret is not None:
+            if self._secrets:
                 self.grant(audience, header.removeprefix("Bearer "))
         except TokenError as error:
             return str(error)
@@ -75,7 +94,7 @@ class Credentials:
 
     def check_listening(self, host: str) -> None:
         """Only loopback may be served without credentials."""
-        if self._secret is None and not is_loopback(host):
+        if not self._secrets and not is_loopback(host):
             raise UserError(f"listening on {host} needs credentials: set secret_file in the fleet file")
 
 
@@ -87,7 +106,8 @@ def is_loopback(host: str) -> bool:
     return all(ipaddress.ip_address(address).is_loopback for address in addresses)
 
 
-def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any]:
+def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any] | None:
+    """None if another secret signed it."""
     try:
         return jwt.decode(token, secret, ["HS256"], {"require": ["sub", "exp"]}, audience=audience, leeway=LEEWAY_S)
     except jwt.ExpiredSignatureError:
@@ -99,7 +119,7 @@ def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any]:
     except jwt.InvalidAudienceError:
         raise TokenError(f'the token is for another purpose: its aud must be "{audience}"') from None
     except (jwt.InvalidSignatureError, jwt.InvalidAlgorithmError):
-        raise TokenError("the token is not signed with this fleet's secret and HS256") from None
+        return None
     except (jwt.InvalidTokenError, UnicodeError, TypeError, OverflowError):
         raise TokenError("the token is missing or malformed") from None
 

@@ -1,5 +1,6 @@
 """TLS contexts from settings."""
 
+import contextlib
 import ssl
 
 from draftcell.errors import UserError
@@ -30,8 +31,21 @@ def client_context(settings: TlsSettings | None, *, identify: bool = False) -> s
     return context
 
 
+def handshake_problem(server: ssl.SSLContext, client: ssl.SSLContext, host: str) -> str:
+    """Why the client would refuse the server at `host`; empty if it would not."""
+    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+    dialler, listener = client.wrap_bio(down, up, server_hostname=host), server.wrap_bio(up, down, server_side=True)
+    try:
+        for end in (dialler, listener) * 3:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                end.do_handshake()
+    except ssl.SSLError as error:
+        return str(getattr(error, "verify_message", None) or error.reason)
+    return ""
+
+
 def _load_certificate(context: ssl.SSLContext, cert: str, key: str | None) -> None:
     try:
-        context.load_cert_chain(cert, key)
+        context.load_cert_chain(cert, key, password="")  # or an encrypted key would wait for a terminal
     except OSError as error:
         raise UserError(f"{cert}: cannot load the certificate and its key {key or ''}: {error}") from error

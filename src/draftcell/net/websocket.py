@@ -148,7 +148,7 @@ class WebSocketNetwork:
         opener: Opener | None = None,
         within_s: float = HELLO_WITHIN_S,
     ) -> None:
-        self._tls = tls
+        self.tls = tls
         self._headers = headers
         self._opener = opener
         self._within_s = within_s
@@ -165,7 +165,7 @@ class WebSocketNetwork:
                 await picows.ws_connect(
                     lambda: link,
                     url,
-                    ssl_context=self._tls,
+                    ssl_context=self.tls,
                     extra_headers=self._headers(),
                     max_frame_size=BETWEEN_SERVERS_BYTES,
                     max_redirects=0,

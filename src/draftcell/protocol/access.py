@@ -8,6 +8,7 @@ class Grant(NamedTuple):
 
     name: str
     expires: float  # seconds since 1970
+    signer: bytes = b""  # a digest of the secret that signed it
 
 
 class Tokens(Protocol):

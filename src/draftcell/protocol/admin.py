@@ -28,6 +28,7 @@ class ServerStatus(Struct):
     draining: bool
     problem: str  # empty while healthy
     cells: list[CellStatus]
+    postponed: str = ""  # in the answer to a reload: what it will apply only later
 
 
 class StoredSession(Struct):

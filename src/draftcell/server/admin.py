@@ -2,9 +2,9 @@
 
 import asyncio
 import logging
-import ssl
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
+from functools import partial
 from importlib.resources import files
 from typing import cast
 
@@ -19,6 +19,7 @@ from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
 from draftcell.net.gate import Gate
+from draftcell.net.security import Security
 from draftcell.protocol.admin import StoredSession
 from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.server.admin_access import READERS, Access
@@ -62,6 +63,10 @@ class Admin:
 
         return self._access.guard(handler, "admin")
 
+    async def reload(self, reload: Callable[[], str], request: web.Request) -> web.Response:
+        postponed = reload()
+        return _json(msgspec.structs.replace(self._node.status(), postponed=postponed))
+
     async def discard(self, request: web.Request) -> web.Response:
         self._node.discard()
         while not self._node.copies.settled:
@@ -103,7 +108,7 @@ class Admin:
 
 
 @asynccontextmanager
-async def admin_port(app: web.Application, host: str, port: int, tls: ssl.SSLContext | None) -> AsyncIterator[None]:
+async def admin_port(app: web.Application, host: str, port: int, security: Security) -> AsyncIterator[None]:
     """Listen behind the same gate as the other ports, so that strangers here are as few and as short-lived."""
     log = logging.getLogger("aiohttp.server")
     # The report of a malformed request quotes it, token and all.
@@ -115,17 +120,17 @@ async def admin_port(app: web.Application, host: str, port: int, tls: ssl.SSLCon
             asyncio.get_running_loop(),
             cast("web.Server", runner.server),
             sock=Gate(host, port),
-            ssl=tls,
-            ssl_handshake_timeout=HELLO_WITHIN_S if tls else None,
+            ssl=security.server_tls,
+            ssl_handshake_timeout=HELLO_WITHIN_S if security.server_tls else None,
             backlog=4096,
         )
-        with closing(server):
+        with closing(security.add(server)):
             yield
     finally:
         await runner.cleanup()
 
 
-def admin_app(node: Node, credentials: Credentials, reload: Callable[[], object]) -> web.Application:
+def admin_app(node: Node, credentials: Credentials, reload: Callable[[], str]) -> web.Application:
     access = Access(credentials, node)
     admin, app = Admin(node, access), web.Application()
     app.cleanup_ctx.append(admin.recording)
@@ -143,7 +148,7 @@ def admin_app(node: Node, credentials: Credentials, reload: Callable[[], object]
             web.post("/drain", admin.command(lambda _: node.drain())),
             web.delete("/drain", admin.command(lambda _: node.undrain())),
             web.delete("/sessions", access.guard(admin.discard, "admin")),
-            web.post("/reload", admin.command(lambda _: reload())),
+            web.post("/reload", access.guard(partial(admin.reload, reload), "admin")),
         ]
     )
     return app

@@ -17,19 +17,21 @@ from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.models.load import load_verifier
 from draftcell.net.clock import RealClock
-from draftcell.net.credentials import Credentials
+from draftcell.net.credentials import is_loopback
 from draftcell.net.origins import may_be_phone
-from draftcell.net.tls import client_context, server_context
+from draftcell.net.security import Security
 from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.ports import Link, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
+from draftcell.server.reload import Reloader, most_padding
 from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.binding import Binding
 from draftcell.storage.folder import DataFolder
 from draftcell.storage.records import CellRecords, open_store
+from draftcell.storage.store import Store
 
 DIAL_WITHIN_S = 2.0
 DRAIN_WITHIN_S = 25.0
@@ -65,29 +67,35 @@ async def run_server(launch: Launch) -> None:
         raise UserError(f"{launch.fleet_file}: servers: none is named {launch.name}; the names are {names}")
     if not fleet.records.etcd and Path(fleet.records.sqlite).resolve().is_relative_to(launch.data.resolve()):
         raise UserError(f"records.sqlite must lie outside the data folder {launch.data}, or the two are lost together")
-    host, credentials, tls = launch.listen or server.host, Credentials(fleet.secret_file), server_context(fleet.tls)
-    credentials.check_listening(host)
+    host, security = launch.listen or server.host, Security(fleet)
+    security.credentials.check_listening(host)
+    if not (fleet.tls or fleet.plaintext or is_loopback(host)):
+        raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
     asyncio.get_running_loop().set_exception_handler(_crash)
     async with contextlib.AsyncExitStack() as stack:
-        node = await _build_node(launch, fleet, credentials, stack)
-        app = admin_app(node, credentials, lambda: node.reload(load_fleet(launch.fleet_file)))
-        padding = max((cell.bytes_per_draft_token for cell in fleet.cells), default=0)
-        most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * padding
-        peers = partial(listen, tls=tls, authorized=partial(credentials.allows, "peer"))
-        phones = partial(listen, tls=tls, most_bytes=most_bytes, page_allowed=partial(_page_allowed, node))
+        node, store = await _build_node(launch, fleet, security, stack)
+        reloader = Reloader(launch.fleet_file, node, security, store, listens_on_host=launch.listen is None)
+        app = admin_app(node, security.credentials, reloader.reload)
+        most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(fleet)
+        peers = partial(listen, tls=security.server_tls, authorized=partial(security.credentials.allows, "peer"))
+        phones = partial(
+            listen, tls=security.server_tls, most_bytes=most_bytes, page_allowed=partial(_page_allowed, node)
+        )
         try:
-            stack.callback((await peers(host, server.peer_port, node.accept_peer)).close)
-            await stack.enter_async_context(admin_port(app, host, server.admin_port, tls))
+            stack.callback(security.add(await peers(host, server.peer_port, node.accept_peer)).close)
+            await stack.enter_async_context(admin_port(app, host, server.admin_port, security))
             await _until_placed(node)
-            stack.callback((await phones(host, server.port, node.accept_phone)).close)
+            stack.callback(security.add(await phones(host, server.port, node.accept_phone)).close)
         except OSError as error:
             raise UserError(f"cannot listen on {host}: {error}") from error
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
         _tune_interpreter()
-        await _until_stopped(node, launch.fleet_file)
+        await _until_stopped(node, reloader)
 
 
-async def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, stack: contextlib.AsyncExitStack) -> Node:
+async def _build_node(
+    launch: Launch, fleet: Fleet, security: Security, stack: contextlib.AsyncExitStack
+) -> tuple[Node, Store]:
     clock = RealClock()
     verifier = load_verifier(fleet.model, clock)
     store = open_store(fleet.records)
@@ -97,17 +105,18 @@ async def _build_node(launch: Launch, fleet: Fleet, credentials: Credentials, st
     await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
     disk = DataFolder(launch.data)
     stack.callback(disk.close)
-    headers = partial(credentials.headers, "peer", launch.name)
+    headers = partial(security.credentials.headers, "peer", launch.name)
     detours = {fleet.peer_url(s): fleet.url(launch.via[s.name]) for s in fleet.servers if s.name in launch.via}
-    network = Detour(WebSocketNetwork(client_context(fleet.tls), headers, within_s=DIAL_WITHIN_S), detours)
+    security.networks.append(WebSocketNetwork(security.client_tls, headers, within_s=DIAL_WITHIN_S))
+    network = Detour(security.networks[-1], detours)
     on_batch = None
     if launch.history is not None:
         number = [server.name for server in fleet.servers].index(launch.name)
         on_batch = partial(_record_batch, History(launch.history), number)
     start = secrets.randbits(48) + 1
-    node = Node(launch.name, start, fleet, clock, network, disk, records, verifier, credentials, on_batch)
+    node = Node(launch.name, start, fleet, clock, network, disk, records, verifier, security.credentials, on_batch)
     binding.follow(lambda now: node.belong_to(f"fleet {now.fleet}.{now.generation}, with its records {store.site}"))
-    return node
+    return node, store
 
 
 def _page_allowed(node: Node, origin: str) -> bool:
@@ -146,14 +155,14 @@ def _crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     os._exit(70)
 
 
-async def _until_stopped(node: Node, fleet_file: Path) -> None:
+async def _until_stopped(node: Node, reloader: Reloader) -> None:
     """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once."""
     loop, stop = asyncio.get_running_loop(), asyncio.Event()
     deadline = float("inf")
 
     def reload() -> None:
         try:
-            node.reload(load_fleet(fleet_file))
+            reloader.reload()
         except UserError as error:
             logger.error("%s: %s", node.me.name, error)
 

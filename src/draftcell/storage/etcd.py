@@ -9,7 +9,7 @@ import aiohttp
 from draftcell.errors import UserError
 from draftcell.net.tls import client_context
 from draftcell.settings import RecordSettings
-from draftcell.storage.etcd_member import EtcdMember, Range, Transaction
+from draftcell.storage.etcd_member import EtcdCredentials, EtcdMember, Range, Transaction
 from draftcell.storage.store import LINEAGE, SERVERS, TRY_FOR_S, Identity, OtherStoreError, StoreError
 
 ASK_ANOTHER_AFTER_S = 0.15
@@ -28,10 +28,16 @@ class EtcdStore:
         self.site = f"in etcd under {settings.prefix}"
         self._preferred = 0
         self._prefix = settings.prefix
-        tls, account = client_context(settings.tls, identify=True), _account(settings)
-        connector = aiohttp.TCPConnector(ssl=tls or True, keepalive_timeout=KEEP_CONNECTIONS_S, limit=0)
+        self._settings = settings
+        credentials = _credentials(settings)
+        connector = aiohttp.TCPConnector(keepalive_timeout=KEEP_CONNECTIONS_S, limit=0)
         self._http = aiohttp.ClientSession(connector=connector)
-        self._members = [EtcdMember(self._http, url, account) for url in settings.etcd]
+        self._members = [EtcdMember(self._http, url, credentials) for url in settings.etcd]
+
+    def read_credentials(self) -> None:
+        credentials = _credentials(self._settings)
+        for member in self._members:
+            member.credentials = credentials
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         found: dict[str, Identity | str] = {member.url: SILENT for member in self._members}
@@ -133,6 +139,10 @@ def _identity(reply: Transaction) -> Identity:
 
 def _record(reply: Transaction) -> Range:
     return reply.responses[1].response_range
+
+
+def _credentials(settings: RecordSettings) -> EtcdCredentials:
+    return EtcdCredentials(client_context(settings.tls, identify=True), _account(settings))
 
 
 def _account(settings: RecordSettings) -> dict[str, str] | None:

@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import ssl
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
@@ -58,20 +60,25 @@ class Login(Struct):
     token: str
 
 
+class EtcdCredentials(NamedTuple):
+    tls: ssl.SSLContext | None
+    account: dict[str, str] | None
+
+
 class EtcdMember:
     """Owns the login to one member, and turns whatever goes wrong there into one line."""
 
-    def __init__(self, http: aiohttp.ClientSession, url: str, account: dict[str, str] | None) -> None:
+    def __init__(self, http: aiohttp.ClientSession, url: str, credentials: EtcdCredentials) -> None:
         self.url = url.rstrip("/")
         self._http = http
-        self._account = account
+        self.credentials = credentials
         self._token = ""
         self._login: asyncio.Task[str] | None = None
 
     async def transact(self, transaction: object) -> Transaction | str:
         """The reply, or why there is none."""
         try:
-            if self._account is not None and not self._token:
+            if self.credentials.account is not None and not self._token:
                 # Shared and shielded, since checking a password can take longer than one try is given.
                 if self._login is None or self._login.done():
                     self._login = asyncio.create_task(self._log_in())
@@ -91,7 +98,7 @@ class EtcdMember:
         """Why it failed, if it did."""
         try:
             async with asyncio.timeout(TRY_FOR_S):
-                reply = await self._post("auth/authenticate", self._account)
+                reply = await self._post("auth/authenticate", self.credentials.account)
             self._token = msgspec.json.decode(reply, type=Login).token
         except (aiohttp.ClientError, OSError, StoreError, msgspec.MsgspecError) as error:
             return _explain(error)
@@ -99,8 +106,10 @@ class EtcdMember:
 
     async def _post(self, call: str, body: object) -> bytes:
         headers = HEADERS | ({"Authorization": self._token} if self._token else {})
-        url = f"{self.url}/v3/{call}"
-        async with self._http.post(url, data=json.dumps(body), headers=headers, allow_redirects=False) as response:
+        url, tls = f"{self.url}/v3/{call}", self.credentials.tls or True
+        async with self._http.post(
+            url, data=json.dumps(body), headers=headers, ssl=tls, allow_redirects=False
+        ) as response:
             data = await response.read()
         if response.status != 200:
             raise StoreError(f"HTTP {response.status} {data[:400].decode(errors='replace')}")

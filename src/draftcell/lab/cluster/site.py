@@ -38,6 +38,7 @@ def write_site(
         for cell, host in zip(local.cells, cycle(shaper_hosts))
     )
     fleet = replace(local, servers=servers, cells=cells, records=RecordSettings(etcd=tuple(etcd)), secret_file="secret")
+    fleet = replace(fleet, plaintext=not tls)
     folder.mkdir(0o700, parents=True, exist_ok=True)
     if tls:
         fleet = replace(fleet, tls=TlsSettings(ca="ca.pem", cert="cert.pem", key="key.pem"))

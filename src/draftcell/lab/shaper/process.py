@@ -18,8 +18,7 @@ from draftcell.lab.shaper.shares import ShareTable
 from draftcell.lab.shaper.uplink import Pipe, Uplink
 from draftcell.net import websocket
 from draftcell.net.clock import RealClock
-from draftcell.net.credentials import Credentials
-from draftcell.net.tls import server_context
+from draftcell.net.security import Security
 from draftcell.settings import Fleet
 
 MOST_LINKS = 16_384
@@ -37,8 +36,8 @@ class Shaper:
             raise UserError(f"--cell: must be one of the fleet's cells that name a shaper, {shaped}")
         self._cell = cell
         self._control_address = parse_address(settings.shaper)
-        self._tls = server_context(fleet.tls)
-        self._credentials = Credentials(fleet.secret_file)
+        self._security = Security(fleet)
+        self._credentials = self._security.credentials
         self._clock = RealClock()
         self._uplink = Uplink(settings, self._clock)
         self._table = ShareTable(cell, self._uplink, self._record)
@@ -49,7 +48,7 @@ class Shaper:
             self._forgotten = _standing_shares(history) if history else set()
         except OSError as error:
             raise UserError(f"{history}: cannot open the history: {error.strerror}") from None
-        self.reload(fleet)
+        self._take_servers(fleet)
 
     @asynccontextmanager
     async def serving(self, listen: Address) -> AsyncIterator[None]:
@@ -60,7 +59,12 @@ class Shaper:
         allows = partial(self._credentials.allows, "peer")
         try:
             control = await websocket.listen(
-                host, port, self._table.accept, tls=self._tls, most_bytes=MOST_CONTROL_BYTES, authorized=allows
+                host,
+                port,
+                self._table.accept,
+                tls=self._security.server_tls,
+                most_bytes=MOST_CONTROL_BYTES,
+                authorized=allows,
             )
             accept = partial(PhoneEnd, self._route, self._phones)
             phones = await asyncio.get_running_loop().create_server(accept, *listen, backlog=4096)
@@ -68,7 +72,7 @@ class Shaper:
             raise UserError(f"cannot listen: {error.strerror}") from None
         log.info("cell %d takes phones on %s:%d and shares on %s:%d", self._cell, *listen, host, port)
         lateness = Lateness(self._clock, 0)
-        with closing(control), closing(phones):
+        with closing(self._security.add(control)), closing(phones):
             yield
         figures = lateness.stop()
         self.go_dark()
@@ -77,6 +81,10 @@ class Shaper:
             self._history.close()
 
     def reload(self, fleet: Fleet) -> None:
+        self._security.become(self._security.read_again(fleet, self._control_address[0]))
+        self._take_servers(fleet)
+
+    def _take_servers(self, fleet: Fleet) -> None:
         """Only the servers' phone ports can be reached, so this is no open proxy."""
         self._servers = {f"{server.host}:{server.port}": (server.host, server.port) for server in fleet.servers}
 
