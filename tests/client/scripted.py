@@ -11,7 +11,7 @@ from draftcell.client.session import Listener
 from draftcell.protocol import phone as wire
 
 SERVERS = ["ws://a", "ws://b", "ws://c"]
-BINARY_FIELDS = ("session", "padding")
+BINARY_FIELDS = ("session", "padding", "shape")
 
 
 def to_message(named):
@@ -174,7 +174,7 @@ class World(Listener):
 
     def check_tokens(self, final, draft=None):
         assert self.session.tokens == final, self.session.tokens
-        assert draft in (None, self.session.chain.tokens), self.session.chain.tokens
+        assert draft in (None, self.session.draft.tokens), self.session.draft.tokens
 
     def check_outcome(self, outcome):
         assert self.outcome == outcome, self.outcome

@@ -23,7 +23,7 @@ SCRIPTS = load("acks") | load("drafts") | load("failover")
 def test_wire_encoding(vector):
     message, data = to_message(vector["message"]), bytes.fromhex(vector["hex"])
     decoder = wire.from_phone if isinstance(message, wire.FromPhone) else wire.to_phone
-    assert (wire.encode_ask if isinstance(message, wire.Ask) else wire.encode)(message) == data
+    assert {wire.Ask: wire.encode_ask, wire.Draft: wire.encode_draft}.get(type(message), wire.encode)(message) == data
     assert decoder.decode(data) == message
 
 

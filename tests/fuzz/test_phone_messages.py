@@ -50,7 +50,10 @@ def any_message(rng, rogue):
         length = rng.choice([0, 1, 3, 64])
         tokens = true_tokens(rogue, length) if rng.random() < 0.5 else rng.choices(NUMBERS, k=length)
         timing = number(rogue.stamp), number(0), number(20_000)
-        return Draft(number(rogue.position), tokens, rng.random() < 0.3, *timing, bytes(rng.choice([0, 0, 19_000])))
+        backs = rng.choice([[], [], [1], [1, 2, 3], [1, 2, 64, 255]])
+        shape = [byte for _ in tokens * bool(backs) for byte in (rng.choice(backs), rng.choice([0, 9, 255]))]
+        padding = bytes(rng.choice([0, 0, 19_000]))
+        return Draft(number(rogue.position), tokens, rng.random() < 0.3, *timing, padding, bytes(shape))
     return Hello(number(1), number(0), rng.choice(TEXTS), number(0)) if kind is Hello else kind()
 
 
@@ -117,6 +120,9 @@ HABITS = {
     "redials": drafting(redialling),
     "claims to be fast": drafting(lambda rogue: [Draft(rogue.position, [7] * 64, False, rogue.stamp, 0, 0)]),
     "claims to be slow": drafting(lambda rogue: [Draft(rogue.position, [], False, rogue.stamp + 9, 0, 2**31 - 1)]),
+    "claims certainty": drafting(
+        lambda rogue: [Draft(rogue.position, [7] * 64, False, rogue.stamp, 0, 0, b"", bytes([1, 0] * 64))]
+    ),
     "never drafts": drafting(lambda rogue: [Alive()]),
     "drafts perfectly": drafting(
         lambda rogue: [Draft(rogue.position, true_tokens(rogue, 64), False, rogue.stamp, 0, 0)]

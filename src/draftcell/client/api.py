@@ -14,7 +14,7 @@ from draftcell.client.errors import ClientError, DeniedError, RefusedError, Unav
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import Listener
 from draftcell.client.tls import phone_tls
-from draftcell.models.base import Drafter
+from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.text import ReplyText, Text
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
@@ -69,11 +69,11 @@ class Reply(Listener):
     async def updates(self, *, drafts: bool = True) -> AsyncIterator[Update]:
         """Every change to the final text or the draft. Changes that the reader was too slow for come as one."""
         session, self._drafts_wanted = self._session, drafts
-        session.chain.least_ahead = SHOWN_DRAFT_TOKENS if drafts else 0
+        session.draft.least_ahead = SHOWN_DRAFT_TOKENS if drafts else 0
         draft: list[int] = []
         while True:
-            if self._read < len(session.tokens) or (drafts and draft != session.chain.tokens):
-                final, draft = session.tokens[self._read :], list(session.chain.tokens)
+            if self._read < len(session.tokens) or (drafts and draft != session.draft.tokens):
+                final, draft = session.tokens[self._read :], list(session.draft.tokens)
                 self._read += len(final)
                 yield Update(final, list(draft))
             elif self._error is not None:
@@ -175,7 +175,7 @@ class Client:
         *,
         cell: int = 0,
         text: Text | None = None,
-        drafter: Drafter | None = None,
+        drafter: Drafter | RankedDrafter | None = None,
         tls: ssl.SSLContext | None = None,
         patience_s: float = 30.0,
         network: Network | None = None,

@@ -1,13 +1,14 @@
 """The chain of drafted tokens beyond the acknowledged text: how far it runs, and when it is sent."""
 
 import sys
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 
 from draftcell.client.links import Links
 from draftcell.models.base import Drafter
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.protocol.phone import Ack, Alive, Draft, Request, encode
+from draftcell.protocol.phone import Ack, Alive, Draft, Request, encode_draft
 
 HEAD_START_TOKENS = 8  # drafted while the phone waits to be admitted
 PACE_WINDOW_TOKENS = 32
@@ -28,70 +29,109 @@ class Pace:
         self.seconds += (seconds - self.seconds) / self._tokens
 
 
-class Chain:
-    """One session's draft. All marks are positions in the reply, so they hold still while acks arrive."""
+class Drafting(ABC):
+    """One session's draft, as the session drives it. Owns the stamp of the order that is being obeyed."""
+
+    def __init__(self, clock: Clock, pace: Pace, links: Links, request: Request, grew: Callable[[], object]) -> None:
+        self.links = links
+        self.least_ahead = 0  # drafted whatever the order, for an app that shows drafts
+        self._clock = clock
+        self._pace = pace
+        self._request = request
+        self._grew = grew
+        self._stamp = 0
+        self._acked_at = 0.0
+        self._obeying = False  # the stamp is this primary's
+        self._token_began_at = 0.0
+
+    @property
+    @abstractmethod
+    def tokens(self) -> list[int]:
+        """The likeliest guess at what follows the final text."""
+
+    @abstractmethod
+    def advance(self, reply: Sequence[int], new: list[int]) -> None:
+        """`new` has become final at the end of `reply`."""
+
+    @abstractmethod
+    def obey(self, ack: Ack) -> None: ...
+
+    @abstractmethod
+    def stop(self) -> None: ...
+
+    def unsend(self) -> None:
+        """The primary holds none of the draft. Send nothing until its next order."""
+        self._obeying = False
+
+    def alive(self, now: float) -> Alive:
+        return Alive(self._stamp, self._held_ms(now)) if self._obeying else Alive()
+
+    def _heard(self, ack: Ack) -> None:
+        self._obeying, self._stamp, self._acked_at = True, ack.stamp, self._clock.time()
+
+    def _held_ms(self, now: float) -> int:
+        return min(int((now - self._acked_at) * 1000), LARGEST_COUNT)
+
+    def _send_draft(self, now: float, position: int, tokens: list[int], follows: bool, shape: bytes = b"") -> None:
+        pace_us = min(round(self._pace.seconds * 1e6), LARGEST_COUNT)
+        padding = bytes(self.links.padding * len(tokens))
+        draft = Draft(position, tokens, follows, self._stamp, self._held_ms(now), pace_us, padding, shape)
+        self.links.send(encode_draft(draft))
+
+
+class Chain(Drafting):
+    """Owns a plain drafter's tokens. All marks are positions in the reply, so they hold still while acks arrive."""
 
     def __init__(
         self, clock: Clock, drafter: Drafter, pace: Pace, links: Links, request: Request, grew: Callable[[], object]
     ) -> None:
-        self.tokens: list[int] = []
-        self.links = links
-        self.least_ahead = 0  # drafted whatever the order, for an app that shows drafts
-        self._clock = clock
+        super().__init__(clock, pace, links, request, grew)
+        self._tokens: list[int] = []
         self._drafter = drafter
-        self._pace = pace
-        self._request = request
-        self._grew = grew
         self._start = 0  # the end of the acknowledged text
         self._sent = 0  # the primary has the chain up to here
         self._send_at = NEVER
         self._step = 0
         self._send_max = 0
         self._draft_max = 0
-        self._stamp = 0
-        self._acked_at = 0.0
-        self._obeying = False  # the stamp is this primary's
-        self._token_began_at = 0.0
         drafter.begin(request, (), self._add)
         self._run_to(HEAD_START_TOKENS)
 
+    @property
+    def tokens(self) -> list[int]:
+        return self._tokens
+
     def advance(self, reply: Sequence[int], new: list[int]) -> None:
-        """`new` has become final at the end of `reply`. The chain lives on only if it foresaw all of it."""
+        """The chain lives on only if it foresaw all of `new`."""
         self._start = len(reply)
-        if self.tokens[: len(new)] == new:
-            del self.tokens[: len(new)]
+        if self._tokens[: len(new)] == new:
+            del self._tokens[: len(new)]
         else:
-            self.tokens.clear()
+            self._tokens.clear()
             self._sent = self._draft_max = 0
             self._drafter.begin(self._request, reply, self._add)
 
     def obey(self, ack: Ack) -> None:
         order, origin = ack.order, ack.position + len(ack.tokens)
-        self._obeying = True
-        self._stamp, self._acked_at, self._step = ack.stamp, self._clock.time(), order.step
+        self._heard(ack)
+        self._step = order.step
         self._send_max = min(origin + min(order.send_max, MAX_DRAFT_TOKENS), self._request.max_tokens)
         self._send_at = min(origin + order.send_at, self._send_max) if order.send_at > 0 else NEVER
         self._run_to(origin + max(order.draft_max, self.least_ahead))
-        if self._start + len(self.tokens) >= self._send_at:
+        if self._start + len(self._tokens) >= self._send_at:
             self._send(self._acked_at)
 
-    def alive(self, now: float) -> Alive:
-        return Alive(self._stamp, self._held_ms(now)) if self._obeying else Alive()
-
     def unsend(self) -> None:
-        """The primary holds none of the chain. Send nothing until its next order."""
-        self._sent, self._send_at, self._obeying = 0, NEVER, False
+        super().unsend()
+        self._sent, self._send_at = 0, NEVER
 
     def stop(self) -> None:
-        self.tokens.clear()
+        self._tokens.clear()
         self._send_at = NEVER
         self._drafter.run_to(0)
 
-    def _held_ms(self, now: float) -> int:
-        return min(int((now - self._acked_at) * 1000), LARGEST_COUNT)
-
     def _run_to(self, position: int) -> None:
-        if self._start + len(self.tokens) >= self._draft_max:
+        if self._start + len(self._tokens) >= self._draft_max:
             self._token_began_at = self._clock.time()
         self._draft_max = min(position, self._request.max_tokens)
         self._drafter.run_to(self._draft_max)
@@ -100,20 +140,16 @@ class Chain:
         now = self._clock.time()
         self._pace.observe(now - self._token_began_at)
         self._token_began_at = now
-        self.tokens.append(token)
-        if self._start + len(self.tokens) >= self._send_at:
+        self._tokens.append(token)
+        if self._start + len(self._tokens) >= self._send_at:
             self._send(now)
         self._grew()
 
     def _send(self, now: float) -> None:
         start = self._start
-        first, end = max(self._sent, start), min(start + len(self.tokens), self._send_max)
+        first, end = max(self._sent, start), min(start + len(self._tokens), self._send_max)
         if end > first:
             self._sent = end
-            tokens = self.tokens[first - start : end - start]
-            held_ms = self._held_ms(now)
-            pace_us = min(round(self._pace.seconds * 1e6), LARGEST_COUNT)
-            padding = bytes(self.links.padding * len(tokens))
-            self.links.send(encode(Draft(first, tokens, first > start, self._stamp, held_ms, pace_us, padding)))
+            self._send_draft(now, first, self._tokens[first - start : end - start], first > start)
         more = self._step > 0 and end < self._send_max
         self._send_at = min(end + self._step, self._send_max) if more else NEVER

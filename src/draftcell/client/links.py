@@ -11,7 +11,7 @@ from typing import Protocol
 import msgspec
 
 from draftcell.ports import Clock, Network, Timer
-from draftcell.protocol.phone import DENIED, Ack, Admit, Error, Refuse, Status, to_phone
+from draftcell.protocol.phone import DENIED, Ack, Admit, Error, Refuse, Status, to_client
 
 TICK_S = 0.5
 BLINK_S = 0.25  # a primary that stops serving for less than this is not worth a new handshake
@@ -127,7 +127,7 @@ class Links:
         if data == line.heartbeat and self.primary is not None:
             return
         try:
-            message = to_phone.decode(data)
+            message = to_client.decode(data)
         except (msgspec.DecodeError, UnicodeError):
             line.link.close()
             self.closed(line, "it sent a message that is not in the protocol")

@@ -9,7 +9,7 @@ from draftcell.client.drafting import LARGEST_COUNT, Pace
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import Links
 from draftcell.client.session import Listener, Session, check_request
-from draftcell.models.base import Drafter
+from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.ports import Clock, Network
 from draftcell.protocol.phone import VERSION, Ack, Admit, Error, Hello, Leave, Refuse, Request, encode
 
@@ -54,7 +54,7 @@ class Phone:
         self,
         clock: Clock,
         network: Network,
-        drafter: Drafter,
+        drafter: Drafter | RankedDrafter,
         servers: Sequence[str],
         cell: int,
         credential: str | Renewable,

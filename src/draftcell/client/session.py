@@ -2,10 +2,11 @@
 
 import msgspec
 
-from draftcell.client.drafting import LARGEST_COUNT, Chain, Pace
+from draftcell.client.drafting import LARGEST_COUNT, Chain, Drafting, Pace
 from draftcell.client.errors import ClientError, ContradictionError, RequestError
 from draftcell.client.links import Links
-from draftcell.models.base import Drafter
+from draftcell.client.tree import Tree
+from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.ports import Clock, Timer
 from draftcell.protocol import limits
 from draftcell.protocol.phone import (
@@ -65,7 +66,14 @@ def check_request(request: Request) -> None:
 
 class Session:
     def __init__(
-        self, clock: Clock, links: Links, drafter: Drafter, pace: Pace, ticket: int, request: Request, to: Listener
+        self,
+        clock: Clock,
+        links: Links,
+        drafter: Drafter | RankedDrafter,
+        pace: Pace,
+        ticket: int,
+        request: Request,
+        to: Listener,
     ) -> None:
         self.ticket = ticket
         self.request = request
@@ -75,7 +83,11 @@ class Session:
         self.over = False
         self.advanced_at = clock.time()
         self.from_cell: int | None = None
-        self.chain = Chain(clock, drafter, pace, links, request, to.drafted)
+        self.draft: Drafting = (
+            Tree(clock, drafter, pace, links, request, to.drafted)
+            if isinstance(drafter, RankedDrafter)
+            else Chain(clock, drafter, pace, links, request, to.drafted)
+        )
         self._clock = clock
         self._links = links
         self._listener = to
@@ -85,7 +97,7 @@ class Session:
 
     def use(self, links: Links) -> None:
         """Carry on in another cell."""
-        self._links = self.chain.links = links
+        self._links = self.draft.links = links
         self._cancel_retry()
 
     def switched(self) -> None:
@@ -101,7 +113,7 @@ class Session:
         elif now - self._links.sent_at > limits.SEAT_KEPT_S - 1:
             self._ask()  # this process was suspended for so long that the seat may be gone
         elif now - self._links.sent_at >= limits.ALIVE_EVERY_S - 0.5:
-            self._links.send(encode(self.chain.alive(now)))
+            self._links.send(encode(self.draft.alive(now)))
 
     def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None:
         if isinstance(message, Ack):
@@ -126,13 +138,13 @@ class Session:
     def stop(self) -> None:
         self.over = True
         self._cancel_retry()
-        self.chain.stop()
+        self.draft.stop()
         self._links.need(False)
 
     def _ask(self, repeats: int = 0) -> None:
         """Each repeat waits twice as long, since on a thin uplink it only queues behind the one before."""
         self._cancel_retry()
-        self.chain.unsend()
+        self.draft.unsend()
         now = self._clock.time()
         if self.id is None:
             data = encode_ask(Ask(self.ticket, self.request))
@@ -150,7 +162,7 @@ class Session:
         if by_primary:
             self._answer_by = None
             self._cancel_retry()
-            self.chain.unsend()
+            self.draft.unsend()
         if self.id is None:
             self.id = admit.session
             self._listener.admitted()
@@ -176,10 +188,10 @@ class Session:
             return
         if new:
             self.advanced_at = self._clock.time()
-            self.chain.advance(tokens, new)
+            self.draft.advance(tokens, new)
         if by_primary and self._answer_by is None:
             self._links.flowing = bool(tokens)
-            self.chain.obey(ack)
+            self.draft.obey(ack)
         if new:
             self._listener.advanced()
 

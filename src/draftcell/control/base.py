@@ -6,6 +6,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from draftcell.protocol.phone import Alive, Draft, Order
+from draftcell.sessions.drafts import HeldDraft
 
 OWN_VERIFIER = 0
 
@@ -29,6 +30,8 @@ class Outcome(Struct, gc=False):
 
 
 class Controller(Protocol):
+    drafts: list[HeldDraft]  # by seat; the primary fills them, and the controller weighs them
+
     def seat(self, seat: int, phone: str, now: float) -> None:
         """A phone takes a seat. It holds the floor share until `unseat`, even between its sessions."""
 

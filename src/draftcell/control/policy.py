@@ -5,14 +5,16 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from draftcell.control.base import OWN_VERIFIER, Outcome, Room
+from draftcell.control.base import Outcome, Room
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, Uplink, fill_uplink
 from draftcell.control.estimates.phones import Estimates
 from draftcell.control.estimates.reserves import Reserves
+from draftcell.control.estimates.trust import Trust
 from draftcell.control.estimates.uploads import Uploads
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import NO_DRAFT, Alive, Draft, Order
+from draftcell.sessions.drafts import HeldDraft
 from draftcell.settings import CellSettings, ControlSettings
 
 EQUALISE_EVERY_S = 0.25
@@ -26,6 +28,8 @@ class Policy(ABC):
         self.cost = cost
         self.uplink = Uplink.of(cell)
         self.estimates = Estimates(self.uplink)
+        self.drafts = [HeldDraft() for _ in range(MAX_SEATS)]
+        self.trust = Trust(self.drafts)
         self.reserves = Reserves(self.uplink, self.estimates)
         self.uploads = Uploads(self.uplink, self.estimates, self.reserves)
         self.seated = np.zeros(MAX_SEATS, dtype=bool)
@@ -47,6 +51,7 @@ class Policy(ABC):
         self.served_at[seat] = -np.inf
         self.share[seat] = self.least_share[seat] = FLOOR
         self.estimates.reset(seat)
+        self.trust.reset(seat)
         self.uploads.reset(seat)
 
     def unseat(self, seat: int, now: float) -> None:
@@ -56,6 +61,7 @@ class Policy(ABC):
     def start(self, seat: int, now: float, remaining: int, waited_s: float) -> Order:
         self.active[seat] = self.waiting[seat] = True
         self.held[seat] = 0
+        self.drafts[seat].clear()
         self.remaining[seat] = remaining
         self.uploads.heard(seat, now)
         # The wait is the phone's word, so it cannot reach back beyond a turn that this server gave it.
@@ -68,6 +74,8 @@ class Policy(ABC):
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         self.held[seat] = held
+        if draft.shape:
+            self.trust.ranked[seat] = True
         self.estimates.heard(seat, now, draft, size)
         self.uploads.heard(seat, now, len(draft.tokens))
 
@@ -90,7 +98,7 @@ class Policy(ABC):
     def pick(self, now: float, room: Room) -> list[tuple[int, int]]:
         seats, lengths = self._choose(now, room)
         self.waiting[seats] = False
-        while room.verifier != OWN_VERIFIER and lengths.sum() > max(room.drafted_tokens, 0):
+        while lengths.sum() > max(room.drafted_tokens, 0):
             lengths = np.minimum(lengths, lengths.max() - 1)
         return list(zip(seats.tolist(), lengths.tolist(), strict=True))
 
@@ -144,6 +152,7 @@ class Policy(ABC):
         """Bring the estimates up to date, and return the seats that are taken."""
         seats = np.flatnonzero(self.seated)
         self.estimates.refresh(now, seats)
+        self.trust.refresh()
         return seats
 
     def _set_shares(self, now: float, seats: Ints, shares: Floats, stretch: float = 1.0) -> None:

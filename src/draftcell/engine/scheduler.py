@@ -76,8 +76,9 @@ class CellScheduler:
 
     def drafted(self, seat: Seat, draft: Draft, size: int, now: float) -> None:
         if seat.running and seat.session is not None:
-            seat.chain.add(draft, seat.session.tokens)
-            self.controller.drafted(seat.number, now, len(seat.chain.held), draft, size)
+            held = self.controller.drafts[seat.number]
+            held.add(draft, seat.session.tokens)
+            self.controller.drafted(seat.number, now, held.steps, draft, size)
 
     def ready(self, now: float) -> int:
         primary = self.primary
@@ -94,8 +95,8 @@ class CellScheduler:
             if session is None:
                 raise BrokenPromiseError("the controller picked a seat that cannot have a turn")
             request, position = session.head.request, len(session.tokens)
-            draft = seat.chain.held[: min(length, request.max_tokens - position - 1)]
-            job = Job(session.id, request, session.tokens, position, draft)
+            draft, parents = self.controller.drafts[number].best(length, request.max_tokens - position - 1)
+            job = Job(session.id, request, session.tokens, position, draft, parents)
             seat.verify(job)
             turns.append((seat, job))
         return turns
@@ -121,9 +122,10 @@ class CellScheduler:
             session.tokens.extend(tokens)
             session.finish, session.touched = verdict.finish, clock
             add_piece(session.piece(job.position))
-            seat.chain.committed(tokens)
+            held = self.controller.drafts[seat.number]
+            held.committed(tokens)
             remaining = 0 if verdict.finish else job.request.max_tokens - len(session.tokens)
-            outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), len(seat.chain.held), remaining))
+            outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), held.steps, remaining))
             gained.append(seat)
             if verdict.finish:
                 finished.append((seat, session))

@@ -56,6 +56,20 @@ class Order(Struct, array_like=True, frozen=True, gc=False):
 NO_DRAFT = Order()
 
 
+class TreeOrder(Order, frozen=True, gc=False):
+    """An order for a phone whose drafts have a shape. `send_max` counts tokens, and the other lengths count steps.
+
+    A token's worth is its chance of becoming final. The defaults ask for a chain.
+    """
+
+    least: float = 1.0  # keep a runner-up only if it is worth more
+    ripe: float = 0.0  # send before `send_at` once every token with no children is worth less
+    piece: int = 0  # until then, send after each this many steps; 0 for not at all
+    top_up: float = 0.0  # afterwards, send only when the unsent tokens are worth this much together
+    power: Annotated[float, Meta(ge=0, le=10)] = 1.0  # a confidence c stands for the chance scale * c ** power
+    scale: Annotated[float, Meta(ge=0, le=10)] = 1.0
+
+
 class Message(Struct, array_like=True, omit_defaults=True, gc=False):
     pass
 
@@ -88,6 +102,11 @@ class Draft(Message, tag=3):
     held_ms: Count  # since that ack arrived
     pace_us: Count  # the measured time to draft one token
     padding: bytes = b""
+    shape: bytes = b""  # for each token, how far back its parent is and the code of its confidence
+
+    def __post_init__(self) -> None:
+        if self.shape and (len(self.shape) != 2 * len(self.tokens) or 0 in self.shape[::2]):
+            raise ValueError("a draft's shape needs two bytes for each token, the first above 0")
 
 
 class Alive(Message, tag=4):
@@ -124,6 +143,12 @@ class Ack(Message, tag=18):
     order: Order
 
 
+class TreeAck(Ack, tag=18):
+    """An ack as a client reads it, since it may have either kind of order."""
+
+    order: TreeOrder
+
+
 class Refuse(Message, tag=19):
     ticket: int
     retry_ms: int
@@ -147,6 +172,11 @@ DENIED = "denied: "
 encode = msgspec.msgpack.Encoder().encode
 from_phone: msgspec.msgpack.Decoder[FromPhone] = msgspec.msgpack.Decoder(FromPhone)
 to_phone: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(ToPhone)
+to_client: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(Status | Admit | TreeAck | Refuse | Error)
+
+
+def encode_draft(draft: Draft) -> bytes:
+    return encode(draft if draft.shape else (Draft.__struct_config__.tag, *msgspec.structs.astuple(draft)[:-1]))
 
 
 def encode_ask(ask: Ask) -> bytes:

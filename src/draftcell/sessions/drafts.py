@@ -2,46 +2,140 @@
 
 from collections.abc import Sequence
 
+from draftcell.models.base import CHAIN
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Draft
+from draftcell.protocol.trees import CODES, chances
+
+DEAD = -1.0  # the worth of a token on a branch that the committed text has left
+AS_CLAIMED = chances(1.0, 1.0)
 
 
-class Chain:
-    """Drafted tokens that follow the committed text.
+class HeldDraft:
+    """Owns a session's tree of drafted tokens, in the order sent. A plain chain is the tree with no shape.
 
-    A draft names its position. The part that is already committed is dropped if it matches, and the whole chain if
-    it does not, so resends, late drafts and drafting ahead are one case.
+    A draft names its position. Committed text moves the root down the tree, and drops the tree if it leaves it, so
+    resends, late drafts and drafting ahead are one case. Each token names its parent by the distance back, which holds
+    while earlier tokens are dropped.
     """
 
-    __slots__ = ("_end", "held")
+    __slots__ = ("_ahead", "_backs", "_codes", "_end", "_tokens", "chances", "frontier", "steps", "trials", "worths")
 
     def __init__(self) -> None:
-        self.held: list[int] = []
-        self._end: int | None = None  # where a following draft must start; None once the chain has gone wrong
+        self.steps = 0  # texts that the tree extends; a chain's length
+        self.worths: list[float] = []  # each token's chance of being committed; empty for a plain chain
+        self.frontier = 1.0  # the highest worth of a token that has no children
+        self.chances = AS_CLAIMED  # the controller sets this, and collects the trials
+        self.trials: list[int] = []  # the code of each guess that was put to the test, plus CODES if it was right
+        self.clear()
+
+    def clear(self) -> None:
+        self._tokens: list[int] = []
+        self._backs = self._codes = b""
+        self._ahead: list[int] = []  # committed tokens that the tree has not reached
+        self._end: int | None = None  # where a following draft must start; None once the tree has gone wrong
+        self.steps, self.worths, self.frontier = 0, [], 1.0
 
     def add(self, draft: Draft, committed: Sequence[int]) -> None:
-        if draft.follows:
-            if draft.position != self._end:
+        if not draft.follows:
+            if draft.position > len(committed):
                 return
-        elif draft.position > len(committed):
+            self.clear()
+            if draft.position < len(committed):
+                if draft.position < len(committed) - MAX_DRAFT_TOKENS:
+                    return
+                self._ahead = list(committed[draft.position :])
+        elif draft.position != self._end or (self._tokens and bool(draft.shape) != bool(self._backs)):
             return
-        else:
-            self.held = []
         self._end = draft.position + len(draft.tokens)
-        late = committed[draft.position : self._end]
-        if late and list(late) != draft.tokens[: len(late)]:
-            self._end = None
-            return
-        self.held += draft.tokens[len(late) :]
-        if len(self.held) > MAX_DRAFT_TOKENS:
-            del self.held[MAX_DRAFT_TOKENS:]
-            self._end = None
+        self._tokens += draft.tokens
+        if draft.shape:
+            self._backs += draft.shape[::2]
+            self._codes += draft.shape[1::2]
+        self._move_root()
 
     def committed(self, tokens: list[int]) -> None:
-        held = self.held
-        if held:
-            if held[: len(tokens)] == tokens[: len(held)]:
-                del held[: len(tokens)]
+        if self._end is not None or self._tokens:
+            self._ahead += tokens
+            self._move_root()
+
+    def best(self, count: int, deepest: int) -> tuple[list[int], Sequence[int]]:
+        """Up to `count` tokens of the highest worth, and their parents, with no path longer than `deepest`."""
+        tokens, backs, worths = self._tokens, self._backs, self.worths
+        if not worths:
+            return tokens[: min(count, deepest, self.steps)], CHAIN
+        places, depths = {-1: -1}, {-1: 0}
+        draft: list[int] = []
+        parents: list[int] = []
+        # The sort is stable, and no child is worth more than its parent, so parents come first.
+        for index in sorted(range(len(worths)), key=worths.__getitem__, reverse=True)[:count]:
+            parent = index - backs[index]
+            if parent in places and depths[parent] < deepest:
+                places[index], depths[index] = len(draft), depths[parent] + 1
+                parents.append(places[parent])
+                draft.append(tokens[index])
+        return draft, parents
+
+    def _move_root(self) -> None:
+        tokens, ahead = self._tokens, self._ahead
+        if ahead and tokens and not (self._descend() if self._backs else self._descend_chain()):
+            self.clear()
+            return
+        if len(tokens) > MAX_DRAFT_TOKENS or len(ahead) > MAX_DRAFT_TOKENS:
+            del tokens[MAX_DRAFT_TOKENS:]
+            self._backs, self._codes, self._end = self._backs[: len(tokens)], self._codes[: len(tokens)], None
+        if self._backs and not ahead:
+            self._weigh()
+        else:
+            self.steps, self.worths, self.frontier = 0 if ahead else len(tokens), [], 1.0
+
+    def _descend_chain(self) -> bool:
+        tokens, ahead = self._tokens, self._ahead
+        count = min(len(tokens), len(ahead))
+        matched = tokens[:count] == ahead[:count]
+        del tokens[:count], ahead[:count]
+        return matched
+
+    def _descend(self) -> bool:
+        """Follow the committed tokens to a leaf, whose children may be on their way. False if they leave the tree."""
+        tokens, backs, codes, trials = self._tokens, self._backs, self._codes, self.trials
+        root, depth = -1, 0
+        for token in self._ahead:
+            children = [index for index in range(root + 1, len(backs)) if index - backs[index] == root]
+            if not children:
+                break
+            found = -1
+            for index in children:
+                if found < 0 and tokens[index] == token:
+                    found = index
+                    trials.append(codes[index] + CODES)
+                else:
+                    trials.append(codes[index])
+            if found < 0:
+                return False
+            root, depth = found, depth + 1
+        del tokens[: root + 1], self._ahead[:depth]
+        self._backs, self._codes = backs[root + 1 :], codes[root + 1 :]
+        return True
+
+    def _weigh(self) -> None:
+        """Whatever a phone claims, a token's children share no more than its own worth."""
+        table = self.chances
+        worths, left, leaves = [1.0], [1.0], [1.0]  # the root comes first
+        steps = 0
+        for back, code in zip(self._backs, self._codes, strict=True):
+            parent = len(worths) - back
+            if parent < 0 or worths[parent] == DEAD:
+                worth = DEAD
             else:
-                held.clear()
-                self._end = None
+                worth = worths[parent] * table[code]
+                if worth > left[parent]:
+                    worth = left[parent]
+                left[parent] -= worth
+                if leaves[parent] != DEAD:
+                    leaves[parent] = DEAD
+                    steps += 1
+            worths.append(worth)
+            left.append(worth)
+            leaves.append(worth)
+        self.steps, self.worths, self.frontier = steps, worths[1:], max(leaves)

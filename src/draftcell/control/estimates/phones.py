@@ -34,6 +34,7 @@ class Estimates:
         self.crowd = Crowd(*np.zeros((4, MAX_SEATS)))
         self.timed = np.zeros(MAX_SEATS, dtype=bool)  # whether a draft has come from the seat
         self.least_channel = np.zeros(MAX_SEATS)  # what a recent message proves, whatever its round trip; 0 if none
+        self.tree_steps = [0] * MAX_SEATS  # of the draft that is being checked, if it has a shape
         self._uplink = uplink
         self._airtime = Airtime()
         self._prior = PRIOR_AGREEMENT
@@ -77,12 +78,14 @@ class Estimates:
         """Only matches and the first mismatch are trials. A reply's last turn may be cut short, so it is left out."""
         for outcome in outcomes:
             if outcome.checked and outcome.remaining:
-                self._turns += outcome.seat, outcome.checked, outcome.gained
+                self._turns += outcome.seat, outcome.checked, outcome.gained, self.tree_steps[outcome.seat]
 
     def refresh(self, now: float, seated: Ints) -> None:
-        seats, checked, gained = np.array(self._turns, np.int64).reshape(-1, 3).T
+        seats, checked, gained, steps = np.array(self._turns, np.int64).reshape(-1, 4).T
         self._turns.clear()
-        tried = np.bincount(seats, np.minimum(gained, checked), MAX_SEATS)
+        # A tree counts with the agreement at which a chain of as many steps would have gained as much.
+        ended = np.where(steps > 0, 1 - self.crowd.agreement[seats] ** steps, gained <= checked)
+        tried = np.bincount(seats, gained - 1 + ended, MAX_SEATS)
         keep = np.exp(-max(now - self._refreshed_at, 0.0) / MEMORY_S - tried / MEMORY_TRIALS)
         self._refreshed_at = now
         self._matches = self._matches * keep + np.bincount(seats, gained - 1, MAX_SEATS)

@@ -11,7 +11,6 @@ from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job
 from draftcell.protocol.phone import Resume
-from draftcell.sessions.drafts import Chain
 from draftcell.sessions.table import Session
 
 
@@ -38,7 +37,6 @@ class Seat:
 
     __slots__ = (
         "_next",
-        "chain",
         "connection",
         "gather_until",
         "job",
@@ -65,7 +63,6 @@ class Seat:
         self.ticket = 0
         self.sent = 0  # the position up to which acks have been written for this ticket
         self.gather_until = 0.0  # before this, an ack with no order waits for more tokens
-        self.chain = Chain()
         self._next = NEXT[KEPT]
         self._move(KEPT)
 
@@ -76,7 +73,6 @@ class Seat:
 
     def start(self, finished: bool) -> None:
         self._move(FINISHED if finished else READY)
-        self.chain = Chain()
 
     def verify(self, job: Job) -> None:
         self._move(VERIFYING, job)

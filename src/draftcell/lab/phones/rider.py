@@ -9,6 +9,7 @@ from draftcell.client.phone import Phone
 from draftcell.client.session import Listener
 from draftcell.lab.scenario.spec import PhoneSpec, draw
 from draftcell.models.standin.drafter import HashDrafter
+from draftcell.models.standin.ranked_drafter import RankedHashDrafter
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.phone import Request, session_id
 
@@ -39,7 +40,8 @@ class Rider(Listener):
         self._clock = clock
         self._record = record
         self._rng = random.Random(spec.seed)
-        self._drafter = HashDrafter(clock, model_seed, spec.seed, spec.draft_tokens_s, spec.agreement)
+        drafting, ranked = (clock, model_seed, spec.seed, spec.draft_tokens_s, spec.agreement), spec.group.ranked
+        self._drafter = RankedHashDrafter(*drafting, ranked, spec.confidence_bias) if ranked else HashDrafter(*drafting)
         self._asked = 0
         self._session = ""
         self._vanishing: Timer | None = None

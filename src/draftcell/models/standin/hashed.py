@@ -122,7 +122,9 @@ class HashVerifier:
             state = advance(state, job.tokens[position : job.position])
         room = job.request.max_tokens - job.position
         tokens: list[int] = []
-        for guess in (*job.draft, None):
+        guesses = dict(zip(zip(job.parents, job.draft, strict=False), range(len(job.draft)), strict=True))
+        node: int | None = -1
+        while node is not None:
             token = next_token(state)
             tokens.append(token)
             if token == END_TOKEN:
@@ -130,7 +132,6 @@ class HashVerifier:
             if len(tokens) == room:
                 return Verdict(tokens, Finish.LENGTH)
             state = advance(state, (token,))
-            if token != guess:
-                break
+            node = guesses.get((node, token))
         self._states[job.session] = job.position + len(tokens), state
         return Verdict(tokens, Finish.NOT_YET)

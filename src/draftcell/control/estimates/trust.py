@@ -1,0 +1,70 @@
+"""How far each phone's confidence can be believed, learnt from how its guesses have fared."""
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import Floats
+from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.trees import chances
+from draftcell.sessions.drafts import HeldDraft
+
+# A guess of confidence c is right with the chance scale * c ** power. At a power of 0, confidence says nothing.
+POWERS = (0.0, 0.2, 0.35, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0, 1.15, 1.3, 1.5, 1.8, 2.2, 3.0)
+SCALES = (0.05, 0.15, 0.25, 0.4, 0.55, 0.7, 0.8, 0.9, 1.0, 1.1)
+TRUSTS = [(power, scale) for power in POWERS for scale in SCALES]
+POWER_SPREAD, SCALE_SPREAD, MOST_SURPRISE = 0.35, 0.07, 4.0  # of the prior, which is centred on an honest phone
+MEMORY_TRIALS = 2000.0
+LEAST_TRIALS = 16  # for a seat to be looked at again
+
+
+class Trust:
+    """Owns the trials of each seat's guesses, and keeps the likeliest trust in its held draft."""
+
+    def __init__(self, drafts: list[HeldDraft]) -> None:
+        self.ranked = np.zeros(MAX_SEATS, dtype=bool)  # whether the seat's drafts have come with confidences
+        self.trusts = [(1.0, 1.0)] * MAX_SEATS
+        self._drafts = drafts
+        self._scores = np.zeros((MAX_SEATS, len(TRUSTS)))  # log likelihoods
+
+    def reset(self, seat: int) -> None:
+        self.ranked[seat] = False
+        self._scores[seat] = 0
+        self._drafts[seat].trials.clear()
+        self._set(seat, (1.0, 1.0))
+
+    def refresh(self) -> None:
+        drafts = self._drafts
+        seats = [seat for seat in np.flatnonzero(self.ranked).tolist() if len(drafts[seat].trials) >= LEAST_TRIALS]
+        if not seats:
+            return
+        trials: list[int] = []
+        counts = []
+        for seat in seats:
+            trials += drafts[seat].trials
+            counts.append(len(drafts[seat].trials))
+            drafts[seat].trials.clear()
+        starts = np.cumsum(counts) - counts
+        keep = np.exp(-np.array(counts) / MEMORY_TRIALS)[:, None]
+        scores = self._scores[seats] = self._scores[seats] * keep + np.add.reduceat(_LIKELIHOODS[trials], starts)
+        for seat, best in zip(seats, (scores + _PRIOR).argmax(axis=1).tolist(), strict=True):
+            if TRUSTS[best] != self.trusts[seat]:
+                self._set(seat, TRUSTS[best])
+
+    def _set(self, seat: int, trust: tuple[float, float]) -> None:
+        self.trusts[seat], self._drafts[seat].chances = trust, chances(*trust)
+
+
+def _likelihoods() -> Floats:
+    """A row for each trial as a held draft notes it, and a column for each trust."""
+    right = np.array([chances(*trust) for trust in TRUSTS]).T.clip(1e-3, 0.98)
+    table: Floats = np.log(np.concatenate([1 - right, right]))
+    return table
+
+
+def _prior() -> Floats:
+    power, scale = np.array(TRUSTS).T
+    surprises = (np.log(power + 1e-3) / POWER_SPREAD) ** 2 / 2, (np.log(scale) / SCALE_SPREAD) ** 2 / 2
+    prior: Floats = -np.minimum(surprises, MOST_SURPRISE).sum(axis=0)
+    return prior
+
+
+_LIKELIHOODS, _PRIOR = _likelihoods(), _prior()
