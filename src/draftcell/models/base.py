@@ -5,11 +5,10 @@ from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
 
-from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Finish, Request
+from draftcell.protocol.trees import CHAIN as CHAIN
 
 NO_LIMIT = 2**31
-CHAIN = tuple(range(-1, MAX_DRAFT_TOKENS - 1))  # the parents in a draft that does not branch
 
 
 class Part(Struct, frozen=True, gc=False):

@@ -3,6 +3,9 @@
 from functools import lru_cache
 from math import exp, log
 
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS
+
+CHAIN = tuple(range(-1, MAX_DRAFT_TOKENS - 1))  # the parents in a draft that does not branch
 CODES = 256
 CODES_A_NAT = 32  # a confidence c travels as the byte nearest to -32 ln c
 LEAST_CONFIDENCE = exp((1 - CODES) / CODES_A_NAT)

@@ -2,10 +2,9 @@
 
 from collections.abc import Sequence
 
-from draftcell.models.base import CHAIN
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Draft
-from draftcell.protocol.trees import CODES, chances
+from draftcell.protocol.trees import CHAIN, CODES, chances
 
 DEAD = -1.0  # the worth of a token on a branch that the committed text has left
 AS_CLAIMED = chances(1.0, 1.0)
