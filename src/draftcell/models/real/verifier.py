@@ -39,6 +39,7 @@ class RealVerifier:
         self._reader = self._batches.reader
         self.max_batch = min(settings.max_batch, BATCH_A_THREAD * model.threads)
         self.tokenizer = model.text.tokenizer
+        self.text = model.text
         self.fingerprint = (
             f"weights {model.digest[:12]}, tokenizer {model.text.digest[:12]}, "
             f"context {self.context_tokens}, arithmetic {self._reader.arithmetic[:12]}"
