@@ -5,6 +5,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.protocol.phone import Alive, Draft, Order
 from draftcell.sessions.drafts import HeldDraft
 
@@ -17,6 +18,8 @@ class Room(Struct, gc=False):
     slots: int
     verifier: int = OWN_VERIFIER  # each lender has a number of its own
     drafted_tokens: int = 2**31  # the most that may be checked; a lender limits this to protect its own riders
+    seats: Flags | None = None  # the only ones that this verifier can check, if it cannot check all
+    due: bool = False  # take as many of those as there are slots, the longest wait first
 
 
 class Outcome(Struct, gc=False):
@@ -60,6 +63,9 @@ class Controller(Protocol):
 
     def ready(self, now: float) -> int:
         """How many seats `pick` could return now."""
+
+    def waits_s(self, now: float) -> Floats:
+        """By seat, the time since its last turn. It is negative for a seat that is in a batch or wants no turn."""
 
     def pick(self, now: float, room: Room) -> list[tuple[int, int]]:
         """Seats for the next batch, each with how many of its held tokens to check. None is already in a batch."""

@@ -95,9 +95,17 @@ class Policy(ABC):
     @abstractmethod
     def ready(self, now: float) -> int: ...
 
+    def waits_s(self, now: float) -> Floats:
+        return np.where(self.waiting, now - self.served_at, -1.0)
+
     def pick(self, now: float, room: Room) -> list[tuple[int, int]]:
-        seats, lengths = self._choose(now, room)
+        waiting = self.waiting
+        if room.seats is not None:
+            self.waiting = waiting & room.seats
+        seats, lengths = self._call(now, room) if room.due else self._choose(now, room)
+        self.waiting = waiting
         self.waiting[seats] = False
+        lengths = np.minimum(lengths, max(room.drafted_tokens, 0))
         while lengths.sum() > max(room.drafted_tokens, 0):
             lengths = np.minimum(lengths, lengths.max() - 1)
         return list(zip(seats.tolist(), lengths.tolist(), strict=True))
@@ -132,6 +140,11 @@ class Policy(ABC):
     @abstractmethod
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         """Waiting seats for a batch, and how many of each one's held tokens to check."""
+
+    def _call(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        """Like `_choose`, for turns that are due whatever the policy would prefer."""
+        seats = self._longest_waiting(np.flatnonzero(self.waiting), room.slots)
+        return seats, self.held[seats]
 
     @abstractmethod
     def _next_order(self, now: float, outcome: Outcome) -> Order:

@@ -6,7 +6,7 @@ batch is picked with a few array operations however many phones wait.
 
 import numpy as np
 
-from draftcell.control.estimates.crowd import Floats, Ints
+from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.protocol.limits import MAX_SEATS
 
 RAMP = 2.0  # tokens a second
@@ -37,12 +37,12 @@ class Auction:
         bids: Floats = np.maximum(self._level + self._slope * now, self._ramp + (price + RAMP * now))
         return bids
 
-    def overdue(self, now: float, slots: int, slots_s: float) -> Ints:
+    def overdue(self, now: float, slots: int, slots_s: float, among: Flags) -> Ints:
         """The seats that must be among these slots, if later batches give `slots_s`.
 
         Phones that were served together fall due together, so some of a wave must go early.
         """
-        near = (self.latest_at < now + MAX_SEATS / slots_s).nonzero()[0]
+        near = (among & (self.latest_at < now + MAX_SEATS / slots_s)).nonzero()[0]
         if not len(near):
             return near
         near = near[self.latest_at[near].argsort(kind="stable")]

@@ -94,8 +94,10 @@ class Flow(Policy):
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         market, auction, home = self.market, self._auction, room.verifier == OWN_VERIFIER
         rank = bids = auction.bids(now, market.slot_price)
+        if room.seats is not None:
+            bids[~room.seats] = -np.inf
         if home:
-            bids[auction.overdue(now, room.slots, market.home_slots_s)] = np.inf
+            bids[auction.overdue(now, room.slots, market.home_slots_s, self.waiting)] = np.inf
         else:
             bids[auction.latest_at < now + market.patience_s - LEND_WITHIN_S] = -np.inf
         if market.lending or not home:
@@ -109,9 +111,15 @@ class Flow(Policy):
             cutoff = market.least_price  # all were due, but nobody was left out
         if len(seats):
             market.picked(now, len(seats), cutoff, home)
-            auction.withdraw(seats)
-            self._picked[seats] = now, market.batches
-            self._verifier[seats] = room.verifier
+        return self._taken(now, seats, room)
+
+    def _call(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        return self._taken(now, super()._call(now, room)[0], room)
+
+    def _taken(self, now: float, seats: Ints, room: Room) -> tuple[Ints, Ints]:
+        self._auction.withdraw(seats)
+        self._picked[seats] = now, self.market.batches
+        self._verifier[seats] = room.verifier
         return seats, np.minimum(self.held[seats], self._useful[seats])
 
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:

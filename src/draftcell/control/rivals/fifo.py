@@ -36,11 +36,17 @@ class Fifo(Policy):
         return len(self._queue)
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
-        first = list(islice(self._queue, room.slots))
+        first = list(islice(self._queue if room.seats is None else filter(room.seats.item, self._queue), room.slots))
         for seat in first:
             del self._queue[seat]
         seats = np.array(first, dtype=np.int64)
         return seats, np.minimum(self.held[seats], self._length)
+
+    def _call(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        seats, lengths = super()._call(now, room)
+        for seat in seats.tolist():
+            self._queue.pop(seat, None)
+        return seats, np.minimum(lengths, self._length)
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         self._offer(outcome.seat)
