@@ -10,10 +10,13 @@ from multiprocessing import Pool
 
 from draftcell.lab.sim.chaos import run_seed
 from draftcell.replication import claims
+from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.election import Election
-from draftcell.replication.follower import Follower
+from draftcell.replication.in_sync import InSyncSet
+from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.membership import Membership
 from draftcell.replication.primary import Primary
+from draftcell.replication.quorum import Quorum
 from draftcell.replication.replica import Replica
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.standby import Standby
@@ -27,6 +30,7 @@ ANY_PRIMARY = [
     (Standby.receive, "attempt < self._following or ", ""),
     (Standby.receive, "attempt > self._following", "attempt != self._following"),
 ]
+ANY_SKIP = (Quorum.confirmed, " and all(record.skips for record in listing)", "")
 AS_IF_LISTED = "Record(record.epoch, record.version, record.primary, (*record.standbys, poll.me))"
 
 # Each edit is a function, a piece of its source, and what goes in its place.
@@ -44,7 +48,7 @@ BUGS = {
         (Primary.receive, "known is not None and known.epoch >= self.epoch", "False"),
         (Replica._from_primary, "message.epoch > self.role.epoch", "False"),
     ],
-    "a takeover that keeps the epoch": [(claims._claim, "Record(epoch,", "Record(record.epoch,")],
+    "a takeover that keeps the epoch": [(claims._claim, "epoch=epoch, ", "")],
     "a takeover by a standby that was unlisted": [
         (Election._read, "context.me.name not in names and", "known is None and context.me.name not in names and"),
         (claims.decide, '        return ""\n', f"        return _take_over(poll, {AS_IF_LISTED})\n"),
@@ -53,12 +57,33 @@ BUGS = {
         (claims.decide, "return _recover(poll, record)", f"return _take_over(poll, {AS_IF_LISTED})")
     ],
     "a standby that is listed before it is awaited": [
-        (Primary._release, "(*self.membership.bound, *self.in_sync.joining)", "self.membership.record.standbys")
+        (Primary._release, "membership.binding, in_sync.joining", "[membership.record], []")
     ],
     "a swap that timed out is taken not to land": [
-        (Membership._failed, "self._retry_at =", "self.bound = list(self.record.standbys); self._retry_at =")
+        (Membership._failed, "self._retry_at =", "self.possible = [self.record]; self._retry_at =")
     ],
-    "a catch-up that takes nothing from the standby": [(Follower.next_fill, "pieces, wanted)", "pieces, [])")],
+    "a catch-up that takes nothing from the standby": [
+        (CatchUp._next_fill, "their_length > length or their_touched > touched", "False")
+    ],
+    "a catch-up that ends after one page": [(CatchUp.next_step, "self._next_first is None", "True")],
+    "a skip without the reserve": [(Quorum.confirmed, "(*awaited, *reserves)", "awaited")],
+    "a skip of every late standby": [(Quorum.confirmed, "member.name != name]", "member.name not in late] or awaited")],
+    "a skip that the record does not allow": [(InSyncSet.choose, "skips=skips", "skips=False"), ANY_SKIP],
+    "a takeover that merges nothing": [(Inheritance.__init__, " and not record.skips", "")],
+    "a takeover that trusts a restarted disk": [
+        (Inheritance.merged, "whole and member in self._record.backers", "True")
+    ],
+    "a takeover that drops the silent from the list": [
+        (claims._take_over, "standbys=listed", "standbys=tuple(m for m in listed if m.name not in absent) or listed")
+    ],
+    "a swap that lists a standby that was skipped": [
+        (InSyncSet.choose, " and fit[member].confirmed >= released for member in kept", " for member in kept"),
+        (InSyncSet.choose, " if f.name not in self.late and", " if"),
+        (InSyncSet.choose, "member.name not in self.late and not", "member in fit and not"),
+    ],
+    "a restarted server that counts at once": [
+        (Quorum.admit_stand_ins, "self._least(others) >= follower.in_step_seq", "True")
+    ],
     "a fold that leaves out running sessions": [(SessionLog._fold, "self._entry(hot)", "self._entry([])")],
 }
 

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import Condition, Member, Record, Witness
-from draftcell.replication.claims import NO_PROCESS, Claim, Poll, decide
+from draftcell.protocol.peer import NO_PROCESS, Condition, Member, Record, Witness
+from draftcell.replication.claims import Claim, Poll, decide
 
 A, B, C, D = (Member(name, 1) for name in "abcd")
 A2, B2, C2 = (Member(name, 2) for name in "abc")  # after a restart
@@ -27,10 +27,10 @@ def verdict(me, answers, stored=RECORD, waited_s=0.0, **keys):
 @pytest.mark.parametrize(
     ("me", "answers", "keys", "names", "quorum"),
     [
-        (B, {B: LOST, C: LOST}, {}, "bc", 0),
-        (C, {B: says(seats=9), C: LOST}, {}, "cb", 0),
-        (C, {B: says(healthy=False), C: says(seats=9)}, {}, "cb", 0),
-        (C, {B: LOST, C: LOST}, {"waited_s": 0.4}, "cb", 0),
+        (B, {B: LOST, C: LOST}, {}, "bac", 0),
+        (C, {B: says(seats=9), C: LOST}, {}, "cab", 0),
+        (C, {B: says(healthy=False), C: says(seats=9)}, {}, "cab", 0),
+        (C, {B: LOST, C: LOST}, {"waited_s": 0.4}, "cab", 0),
         (B, {B: LOST, A2: LOST}, {}, "bac", 0),
         (B, {B: LOST, D: LOST}, {"waited_s": 0.4}, "bac", 0),
         (B, {B: HEARS}, {"handover": "it is draining"}, "bac", 0),
@@ -81,3 +81,14 @@ def test_the_home_founds_a_cell_that_nobody_remembers():
 
 def test_the_new_epoch_exceeds_any_that_a_witness_has_seen():
     assert verdict(B, {B: LOST, C: says(known=replace(RECORD, epoch=8))}).record.epoch == 10
+
+
+def test_a_standby_that_may_have_been_skipped_needs_another_server_of_the_record():
+    record, outsider = replace(RECORD, skips=True, reserve=D), Member("e", 1)
+    assert "needs the disk of a or c or d" in verdict(B, {B: LOST, outsider: LOST}, record, waited_s=60)
+    claim = verdict(B, {B: LOST, D: LOST}, record, waited_s=0.4)
+    assert (claim.record.backers, claim.record.skips, claim.absent) == ((A, C, D), True, ("a", "c"))
+
+
+def test_a_disk_that_is_far_behind_leaves_the_recovery_to_another():
+    assert "b is better placed" in verdict(A2, {A2: LOST, B2: replace(LOST, clock=9), C2: replace(LOST, clock=8)})

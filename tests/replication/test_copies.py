@@ -1,4 +1,4 @@
-"""Seeded properties of the merge, of the catch-up that is built on it, and of the log on disk."""
+"""Seeded properties of the merge and of the log on disk."""
 
 import random
 from array import array
@@ -10,10 +10,9 @@ from msgspec.structs import replace
 from draftcell.errors import BrokenPromiseError
 from draftcell.lab.sim.disk import Folder
 from draftcell.lab.sim.world import World
-from draftcell.protocol.peer import Head, Holdings, Member, Piece, Record
+from draftcell.protocol.peer import Head, Member, Piece, Record
 from draftcell.protocol.phone import Finish, Request
 from draftcell.replication import session_log as copies
-from draftcell.replication.follower import Follower
 from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.table import Table
 
@@ -89,16 +88,6 @@ def test_the_mark_expires_what_was_touched_before_it_and_never_falls():
     table.expire(3)
     table.expire(1)
     assert (table.mark, [session.touched for session in table.sessions.values()]) == (3, [3, 4])
-
-
-def test_a_session_adopted_during_another_standbys_comparison_is_filled_in():
-    table, follower = table_of([piece(0, 0, 5, touched=1)]), Follower("empty", 0)
-    table.clock = 9
-    differing = list(follower.compare(0, 1, 0, table).sums)
-    table.merge(adopted := piece(0, 5, 8, touched=4))
-    follower.adopted([adopted])
-    follower.compared(Holdings(0, 1, 0, False, 0, 0, differing, {}), table)
-    assert follower.next_fill(0, table).pieces == [piece(0, 0, 8, touched=4)]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

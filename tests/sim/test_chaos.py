@@ -54,7 +54,7 @@ def restart_a_wiped_standby_as_the_others_die():
 
 
 def let_a_swap_that_lists_a_standby_land_late():
-    sim = running()
+    sim = running(standbys=1)  # so that no standby may be skipped
     store, standby, swaps = sim.store, sim.members()[1], []
     wake = sim.faults.pause(standby)
     sim.run_until(lambda: standby.name not in sim.record(0).names, 2, "the standby to be unlisted")

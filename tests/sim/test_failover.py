@@ -7,7 +7,7 @@ from simulated import LONG, Probe, acks_sent, events, flowing, running, stored, 
 
 from draftcell.lab.sim.machine import Hardware
 from draftcell.protocol import phone as wire
-from draftcell.replication import follower
+from draftcell.replication import catch_up
 
 EVERYONE = set(range(6))
 
@@ -113,7 +113,7 @@ def test_a_second_failure_during_a_catch_up(second):
 
 
 def test_a_long_catch_up_holds_no_ack(monkeypatch):
-    monkeypatch.setattr(follower, "CHUNK_SESSIONS", 2)
+    monkeypatch.setattr(catch_up, "CHUNK_SESSIONS", 2)
     sim = running({"count": 1, "reply_tokens": 3000}, {"count": 7, "reply_tokens": 2}, station_round_trip_ms=30)
     newcomer = sim.members()[2]
     sim.faults.inject("wipe", newcomer)()

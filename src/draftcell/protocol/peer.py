@@ -6,6 +6,7 @@ from msgspec import Struct
 from draftcell.protocol.phone import Finish, Request
 
 VERSION = 1
+NO_PROCESS = 0  # a start that names a disk and no running process
 
 
 class Member(Struct, array_like=True, frozen=True, gc=False):
@@ -16,7 +17,7 @@ class Member(Struct, array_like=True, frozen=True, gc=False):
 
 
 class Record(Struct, frozen=True, gc=False):
-    """Who holds a cell. Every process that it lists has all that phones have been shown, unless `quorum` is set."""
+    """Who holds a cell. Each process that it lists has all that phones were shown, but for `quorum` and `skips`."""
 
     epoch: int
     version: int  # counts every swap, so that no value comes twice
@@ -30,6 +31,11 @@ class Record(Struct, frozen=True, gc=False):
     @property
     def members(self) -> tuple[Member, ...]:
         return (self.primary, *self.standbys)
+
+    @property
+    def backers(self) -> tuple[Member, ...]:
+        """Those besides the primary that acks may rest on."""
+        return (*self.standbys, self.reserve) if self.reserve else self.standbys
 
     @property
     def names(self) -> list[str]:

@@ -2,7 +2,7 @@
 
 There are three ways in, and each ends in a compare-and-swap:
 
-- a takeover, by a process that the record lists, and that therefore has everything;
+- a takeover, by a process that the record lists, which has everything once it has merged one other's copy;
 - a recovery, when every listed process is gone, by a restarted server that must first merge the others' disks;
 - a founding, when there is no record and nobody remembers one.
 
@@ -11,20 +11,23 @@ Waiting times only choose among servers that may all safely claim.
 
 from dataclasses import dataclass
 
-from draftcell.protocol.peer import Member, Record, Witness
+from msgspec.structs import replace
+
+from draftcell.protocol.peer import NO_PROCESS, Member, Record, Witness
 
 YIELD_S = 0.3  # to a better placed standby, and before a server outside the cell counts as a witness
 UNWILLING_S = 1.0
 ALL_DISKS_S = 0.7  # that a recovery waits for every disk before it makes do with enough
 YIELD_RECOVERY_S = 1.5
+BEHIND_S = 2  # a disk that is older by more would have much to fetch before it could serve
 WHOLE_COPIES = 2  # so that one wiped or rolled-back disk loses nothing
-NO_PROCESS = 0  # a start that names a disk and no running process
 
 
 @dataclass(frozen=True)
 class Claim:
     record: Record
     reason: str
+    absent: tuple[str, ...] = ()  # listed servers that did not answer
 
 
 @dataclass(frozen=True)
@@ -34,7 +37,7 @@ class Poll:
     standbys: int
     stored: Record | None
     answers: dict[Member, Witness]  # this server's own among them
-    waited_s: float
+    waited_s: float  # besides a round trip
     handover: str = ""  # the primary's reason for asking this server to take the cell
     recover: bool = False  # an operator has asked for a missing record to be rebuilt
     emptied: bool = False  # this process dropped its copy, and has not caught up since
@@ -90,11 +93,15 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
         members = [witness.lost for member, witness in others.items() if member.name in record.names]
         if record.primary in others and not others[record.primary].lost:
             return f"{record.primary.name} still leads"
+        # Where acks may have skipped this server, it could do nothing without another that the record names.
+        named = [member.name for member in (record.primary, *record.backers) if member != poll.me]
         witnesses = [
             member.name
             for member, witness in others.items()
             if witness.lost and (member.name in record.names or (not members and poll.waited_s > YIELD_S))
         ]
+        if witnesses and record.skips and not set(witnesses) & set(named):
+            return f"acks may have skipped this server, so a takeover needs the disk of {' or '.join(named)}"
         if not witnesses:
             return f"no other server confirms that {record.primary.name} is lost"
 
@@ -107,8 +114,8 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
             return f"{best.name} is better placed to take over"
         reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
     listed = tuple(member for member in record.members if member != poll.me)
-    alive = listed if poll.handover else tuple(member for member in listed if member in others)
-    return _claim(poll, record, alive or listed, 0, record.unmerged, reason)
+    absent = () if poll.handover else tuple(member.name for member in listed if member not in others)
+    return _claim(poll, replace(record, standbys=listed), reason, absent)
 
 
 def _recover(poll: Poll, record: Record) -> Claim | str:
@@ -120,7 +127,13 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     silent = poll.silent(record.names)
     if silent and (sum(witness.whole for witness in disks.values()) < quorum or poll.waited_s < ALL_DISKS_S):
         return f"every listed process is gone, and recovery needs the disk of {' or '.join(silent)}"
-    best = min(disks, key=lambda m: (not disks[m].whole, disks[m].condition.draining, record.names.index(m.name)))
+    latest = max(witness.clock for witness in disks.values())
+
+    def rank(member: Member) -> tuple[bool, bool, bool, int]:
+        disk = disks[member]
+        return not disk.whole, latest - disk.clock > BEHIND_S, disk.condition.draining, record.names.index(member.name)
+
+    best = min(disks, key=rank)
     if best != poll.me and poll.waited_s < YIELD_RECOVERY_S:
         return f"{best.name} is better placed to recover the cell"
     return _recovery(poll, record, quorum, "every listed process is gone")
@@ -130,14 +143,13 @@ def _recovery(poll: Poll, record: Record, quorum: int, reason: str) -> Claim:
     disks = tuple(Member(name, NO_PROCESS) for name in record.names if name != poll.me.name)
     if poll.me.name not in record.names:
         quorum += 1
-    unmerged = tuple(sorted({*record.unmerged, *record.names} - {poll.me.name}))
-    return _claim(poll, record, disks, quorum, unmerged, reason)
+    unmerged = {record.primary.name, *record.unmerged, *(member.name for member in record.backers)} - {poll.me.name}
+    recovery = Record(record.epoch, record.version, poll.me, disks, quorum, tuple(sorted(unmerged)))
+    return _claim(poll, recovery, reason, tuple(poll.silent([disk.name for disk in disks])))
 
 
-def _claim(
-    poll: Poll, record: Record, standbys: tuple[Member, ...], quorum: int, unmerged: tuple[str, ...], reason: str
-) -> Claim:
+def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...]) -> Claim:
     """Epochs are dealt round the candidates, so two servers never share one, even if the store forgets a claim."""
     names = list(dict.fromkeys([*poll.candidates, poll.me.name]))
     epoch = record.epoch + 1 + (names.index(poll.me.name) - record.epoch) % len(names)
-    return Claim(Record(epoch, record.version + 1, poll.me, standbys, quorum, unmerged), reason)
+    return Claim(replace(record, epoch=epoch, version=record.version + 1, primary=poll.me), reason, absent)

@@ -1,14 +1,17 @@
 """What every role in one cell on one server works with."""
 
 import logging
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 
 import msgspec
 
 from draftcell.ports import Clock, Records
 from draftcell.protocol.peer import Condition, Member, PeerMessage, Record
+from draftcell.replication.service_time import ServiceTime
 from draftcell.replication.session_log import SessionLog
+
+LONGEST_ROUND_TRIP_S = 1.0  # that timers allow for
 
 logger = logging.getLogger("draftcell")
 
@@ -26,6 +29,11 @@ class Context:
     send: Callable[[str, PeerMessage], object]
     condition: Callable[[], Condition]
     round_trip_s: Callable[[str], float] = lambda name: 0.0  # to another server, as measured; 0 until it has answered
+    service_time: ServiceTime = field(default_factory=ServiceTime)
+
+    def longest_round_trip_s(self, names: Iterable[str]) -> float:
+        """What a timer that waits for these servers adds."""
+        return min(max(map(self.round_trip_s, names), default=0.0), LONGEST_ROUND_TRIP_S)
 
     def log(self, sentence: str) -> None:
         logger.info("%s, cell %d: %s", self.me.name, self.cell, sentence)

@@ -1,4 +1,4 @@
-"""What a server does while it hears no primary: read the record, pre_vote the others, and claim the cell if it may."""
+"""What a server does while it hears no primary: read the record, poll the others, and claim the cell if it may."""
 
 from collections.abc import Callable
 
@@ -79,7 +79,7 @@ class Election:
         waited_s = now - self._began_at
         self._poll_at = now + (QUICK_POLL_S if waited_s < EXPLAIN_AFTER_S else POLL_S)
         if waited_s > YIELD_S or self.recover:
-            names = [*names, *context.candidates]
+            names = [*names, *(member.name for member in (newest.backers if newest else ())), *context.candidates]
         for name in dict.fromkeys(names):
             if name != context.me.name:
                 context.send(name, PreVote(context.cell, int(now * 1000)))
@@ -89,9 +89,13 @@ class Election:
         context = self._context
         if self._busy or not self._current or now < self._began_at:
             return
-        answers = {member: witness for at, member, witness in self._answers.values() if now - at < ANSWERS_KEPT_S}
+        answers = {
+            member: witness
+            for asked_at, member, witness in self._answers.values()
+            if now - asked_at < ANSWERS_KEPT_S + context.longest_round_trip_s([member.name])
+        }
         answers[context.me] = self._testify(0)
-        waited_s = now - self._began_at
+        waited_s = now - self._began_at - context.longest_round_trip_s(self.stored.names if self.stored else ())
         ours = (context.me, context.candidates, context.standbys)
         emptied = context.copy.discarded and not context.copy.whole
         verdict = decide(Poll(*ours, self.stored, answers, waited_s, self.handover, self.recover, emptied))

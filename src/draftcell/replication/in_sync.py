@@ -1,26 +1,37 @@
-"""Which standbys a primary calls, awaits and lists.
+"""Which servers a primary calls, which of them are late, and which the record should name.
 
-One more server than is listed gets every write, without being awaited. That reserve can replace a standby in one swap,
-and shows which side is cut off when every listed standby falls silent.
+One more server than is listed gets every write. That reserve can replace a standby in one swap, lets acks skip a late
+standby, and shows which side is cut off when every listed standby falls silent.
 """
 
-from draftcell.protocol.peer import Member
+from collections.abc import Iterable
+from math import inf
+
+from msgspec.structs import replace
+
+from draftcell.protocol.peer import NO_PROCESS, Member, Record
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
 
 ANSWER_WITHIN_S = 1.0  # or the next candidate is called as well
-LATE_S = 0.3  # behind another standby
-CURRENT_S = 0.15  # close enough to the others to be awaited
+LATE_S = 0.3  # behind another follower
 RECENT_S = 1.5
+CATCH_UP_TRIPS = 4
 RESERVES = 1
 
 
 class InSyncSet:
+    """Owns the followers."""
+
     def __init__(self, context: Context) -> None:
         self.followers: dict[str, Follower] = {}
+        self.late: list[str] = []
+        self.preferred: list[str] = []  # as standbys
         self.joining: list[Member] = []  # awaited so that they can be listed
+        self.fed: set[str] = set()  # they are sent sessions; any others are only having their copies merged
         self._context = context
-        self.preferred: list[str] = []
+        self._answering: list[Follower] = []
+        self._confirming: list[Follower] = []
 
     def of(self, member: Member) -> Follower | None:
         follower = self.followers.get(member.name)
@@ -30,90 +41,81 @@ class InSyncSet:
         """The server has confirmed a write of this epoch that was sent after that time."""
         return name in self.followers and self.followers[name].fresh_at > since
 
-    def muster(self, now: float, needed: list[str]) -> None:
-        """Follow the first candidates that answer, keep calling those before them, and keep all who are needed."""
-        context = self._context
-        answering: list[Follower] = []
-        leaving: list[str] = []
-        followers = {name: self.followers.get(name) or Follower(name, now) for name in needed}
+    def muster(self, now: float, records: list[Record], to_merge: Iterable[str]) -> None:
+        """Follow the first candidates that answer, keep calling those before them, and keep all who are named."""
+        context, before = self._context, self.followers
+        followers = self.followers = {}
+
+        def follow(name: str) -> Follower:
+            return followers.get(name) or followers.setdefault(name, before.get(name) or Follower(name, now))
+
+        for member in (member for record in records for member in record.backers):
+            follow(member.name)
+        self._answering = []
+        leaving: list[Follower] = []
         for name in context.candidates:
-            if name != context.me.name and len(answering) < context.standbys + RESERVES:
-                follower = followers.setdefault(name, self.followers.get(name) or Follower(name, now))
-                if _silent(follower, now):
-                    continue
-                if _draining(follower):
-                    leaving.append(name)
-                else:
-                    answering.append(follower)
-        freshest = max((follower.fresh_at for follower in answering if follower.confirming), default=-float("inf"))
-        keeping_up = [follower.name for follower in answering if not _trailing(follower, freshest)]
+            if name != context.me.name and len(self._answering) < context.standbys + RESERVES:
+                follower = follow(name)
+                patience_s = ANSWER_WITHIN_S + context.longest_round_trip_s([name])
+                if follower.stage != Stage.CALLING or now - follower.heard_at <= patience_s:
+                    (leaving if follower.draining else self._answering).append(follower)
+        self._judge(now)
+        hopeful = [f for f in self._answering if f.name not in self.late or f.catching_up]
+        hopeful.sort(key=lambda follower: follower.name in self.late)
         # Without any standby the cell would stop, so a draining one must do until another answers.
-        self.preferred = keeping_up[: context.standbys] or leaving[:1]
-        self.followers = followers
+        self.preferred = [follower.name for follower in hopeful[: context.standbys] or leaving[:1]]
+        listed = [member.name for record in records for member in record.standbys]
+        self.fed = {*listed, *self.preferred, *(name for name, each in followers.items() if not each.draining)}
+        for name in to_merge:
+            follow(name)
 
-    def wanted(self, follower: Follower, needed: list[str]) -> bool:
-        """A draining server gets no writes, unless the cell still depends on it."""
-        return follower.name in self.preferred or follower.name in needed or not _draining(follower)
+    def choose(self, record: Record, bound: list[Member], released: int) -> Record | None:
+        """What the record should say, or None while it must stay as it is. `bound` are or may yet be listed."""
+        fit = {f.member: f for f in self._confirming if f.name not in self.late and f.member is not None}
+        self.joining = [member for member in fit if member not in bound and member.name in self.preferred]
+        # A newcomer is awaited first. Nobody is listed until it has all that was shown.
+        ready = [member for member in self.joining if fit[member].confirmed >= released]
+        kept = [member for member in (*bound, *ready) if member.name not in self.late and not self._restarted(member)]
+        if not kept or not all(member in fit and fit[member].confirmed >= released for member in kept):
+            return None
+        if self.preferred and set(self.preferred) <= {member.name for member in kept}:
+            spare = max(0, self._context.standbys - len(self.preferred))
+            others = [member for member in kept if member.name not in self.preferred and not fit[member].draining]
+            kept = [member for member in kept if member.name in self.preferred] + others[:spare]
+        standbys = record.standbys if set(kept) == set(record.standbys) else tuple(kept)
+        skips = self._context.standbys > 1 and all(fit[member].skippable for member in kept)
+        reserve = self._reserve([self._context.me, *kept], record.reserve) if skips else None
+        return replace(record, standbys=standbys, quorum=0, skips=skips, reserve=reserve)
 
-    def choose(
-        self, now: float, bound: list[Member], released: int, blocked: tuple[int, float] | None
-    ) -> tuple[Member, ...] | None:
-        """The standbys that the record should list, or None while none is confirming.
-
-        `blocked` is the oldest write that is still held, and when it was sent. Lateness is judged against another
-        standby and never against the clock, so a primary that is cut off or was paused evicts nobody.
-        """
-        confirming = [f for f in self.followers.values() if f.confirming and now - f.fresh_at < RECENT_S]
-        freshest = max((follower.fresh_at for follower in confirming), default=-float("inf"))
+    def _judge(self, now: float) -> None:
+        """Lateness is judged against another follower, so a primary that is cut off or was paused evicts nobody."""
+        trip_s = {name: self._context.longest_round_trip_s([name]) for name in self.followers}
+        followers = self.followers.values()
+        confirming = [f for f in followers if f.confirming and now - f.fresh_at < RECENT_S + trip_s[f.name]]
+        freshest = max((follower.fresh_at for follower in confirming), default=-inf)
+        nearest_s = min((trip_s[follower.name] for follower in confirming), default=0.0)
+        # At the start of an epoch all catch up together, and one is late only by as much as it trails the first.
         first_in_step_at = min((follower.in_step_at for follower in confirming), default=now)
 
-        def failing(member: Member) -> bool:
-            follower = self.of(member)
-            if follower is None:
-                other = self.followers.get(member.name)
-                if other is not None and other.member is not None:
-                    return True  # its server has restarted
-                follower = other
-            if follower is not None and follower.lost_at is not None and freshest > follower.lost_at:
-                return True
-            if blocked is None or (follower is not None and follower.confirmed >= blocked[0]):
-                return False
-            # At the start of an epoch all catch up together, and one is late only by as much as it trails the first.
-            catching_up = follower is not None and follower.stage != Stage.CALLING and not follower.confirming
-            return freshest - (max(blocked[1], first_in_step_at) if catching_up else blocked[1]) > LATE_S
+        def late(follower: Follower) -> bool:
+            if follower.lost_at is not None:
+                return freshest > follower.lost_at
+            farther_s = max(0.0, trip_s[follower.name] - nearest_s) * (1 if follower.confirming else CATCH_UP_TRIPS)
+            return freshest - max(follower.owes_since, first_in_step_at) > LATE_S + farther_s
 
-        self.joining = [
-            follower.member
-            for follower in confirming
-            if follower.member is not None
-            and follower.member not in bound
-            and follower.name in self.preferred
-            and (follower.member in self.joining or freshest - follower.fresh_at < CURRENT_S)
-            and not failing(follower.member)
-        ]
-        # A newcomer is awaited first, and listed only once it has all that was shown before that.
-        ready = [f.member for f in confirming if f.member in self.joining and f.confirmed >= released]
-        kept = [member for member in (*bound, *ready) if member is not None and not failing(member)]
-        steady = [f.name for f in confirming if f.member in kept]
-        if not steady:
-            return None
-        if self.preferred and all(name in steady for name in self.preferred):
-            spare = max(0, self._context.standbys - len(self.preferred))
-            others = [member for member in kept if member.name not in self.preferred]
-            staying = [member for member in others if not _draining(self.of(member))][:spare]
-            kept = [member for member in kept if member.name in self.preferred] + staying
-        return tuple(kept)
+        self._confirming, self.late = confirming, [follower.name for follower in followers if late(follower)]
 
+    def _restarted(self, member: Member) -> bool:
+        return self.followers[member.name].member not in (member, None)
 
-def _trailing(follower: Follower, freshest: float) -> bool:
-    if follower.lost_at is not None:
-        return freshest > follower.lost_at
-    return freshest - (follower.fresh_at if follower.confirming else follower.heard_at) > LATE_S
-
-
-def _silent(follower: Follower, now: float) -> bool:
-    return follower.stage == Stage.CALLING and now - follower.heard_at > ANSWER_WITHIN_S
-
-
-def _draining(follower: Follower | None) -> bool:
-    return follower is not None and follower.condition is not None and follower.condition.draining
+    def _reserve(self, members: list[Member], current: Member | None) -> Member | None:
+        """Any other candidate will do, even a silent one. Acks then cannot skip, but a successor may need it."""
+        names = [member.name for member in members]
+        others = [name for name in self._context.candidates if name not in names]
+        answering = [f for f in self._answering if f.name in others and f.member is not None and f.lost_at is None]
+        best = min(answering, key=lambda follower: follower.name in self.late, default=None)
+        if best is not None and (best.name not in self.late or current is None or best.name != current.name):
+            return best.member
+        if current is not None and current.name in others:
+            return current
+        return Member(others[0], NO_PROCESS) if others else None

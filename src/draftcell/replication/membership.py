@@ -1,4 +1,4 @@
-"""A primary's side of the cell record: whom it must await, and the swaps that change that."""
+"""A primary's side of the cell record: what it may say, and the swaps that change that."""
 
 from collections.abc import Callable
 
@@ -12,10 +12,10 @@ RETRY_S = 0.1
 
 
 class Membership:
-    """The awaited standbys always include every one that the record lists or may yet list.
+    """Owns the records that a successor might find in the store.
 
-    A swap that timed out may still land, so a standby stops being awaited only when a later swap that omits it is
-    known to have succeeded.
+    A swap that timed out may still land, so a record stops counting only when a later swap is known to have succeeded.
+    The store may also be rolled back, so even then it counts until the standbys have synced the new one.
     """
 
     def __init__(
@@ -24,7 +24,8 @@ class Membership:
         self.record = record
         self.trouble = ""  # why the record store cannot be used
         self.damaged_at: float | None = None  # when the stored record was found to be missing or old
-        self.bound = list(record.standbys)  # listed, or named in a swap that may yet land
+        self.possible = [record]  # and any swaps that may yet land
+        self.retired: list[Record] = []
         self._context = context
         self._changed = changed
         self._deposed = deposed
@@ -34,32 +35,39 @@ class Membership:
         self._retry_at = 0.0
         self._audit_at = context.clock.time() + AUDIT_EVERY_S
 
-    def steer(self, now: float, standbys: tuple[Member, ...] | None, unmerged: tuple[str, ...]) -> None:
-        """Work towards membership `standbys`. None means that no standby is confirming, so nothing may change."""
+    @property
+    def binding(self) -> list[Record]:
+        """Every record that an ack must honour, the known one first."""
+        return self.possible + self.retired
+
+    @property
+    def bound(self) -> list[Member]:
+        """The standbys that are listed, or named in a swap that may yet land."""
+        return list(dict.fromkeys(member for record in self.possible for member in record.standbys))
+
+    def steer(self, now: float, wanted: Record | None) -> None:
+        """Work towards `wanted`. None means that nothing may change."""
         if self._busy or now < self._retry_at:
             return
         if self._stale or now >= self._audit_at:
             self._busy = True
             self._audit_at = now + AUDIT_EVERY_S
             self._context.read_record(self._read, self._failed)
-        elif standbys and not (self._settled(standbys) and unmerged == self.record.unmerged):
-            version = self.record.version + 1
-            self._swap(replace(self.record, version=version, standbys=standbys, quorum=0, unmerged=unmerged))
-
-    def _settled(self, standbys: tuple[Member, ...]) -> bool:
-        listed = set(self.record.standbys)
-        return set(standbys) == listed == set(self.bound) and self._stored == stored_value(self.record)
+        elif wanted is not None and (self.possible != [wanted] or self._stored != stored_value(wanted)):
+            self._swap(replace(wanted, version=self.record.version + 1))
 
     def _swap(self, record: Record) -> None:
         def answered(landed: bool) -> None:
             self._busy, self._stale, self.trouble = False, not landed, ""
             if landed:
-                self.record, self._stored, self.bound = record, stored_value(record), list(record.standbys)
+                self.retired += self.possible
+                self.record, self._stored, self.possible = record, stored_value(record), [record]
                 self.damaged_at = None
                 self._changed()
 
         self._busy = True
-        self.bound += [member for member in record.standbys if member not in self.bound]
+        if record not in self.possible:
+            self.possible.append(record)
         self._context.records.swap(self._context.cell, self._stored, stored_value(record), answered, self._failed)
 
     def _read(self, record: Record | None, value: bytes | None) -> None:
@@ -69,7 +77,7 @@ class Membership:
                 self._deposed(f"the record names {record.primary.name} in epoch {record.epoch}")
                 return
             if record.newer_than(self.record):
-                self.record = record
+                self.record, self.possible = record, [record, *self.possible]
         if record == self.record:
             self.damaged_at = None
         elif self.damaged_at is None:

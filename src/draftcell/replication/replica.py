@@ -1,8 +1,8 @@
 """One server's part in one cell, and every change between its roles.
 
 A server is a standby until it wins an election, and a primary until it learns of a later epoch. Safety never rests on
-time: a primary shows a token only when every listed standby has confirmed it, and only a listed process, or one that
-has merged the listed disks, can win the next epoch. A deposed primary therefore waits for ever on its successor.
+time: a primary shows a token only when its quorum has confirmed it, and the winner of the next epoch first merges
+enough copies to break every such quorum. A deposed primary therefore waits for ever.
 """
 
 from typing import Protocol
@@ -73,7 +73,7 @@ class Replica:
             return
         election = self.election = self.election or Election(self.context, self._testify, self._won)
         election.tick(now)
-        if role.lost and self.context.copy.table.sessions and election.spare_s(now) > self.context.retention_s:
+        if role.lost and len(self.context.copy.table) and election.spare_s(now) > self.context.retention_s:
             role.discard()
 
     def peer_lost(self, name: str) -> None:
@@ -125,7 +125,8 @@ class Replica:
         context = self.context
         lost = isinstance(self.role, Standby) and self.role.lost
         copy = context.copy
-        return Witness(context.cell, poll, copy.record, lost, copy.whole, context.condition(), bool(len(copy.table)))
+        holdings = (bool(len(copy.table)), copy.table.clock)
+        return Witness(context.cell, poll, copy.record, lost, copy.whole, context.condition(), *holdings)
 
     def _won(self, claim: Claim) -> None:
         known = self.context.copy.record
@@ -134,6 +135,6 @@ class Replica:
         self.deposed("it has won a later epoch")
         self.context.log(f"primary in epoch {claim.record.epoch}: {claim.reason}")
         self.election, self._handover_until = None, 0.0
-        self.role = Primary(self.context, claim.record, self)
+        self.role = Primary(self.context, claim, self)
         self._service.begin(self.role)
         self.role.tick(self.context.clock.time())

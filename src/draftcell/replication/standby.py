@@ -4,6 +4,7 @@ from collections import deque
 
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece, Record
+from draftcell.replication import catch_up
 from draftcell.replication.context import Context
 
 SILENCE_S = 0.8
@@ -57,7 +58,7 @@ class Standby:
         if isinstance(message, peer.Lead):
             if attempt > self._following:
                 self._following, self._seq, self.in_step = attempt, None, False
-            self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition()))
+            self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition(), skippable=True))
         elif attempt != self._following or not self._take(sender, message):
             self._seq, self.in_step = None, False
             self._decline(sender, message)
@@ -74,14 +75,12 @@ class Standby:
             return self._write(sender, message)
         if isinstance(message, peer.Fill):
             return self._fill(sender, message)
+        if self._seq not in (None, message.seq):
+            return False
         table = self._copy.table
         self._seq = message.seq
-        sums = table.sums()
-        seconds = {second for second in sums.keys() | message.sums if sums.get(second) != message.sums.get(second)}
-        sessions = {s.id: (len(s.tokens), s.touched) for s in table.sessions.values() if s.touched in seconds}
-        epoch, sync = self._following
-        standing = (self._copy.whole, table.clock, table.mark)
-        self._reply(sender, [], peer.Holdings(message.cell, epoch, sync, *standing, sorted(seconds), sessions))
+        carried = self._context.service_time.carry_forward(table, message.clock, self._context.clock.time())
+        self._reply(sender, carried, catch_up.holdings(table, self._copy.whole, message))
         return True
 
     def _write(self, sender: Member, write: peer.Write) -> bool:
@@ -98,6 +97,8 @@ class Standby:
             # Before this, a session here may look expired only because its news is still to come.
             table.expire(write.mark)
             self.in_step = self._copy.whole = True
+            if not write.deaf:
+                self._context.service_time.note(table, self._context.clock.time())
         confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, self._context.condition())
         self._reply(sender, merged, confirm)
         return True
@@ -111,7 +112,7 @@ class Standby:
         if len(merged) < len(fill.pieces):
             self._copy.save(merged)
             return False
-        extras = [table.sessions[session_id].piece(start) for session_id, start in fill.wanted]
+        extras = catch_up.wanted_pieces(table, fill)
         self._reply(sender, merged, peer.Filled(fill.cell, fill.epoch, fill.sync, extras))
         return True
 

@@ -23,7 +23,7 @@ class Survey:
         self._context = context
         self._leader = (record.epoch, record.primary)
         self._founding = record.epoch == 1
-        self._names = [*record.names, *record.unmerged]
+        self._names = [*(member.name for member in record.backers), *record.unmerged]
         self._unmerged = set(record.unmerged)
         self._merged: set[str] = set()  # or found empty
         self._silent_since: dict[str, int] = {}  # by the cell's clock
@@ -35,20 +35,24 @@ class Survey:
 
     @property
     def unmerged(self) -> tuple[str, ...]:
-        """The disks that a recovery did without. Each may be the only good copy."""
+        """The disks that a new primary did without. Each may be the only good copy."""
         return tuple(sorted(self._unmerged))
+
+    def doubt(self, names: list[str]) -> None:
+        self._unmerged |= set(names) - self._merged
 
     def settle(self, settled: Settled) -> None:
         """Ask the candidates afresh. `settled` gets those that may hold more than this server: usually none."""
         self._next.append(settled)
 
     def tick(self, now: float) -> None:
-        if self._waiting and now - self._asked_at > ANSWER_WITHIN_S:
+        waited_s = now - self._asked_at - self._context.longest_round_trip_s(self._open)
+        if self._waiting and waited_s > ANSWER_WITHIN_S:
             self._answer(self._suspects())
         if self._next and not self._waiting:
             self._waiting, self._next = self._next, []
             self._ask(self._others(), now)
-        elif not self._waiting and not self._founding and now - self._asked_at > ASK_AGAIN_S:
+        elif not self._waiting and not self._founding and waited_s > ASK_AGAIN_S:
             self._ask([name for name in self._others() if name not in self._merged], now)
 
     def witnessed(self, name: str, witness: Witness) -> None:

@@ -25,7 +25,7 @@ from draftcell.lab.sim.faults import LATE_DISK_S, Repair
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.world import ViolationError
-from draftcell.replication import follower
+from draftcell.replication import catch_up
 from draftcell.replication import session_log as copy
 from draftcell.settings import ControlSettings, PolicyName
 
@@ -36,14 +36,19 @@ MISLEADING = ("restore_records", "one_good_disk")
 CRASHES = ("kill", "power_loss", "power_cut", "blackout", "etcd_leader", "drain")
 SILENCES = ("pause", "partition", "split", "mute", "deafen", "cut_one_way", "break_links")
 AILMENTS = ("full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper")
-OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records")
+OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records", "late_and_listed", "late_and_listed")
 KINDS = (*FORGETFUL, *MISLEADING, *CRASHES, *SILENCES, *AILMENTS, *OF_RECORDS, "move", "edit_fleet")
 ONE_AT_A_TIME = (
     *("wipe", "rollback", "kill", "power_loss", "power_cut", "blackout", "drain", "pause", "partition", "mute"),
     *("deafen", "full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "etcd_down"),
 )
 # So that a cell of a dozen phones folds its log and catches up in chunks, as a full one does.
-SMALL_LIMITS = ((follower, "CHUNK_SESSIONS", 6), (copy, "FOLD_EVERY_ENTRIES", 12), (copy, "FOLD_AT_BYTES", 1000))
+SMALL_LIMITS = (
+    (catch_up, "CHUNK_SESSIONS", 6),
+    (catch_up, "PAGE_SESSIONS", 8),
+    (copy, "FOLD_EVERY_ENTRIES", 12),
+    (copy, "FOLD_AT_BYTES", 1000),
+)
 POLICIES: tuple[PolicyName, ...] = get_args(PolicyName) + ("flow",) * 5
 PROMISING = tuple(policy for policy in POLICIES if policy not in BASELINES)
 CROWD = 200  # phones in one cell

@@ -27,7 +27,7 @@ ELECTION_S = 1.5  # how long etcd goes without a leader
 LOOK_EVERY_S = 0.1
 MOST_SERVERS = 7
 ADDED_PORTS_FROM = 9200
-OF_A_CELL = ("drop_phones", "restart_shaper", "lose_record", "rollback_record", "one_good_disk")
+OF_A_CELL = ("drop_phones", "restart_shaper", "lose_record", "rollback_record", "one_good_disk", "late_and_listed")
 OF_THE_FLEET = ("power_cut", "blackout", "etcd_down", "vague_records", "restore_records")
 
 
@@ -227,6 +227,13 @@ class Faults:
     def cut_from_records(self, machine: Machine) -> Repair:
         """This server alone cannot reach the record store."""
         return self._cluster.store.cut_off(machine.name)
+
+    def late_and_listed(self, cell: int) -> Repair:
+        """A standby fails while its primary cannot reach the record store, so acks must skip it."""
+        primary, *standbys = self._cluster.members(cell)
+        rng, store = self._world.rng, self._cluster.store
+        fault = rng.choice((self.pause, self.partition, self.deafen, self.full_disk, self.kill))
+        return _together([store.cut_off(rng.choice((None, primary.name))), fault(rng.choice(standbys))])
 
     def vague_records(self) -> Repair:
         self._cluster.store.vagueness = 0.5

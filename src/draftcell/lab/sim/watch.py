@@ -1,14 +1,15 @@
 """Safety, checked at every step from outside the core: from what servers send, what disks hold and what is recorded.
 
 - When a phone is sent an admission or a token, two disks have synced it.
-- Every running process that the cell record lists has on its disk all that any phone was sent.
+- Every running process that the cell record lists has on its disk all that any phone was sent. Where the record allows
+  skips, each token may be missing from one of them if the reserve has it. So may one on a disk named as unmerged.
 - A cell's clock, by which sessions expire, never gets ahead of the fastest server's.
 - One process at most serves phones in each epoch, and the record's epoch never falls.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from functools import partial
+from collections.abc import Callable, Iterable
+from functools import cache, partial
 
 import msgspec
 
@@ -87,9 +88,8 @@ class Watch:
             self._fail(f"{what}, which was synced only on {copies}")
         if length > self._shown[cell].get(session, (-1, 0))[0]:
             self._shown[cell][session] = length, self._cluster.world.now
-        for listed in self._listed(cell):
-            if self._disk(listed, cell).get(session, -1) < length:
-                self._fail(f"{what}, which the listed {listed} has not synced")
+        if short := self._short(cell, session, length, partial(self._disk, cell=cell)):
+            self._fail(f"{what}, which the listed {short} has not synced")
 
     def _recorded(self, cell: int, value: bytes) -> None:
         record, before = msgspec.json.decode(value, type=Record), self._records.get(cell)
@@ -99,19 +99,32 @@ class Watch:
             return
         self._records[cell] = record
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
-        for listed in self._listed(cell):
-            on_disk = lengths_on_disk(listed, cell)
-            for session, (length, shown_at) in self._shown[cell].items():
-                if shown_at > kept_since and on_disk.get(session, -1) < length:
-                    self._fail(f"cell {cell} listed {listed}, which lacks tokens of {session.hex()} that were shown")
+        disks = cache(partial(lengths_on_disk, cell=cell))
+        for session, (length, shown_at) in self._shown[cell].items():
+            if shown_at > kept_since and (short := self._short(cell, session, length, disks)):
+                self._fail(f"cell {cell} listed {short}, which lacks tokens of {session.hex()} that were shown")
 
-    def _listed(self, cell: int) -> Iterator[Machine]:
-        """During a recovery the record names disks to be merged, and vouches for none."""
-        record = self._records[cell]
-        for member in () if record.quorum or self.short_copies else record.members:
-            machine = self._cluster.machines[member.name]
-            if machine.process.alive and machine.member == member:
-                yield machine
+    def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine], Lengths]) -> str:
+        """The members that lack these tokens, if that is more than the record allows."""
+        record, machines = self._records[cell], self._cluster.machines
+        if record.quorum or self.short_copies:  # a recovery's record names disks to be merged, and vouches for none
+            return ""
+
+        def running(member: Member) -> bool:
+            return machines[member.name].process.alive and machines[member.name].member == member
+
+        def lacks(member: Member) -> bool:
+            if running(member):
+                return disk(machines[member.name]).get(session, -1) < length
+            return record.skips and self._ever_synced[cell, member.name].get(session, -1) < length
+
+        short = [member for member in record.members if lacks(member)]
+        if short and record.skips and record.reserve is not None and lacks(record.reserve):
+            short.append(record.reserve)
+        if len(short) <= record.skips:
+            return ""
+        awaited = (lengths_on_disk(machines[name], cell).get(session, -1) >= length for name in record.unmerged)
+        return "" if any(awaited) else " and ".join(member.name for member in short)
 
     def _fail(self, what: str) -> None:
         raise ViolationError(f"at {self._cluster.now_s:.3f} s, {what}")

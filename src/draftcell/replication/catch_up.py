@@ -1,0 +1,155 @@
+"""Bringing two copies into agreement, a bounded step at a time and in both directions.
+
+    (Compare -> Holdings -> (Fill -> Filled)*)+
+
+Each round compares one checksum for each second of the cell's clock, and mends one page of the seconds that differ.
+The last round is the first whose page holds them all. Mended seconds agree from then on, so an interrupted catch-up
+keeps its progress. Each Fill is sized to pass in a fraction of a second, since live writes queue behind it.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+
+from draftcell.protocol.peer import Compare, Fill, Holdings, Piece, encode
+from draftcell.sessions.table import Table
+
+PAGE_SESSIONS = 4000
+CHUNK_SESSIONS = 500
+LIVE_S = 2  # the sessions being served were nearly all touched this recently
+CHUNK_S = 0.12  # besides the round trip
+FIRST_BYTES, LEAST_BYTES, MOST_BYTES = 64_000, 4_000, 1_000_000
+
+Page = dict[bytes, tuple[int, int]]  # each session's length, and when it was touched
+ABSENT = (-1, -1)
+
+
+def page(table: Table, seconds: list[int], most: int) -> tuple[list[int], Page]:
+    """The first seconds, until they hold `most` sessions. The live ones never stop changing, so they stay together."""
+    sessions: Page = {}
+    for count, second in enumerate(seconds):
+        if most and len(sessions) >= most and second < table.clock - LIVE_S:
+            return seconds[:count], sessions
+        sessions |= {session: (length, second) for session, length in table.listing(second).items()}
+    return seconds, sessions
+
+
+def holdings(table: Table, whole: bool, compare: Compare) -> Holdings:
+    ours, theirs = table.sums(), compare.sums
+    differing = [s for s in sorted(ours.keys() | theirs) if s >= compare.first and ours.get(s) != theirs.get(s)]
+    seconds, sessions = page(table, differing, compare.most)
+    standing = (whole, table.clock, table.mark)
+    return Holdings(compare.cell, compare.epoch, compare.sync, *standing, seconds, sessions, seconds != differing)
+
+
+def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
+    """The first of those that the primary wants, as many as its limit allows."""
+    pieces, size = [], 0
+    for session_id, start in fill.wanted:
+        session = table.get(session_id)
+        if session is None or size > fill.most_bytes > 0:
+            break
+        pieces.append(session.piece(start))
+        size += len(encode(pieces[-1]))
+    return pieces
+
+
+class CatchUp:
+    """The primary's side of one attempt. It owns the page in hand, and the size of the next chunk."""
+
+    def __init__(self, step: tuple[int, int, int], gives: bool) -> None:
+        """`step` is the cell, the epoch and the attempt's number. Unless it `gives`, it only takes."""
+        self.gives = gives
+        self.holdings: Holdings | None = None
+        self.taken = False  # the primary has all that the other copy had
+        self.asked_seq = 0  # the last write before the Compare or Fill that has yet to be answered
+        self.moved_bytes = 0
+        self._step = step
+        self._first = 0  # the second at which this round began
+        self._next_first: int | None = None  # and at which the next will, unless this is the last
+        self._compared_clock = 0
+        self._live: dict[bytes, int] = {}  # when each live session had been touched, at the Compare
+        self._adopted: list[bytes] = []  # from other copies, since the Compare
+        self._theirs: Page = {}
+        self._to_mend: deque[bytes] = deque()
+        self._wanted: list[bytes] = []
+        self._chunk_bytes = FIRST_BYTES
+        self._sent = (0.0, 0)  # when the last Fill left, and its size
+
+    @property
+    def comparing(self) -> bool:
+        return self.holdings is None
+
+    def compare(self, seq: int, table: Table) -> Compare:
+        self.holdings, self.asked_seq = None, seq
+        self._compared_clock, self._adopted = table.clock, []
+        self._live = {session.id: session.touched for session in table.touched_since(table.clock - LIVE_S)}
+        first = max(self._first, table.mark)
+        sums = {second: total for second, total in table.sums().items() if second >= first}
+        return Compare(*self._step, seq, sums, first, PAGE_SESSIONS, table.clock)
+
+    def adopted(self, pieces: list[Piece]) -> None:
+        """Another copy's pieces can move a session to any past second, even to one on which both sums agreed."""
+        if self.comparing:
+            self._adopted += [piece.session for piece in pieces]
+
+    def compared(self, holdings: Holdings, table: Table) -> None:
+        self.holdings, self._theirs = holdings, holdings.sessions
+        seconds, ours = page(table, holdings.seconds, PAGE_SESSIONS) if self.gives else (holdings.seconds, {})
+        if holdings.more or seconds != holdings.seconds:
+            self._next_first = seconds[-1] + 1
+        else:
+            self._next_first = 0 if self._first and self.gives else None
+        differing = [each for each in self._theirs | ours if self._theirs.get(each) != ours.get(each)]
+        self._to_mend = deque(dict.fromkeys([*differing, *(self._moved(seconds, table) if self.gives else ())]))
+
+    def filled(self, pieces: list[Piece], now: float, round_trip_s: float) -> bool:
+        """False if the other copy no longer has what it listed."""
+        answered, unanswered = self._wanted[: len(pieces)], self._wanted[len(pieces) :]
+        self._to_mend.extendleft(unanswered)
+        self._wanted = []
+        for session_id in answered:
+            del self._theirs[session_id]
+        sent_at, size = self._sent
+        size += len(encode(pieces))
+        self.moved_bytes += size
+        fitting = size * CHUNK_S / max(now - sent_at - round_trip_s, CHUNK_S / 2)
+        if size > self._chunk_bytes / 2:
+            self._chunk_bytes = int(min(max(fitting, LEAST_BYTES), MOST_BYTES))
+        return bool(answered or not unanswered)
+
+    def next_step(self, seq: int, table: Table, now: float) -> Compare | Fill | None:
+        """None once the copies agree."""
+        fill = self._next_fill(seq, table)
+        if self.holdings is not None and not self.holdings.more and not fill.wanted:
+            self.taken = self.taken or not (self._to_mend and self._to_mend[0] in self._theirs)
+        if fill.pieces or fill.wanted:
+            self.asked_seq, self._sent = seq, (now, len(encode(fill)))
+            return fill
+        if self._next_first is None:
+            return None
+        self._first = self._next_first
+        return self.compare(seq, table)
+
+    def _moved(self, seconds: Iterable[int], table: Table) -> list[bytes]:
+        """Sessions that were touched after the Compare, and so may have left one of these seconds."""
+        differing = set(seconds)
+        if not differing:
+            return []
+        recent = table.touched_since(min(self._compared_clock, table.clock))
+        left = [s.id for s in recent if (was := self._live.get(s.id)) is None or s.touched != was in differing]
+        return [*left, *self._adopted]
+
+    def _next_fill(self, seq: int, table: Table) -> Fill:
+        fill, size = Fill(*self._step, seq, [], [], self._chunk_bytes), 0
+        while self._to_mend and size < self._chunk_bytes and len(fill.pieces) + len(fill.wanted) < CHUNK_SESSIONS:
+            session = table.get(session_id := self._to_mend.popleft())
+            their_length, their_touched = self._theirs.get(session_id, ABSENT)
+            length, touched = (len(session.tokens), session.touched) if session is not None else ABSENT
+            start = max(0, min(their_length, length))
+            if self.gives and session is not None and (length > their_length or touched > their_touched):
+                fill.pieces.append(session.piece(start))
+                size += len(encode(fill.pieces[-1]))
+            if (their_length > length or their_touched > touched) and max(their_touched, touched) >= table.mark:
+                fill.wanted.append((session_id, start))
+                self._wanted.append(session_id)
+        return fill

@@ -1,0 +1,41 @@
+"""What a new primary must merge before its copy may be shown, or spread as complete."""
+
+from draftcell.protocol.peer import Member, Record
+from draftcell.replication.context import Context
+
+STRAGGLER_S = 0.3  # that it waits for further disks once it has enough
+
+
+class Inheritance:
+    """Owns the list of copies merged so far. Each of their servers has also refused all earlier epochs."""
+
+    def __init__(self, context: Context, record: Record) -> None:
+        self.complete = not record.quorum and not record.skips
+        self.doubted: list[str] = []  # the servers that it had to do without, although they may have more
+        self._context = context
+        self._record = record
+        self._began_at = context.clock.time()
+        self._whole = {context.me.name: context.copy.whole}
+        self._certain = False
+
+    @property
+    def awaited(self) -> list[str]:
+        return [] if self.complete else [m.name for m in self._record.backers if m.name not in self._whole]
+
+    def merged(self, member: Member, whole: bool) -> None:
+        if member.name in self.awaited:
+            self._whole[member.name] = whole
+            # A process that the record names has forgotten nothing, unlike a disk.
+            self._certain |= whole and member in self._record.backers
+
+    def review(self, now: float, merging: bool) -> None:
+        """`merging` says that another copy is on its way."""
+        context, missing = self._context, self.awaited
+        if missing and not self._certain:
+            enough = sum(self._whole.values()) >= self._record.quorum and len(self._whole) > 1
+            if merging or not enough or now - self._began_at < STRAGGLER_S + context.longest_round_trip_s(missing):
+                return
+            self.doubted = missing
+        if not self._certain:
+            context.log(f"merged the disks of {', '.join(self._whole)}")
+        self.complete = True

@@ -1,0 +1,165 @@
+"""A primary's conversation with each follower.
+
+    Lead -> Join -> the catch-up -> Write(in_step) -> Confirm
+
+Writes stream from the start of the catch-up, which fills the gaps behind them and so never holds an ack. Any message
+may be lost, and the conversation then starts again from Lead. An epoch's first Compare does not wait for Join, since
+phones are waiting.
+"""
+
+from collections.abc import Iterable
+from typing import Protocol
+
+from draftcell.protocol import peer
+from draftcell.protocol.peer import Member, Piece, Record
+from draftcell.replication.catch_up import CatchUp
+from draftcell.replication.context import Context
+from draftcell.replication.follower import Follower, Stage
+from draftcell.replication.in_sync import InSyncSet
+
+CALL_EVERY_S = 0.1
+GIVE_UP_S = 2.0  # on a silent follower's stream
+LONG_CATCH_UP_S, LOG_EVERY_S = 1.0, 10.0
+
+
+class Listener(Protocol):
+    def adopted(self, pieces: list[Piece]) -> None:
+        """These came from a follower's copy, and the table now holds them."""
+
+    def merged(self, member: Member, holdings: peer.Holdings) -> None:
+        """The table holds all that this follower's copy did."""
+
+    def filled(self) -> None: ...
+
+    def confirmed(self) -> None: ...
+
+
+class Streams:
+    """Owns the numbering of the writes, and each follower's stage."""
+
+    def __init__(self, context: Context, epoch: int, in_sync: InSyncSet, listener: Listener) -> None:
+        self.seq = 0  # of the last write
+        self.heard_at = context.clock.time()  # from any follower
+        self._context = context
+        self._epoch = epoch
+        self._in_sync = in_sync
+        self._listener = listener
+        self._table = context.copy.table
+        self._to_merge: Iterable[str] = ()
+        self._syncs = 0
+
+    @property
+    def merging(self) -> bool:
+        return any(f.catching_up and f.catch_up and not f.catch_up.taken for f in self._in_sync.followers.values())
+
+    def write(self, pieces: list[Piece], record: Record, deaf: bool, now: float) -> None:
+        context, table = self._context, self._table
+        self.seq += 1
+        for follower in self._in_sync.followers.values():
+            follower.owe(self.seq, now)
+            if follower.catch_up is not None:
+                step = (context.cell, self._epoch, follower.sync, self.seq, now)
+                standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock, table.mark)
+                context.send(follower.name, peer.Write(*step, *standing, pieces if follower.fed else []))
+
+    def tick(self, now: float, record: Record, deaf: bool, to_merge: list[str]) -> None:
+        context, self._to_merge = self._context, to_merge
+        for name, follower in self._in_sync.followers.items():
+            if follower.catch_up is not None:
+                silent = now - follower.heard_at > GIVE_UP_S + context.longest_round_trip_s([name])
+                if silent or follower.fed != (name in self._in_sync.fed) or not (follower.fed or name in to_merge):
+                    self.restart(follower, now)
+            if follower.stage == Stage.CALLING and now >= follower.call_at:
+                if not follower.sync:
+                    follower.sync = self._syncs = self._syncs + 1
+                follower.call_at = now + CALL_EVERY_S
+                context.send(name, peer.Lead(context.cell, self._epoch, follower.sync, record, deaf))
+                if not self.seq and follower.lost_at is None:
+                    self._begin_catch_up(follower, now)
+
+    def restart(self, follower: Follower, call_at: float) -> None:
+        follower.stage, follower.sync, follower.call_at, follower.catch_up = Stage.CALLING, 0, call_at, None
+
+    def promote(self, now: float) -> bool:
+        """From the next write on, tell those who have been filled that they have everything. True if there are any."""
+        filled = [f for f in self._in_sync.followers.values() if f.stage == Stage.FILLED and f.fed]
+        for follower in filled:
+            follower.stage, follower.in_step_seq, follower.in_step_at = Stage.IN_STEP, self.seq + 1, now
+        return bool(filled)
+
+    def receive(self, sender: Member, message: peer.FromStandby, now: float) -> None:
+        follower = self._in_sync.followers.get(sender.name)
+        if follower is None or message.sync != follower.sync:
+            return
+        if isinstance(message, peer.Decline):
+            self.restart(follower, now)
+        elif isinstance(message, peer.Join):
+            self._joined(follower, sender, message, now)
+        elif sender == follower.member and follower.stage != Stage.CALLING and (catch_up := follower.catch_up):
+            self.heard_at = follower.heard_at = now
+            if isinstance(message, peer.Confirm):
+                self._confirmed(follower, catch_up, message, now)
+            elif isinstance(message, peer.Holdings):
+                self._adopt(self._context.service_time.carry_forward(self._table, message.clock, now))
+                catch_up.compared(message, self._table)
+                self._table.clock = max(self._table.clock, message.clock)
+                self._go_on(follower, sender, catch_up, now)
+            elif self._take(catch_up, message.pieces, now, self._context.round_trip_s(sender.name)):
+                self._go_on(follower, sender, catch_up, now)
+            else:
+                self.restart(follower, now)
+
+    def _joined(self, follower: Follower, sender: Member, join: peer.Join, now: float) -> None:
+        if follower.stage != Stage.CALLING:
+            return
+        if sender != follower.member:
+            follower.member, follower.confirmed = sender, 0
+        follower.condition, follower.skippable, follower.lost_at = join.condition, join.skippable, None
+        self.heard_at = follower.heard_at = now
+        self._begin_catch_up(follower, now)
+        if follower.catch_up is not None:
+            follower.stage = Stage.CATCHING_UP
+
+    def _begin_catch_up(self, follower: Follower, now: float) -> None:
+        fed = follower.name in self._in_sync.fed
+        if follower.catch_up is None and (fed or follower.name in self._to_merge):
+            follower.log_at = now + LONG_CATCH_UP_S
+            follower.catch_up = CatchUp((self._context.cell, self._epoch, follower.sync), gives=fed)
+            self._context.send(follower.name, follower.catch_up.compare(self.seq, self._table))
+
+    def _take(self, catch_up: CatchUp, pieces: list[Piece], now: float, round_trip_s: float) -> bool:
+        table = self._table
+        live = [piece for piece in pieces if piece.touched >= table.mark or table.get(piece.session) is not None]
+        adopted = [piece for piece in live if table.merge(piece)]
+        self._adopt(adopted)
+        return catch_up.filled(pieces, now, round_trip_s) and len(adopted) == len(live)
+
+    def _adopt(self, pieces: list[Piece]) -> None:
+        if pieces:
+            for follower in self._in_sync.followers.values():
+                if follower.catch_up is not None:
+                    follower.catch_up.adopted(pieces)
+            self._listener.adopted(pieces)
+
+    def _go_on(self, follower: Follower, member: Member, catch_up: CatchUp, now: float) -> None:
+        holdings, was_taken = catch_up.holdings, catch_up.taken
+        step = catch_up.next_step(self.seq, self._table, now)
+        if step is None:
+            follower.stage = Stage.FILLED
+        else:
+            self._context.send(follower.name, step)
+        if step is not None and now >= follower.log_at:
+            follower.log_at = now + LOG_EVERY_S
+            self._context.log(f"{follower.name} is catching up; {catch_up.moved_bytes / 1e6:.1f} MB have moved so far")
+        if holdings is not None and catch_up.taken and not was_taken:
+            self._listener.merged(member, holdings)
+        if step is None:
+            self._listener.filled()
+
+    def _confirmed(self, follower: Follower, catch_up: CatchUp, confirm: peer.Confirm, now: float) -> None:
+        follower.condition = confirm.condition
+        if follower.stage == Stage.CATCHING_UP and confirm.seq > catch_up.asked_seq:
+            self.restart(follower, now)  # replies come in order, so a step of the catch-up or its answer was lost
+        elif follower.stage == Stage.IN_STEP and confirm.seq >= max(follower.in_step_seq, follower.confirmed):
+            follower.confirm(confirm.seq, confirm.sent_at)
+            self._listener.confirmed()
