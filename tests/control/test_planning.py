@@ -11,6 +11,7 @@ from draftcell.control.estimates.crowd import FLOOR, Crowd, Uplink
 from draftcell.control.flow.auction import Auction
 from draftcell.control.flow.options import MOST_SHARES, Options, Terms
 from draftcell.control.rivals.grouping import LENGTHS, LONGEST_CYCLE_S, WINDOWS_S, Timetabler
+from draftcell.protocol.limits import MAX_SEATS
 
 LONGEST = 12
 
@@ -68,7 +69,7 @@ def test_a_wave_of_deadlines_is_met_even_if_others_would_take_every_spare_slot(s
     batches = np.maximum(batches, np.arange(90) // slots)  # by which each seat must be picked, as can just be done
     auction.latest_at[:90] = batches * 0.03 + 1e-6
     for batch in range(13):
-        forced = auction.overdue(batch * 0.03, slots, slots / 0.03)
+        forced = auction.overdue(batch * 0.03, slots, slots / 0.03, among=np.ones(MAX_SEATS, dtype=bool))
         assert len(forced) <= slots
         assert (batches[forced] + 1 >= batch).all()
         auction.withdraw(forced)
@@ -78,7 +79,7 @@ def test_a_wave_of_deadlines_is_met_even_if_others_would_take_every_spare_slot(s
 def test_nobody_is_forced_while_there_is_time():
     auction = Auction()
     auction.latest_at[:100] = 1.0
-    assert len(auction.overdue(0.0, 8, 200)) == 0
+    assert len(auction.overdue(0.0, 8, 200, among=np.ones(MAX_SEATS, dtype=bool))) == 0
 
 
 @pytest.mark.parametrize("seed", range(4))
