@@ -3,10 +3,10 @@
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
-from draftcell.protocol.limits import MAX_DRAFT_TOKENS
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_NAMED_BYTES, MAX_PROMPT_BYTES
 from draftcell.tomlfile import read_toml, write_toml
 
 Name = Annotated[
@@ -109,6 +109,7 @@ class Fleet(Table, frozen=True, kw_only=True):
     records: RecordSettings = RecordSettings()
     model: ModelSettings = ModelSettings()
     control: ControlSettings = ControlSettings()
+    prefixes: dict[Name, str] = field(default_factory=dict)  # system prompts, by name
 
     def __post_init__(self) -> None:
         names = [server.name for server in self.servers]
@@ -121,6 +122,11 @@ class Fleet(Table, frozen=True, kw_only=True):
         for cell in self.cells:
             if cell.home not in names:
                 raise ValueError(f"cells: the home of cell {cell.id} must be one of {', '.join(names)}")
+        for name, text in self.prefixes.items():
+            if not 0 < len(text.encode()) <= MAX_PROMPT_BYTES:
+                raise ValueError(f"prefixes.{name}: must have from 1 to {MAX_PROMPT_BYTES} bytes")
+        if sum(len(text.encode()) + len(name) for name, text in self.prefixes.items()) > MAX_NAMED_BYTES:
+            raise ValueError(f"prefixes: may have {MAX_NAMED_BYTES} bytes in all")
 
     def server(self, name: str) -> ServerSettings | None:
         return next((server for server in self.servers if server.name == name), None)

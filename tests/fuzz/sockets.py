@@ -45,7 +45,13 @@ def hung_up(link, within_s):
 
 def frame(payload, opcode=BINARY, final=True):
     size = len(payload)
-    length = bytes([0x80 | size]) if size < 126 else b"\xfe" + size.to_bytes(2)
+    length = (
+        bytes([0x80 | size])
+        if size < 126
+        else b"\xfe" + size.to_bytes(2)
+        if size < 2**16
+        else b"\xff" + size.to_bytes(8)
+    )
     return bytes([final << 7 | opcode]) + length + bytes(4) + payload  # a mask of zeroes changes nothing
 
 

@@ -39,10 +39,10 @@ def draft(tokens=0, padding=0):
     return encode(Draft(0, [1] * tokens, False, 0, 0, 0, bytes(padding)))
 
 
-LARGEST = draft(padding=limits.MAX_MESSAGE_BYTES - len(draft(padding=1000)) + 1000)
+LARGEST = draft(padding=limits.MAX_MESSAGE_BYTES - len(draft(padding=100_000)) + 100_000)
 CLOSED_FOR = {
-    "size": (frame(LARGEST + b"\0"), "20480"),
-    "size in fragments": (frame(LARGEST, final=False) + frame(b"\0", CONTINUATION), "20480 bytes at most"),
+    "size": (frame(LARGEST + b"\0"), "139264"),
+    "size in fragments": (frame(LARGEST, final=False) + frame(b"\0", CONTINUATION), "139264 bytes at most"),
     "draft length": (frame(draft(limits.MAX_DRAFT_TOKENS + 1)), "length <= 64"),
     "rate": (frame(encode(Alive())) * 2 * limits.MESSAGE_BURST, "250 messages a second"),
     "rate of pings": (frame(b"", PING) * 3 * limits.MESSAGE_BURST, " a second"),
@@ -71,7 +71,7 @@ def test_what_is_just_within_the_limits_is_taken(fleet):
 def test_a_request_beyond_a_limit_gets_an_error_and_keeps_its_link(fleet):
     with phone_link(fleet, "wordy") as link:
         link.say(Ask(1, Request("é" * (limits.MAX_PROMPT_BYTES // 2) + "!", 1, 5)))
-        assert link.answer() == Error(1, "bad_request", "a prompt may have 16384 bytes at most")
+        assert link.answer() == Error(1, "bad_request", "the prompt has 131073 bytes, and may have 131072")
         link.say(Ask(2, Request("", 1, limits.MAX_REPLY_TOKENS + 1)))
         assert link.answer() == Error(2, "bad_request", "max_tokens must be from 1 to 8192")
         for ticket in range(20):

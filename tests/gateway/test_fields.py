@@ -75,7 +75,7 @@ async def test_usage_can_come_with_every_chunk():
         assert counts == sorted(counts) and counts[0] > 0 and counts[-1] == len(REPLY)
 
 
-@pytest.mark.parametrize(("size", "options"), [(20_000, {}), (500, {"context_tokens": 100})])
+@pytest.mark.parametrize(("size", "options"), [(140_000, {}), (500, {"context_tokens": 100})])
 @in_loop
 async def test_too_long_a_prompt_is_told_at_once_even_in_a_full_cell(size, options):
     async with serving(**options) as (cell, sdk):

@@ -197,7 +197,7 @@ async def test_a_caller_that_goes_away_frees_the_seat_and_the_phone(stream):
         ({"json": CHAT | {"max_tokens": 0}}, 400, "max_tokens"),
         ({"json": CHAT | {"temperature": -1}}, 400, "limits"),
         ({"json": CHAT | {"temperature": 1, "top_p": 0.5}}, 400, "top_p"),
-        ({"json": {"prompt": "x" * 20_000}, "path": "completions"}, 400, "prompt"),
+        ({"json": {"prompt": "x" * 140_000}, "path": "completions"}, 400, "prompt"),
         ({"json": CHAT, "path": "embeddings"}, 404, "embeddings"),
         ({"json": CHAT, "headers": {"Origin": "null"}}, 403, "--api-key"),
     ],

@@ -48,12 +48,11 @@ def test_no_reply_mixes_two_models_even_through_an_old_disk(tmp_path):
         assert "now [hash, seed 2], and was [hash, seed 1]" in fleet.run("switch-model").stdout
         restart(fleet)
         assert "nothing to switch" in fleet.run("switch-model").stdout
-        for name in "abc":
-            fleet.kill(name)
+        assert asyncio.run(tokens_until_killed(fleet, 60)) == target_reply(2, REQUEST)
         shutil.rmtree(tmp_path / "b")
         shutil.copytree(tmp_path / "old", tmp_path / "b")
         restart(fleet)
-        assert fleet.cell("a")["sessions"] == 0
+        assert fleet.cell("a")["sessions"] == 1
         assert asyncio.run(resumed(fleet, "a", "rider", REQUEST, len(seen))) == "unknown_session"
 
 

@@ -22,7 +22,7 @@ def test_a_huge_prompt_on_a_crawling_uplink_holds_nobody_up_and_is_served():
     crawler.send(wire.Ask(1, request))
     assert flowing(sim) == set(range(6))
     assert not crawler.all(wire.Admit)
-    crawler.finish()
+    crawler.finish(within_s=30 * MAX_PROMPT_BYTES // 16_384)
     assert crawler.tokens() == target(request)
     sim.conclude()
 

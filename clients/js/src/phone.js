@@ -28,7 +28,7 @@ export class Phone {
     checkIdentity(credential, tokenizer);
     checkStation(servers, cell);
     if (!WebSocket) throw new PhoneError("bad_request", "there is no global WebSocket here, so pass one");
-    this.#hello = { type: "Hello", version: 1, credential, tokenizer };
+    this.#hello = { type: "Hello", version: 1, credential, tokenizer, prefixes: 0 };
     this.#WebSocket = WebSocket;
     this.#drafting = new Drafting(drafter);
     this.#enter(servers, cell);

@@ -45,7 +45,7 @@ const order = record({ send_at: count, step: count, send_max: count, draft_max: 
 const tokens = listOf(count);
 
 const MESSAGES = [
-  [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide }],
+  [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }],
   [1, "Ask", { ticket: count, request }],
   [2, "Resume", { ticket: count, session: bin, position: count, waited_ms: count, from_cell: countOrNil }],
   [3, "Draft", { position: count, tokens, follows: bool, stamp: count, held_ms: count, pace_us: count, padding: bin }],
@@ -56,6 +56,7 @@ const MESSAGES = [
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],
   [20, "Error", { ticket: count, code: str, message: str }],
+  [24, "Prefixes", { version: wide, texts: { read: same, write: same } }],
 ].map(([tag, type, kinds]) => ({ tag, type, ...record(kinds) }));
 
 const encoder = new Encoder({ useBigInt64: true });

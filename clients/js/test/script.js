@@ -147,7 +147,7 @@ export class Script {
   #checks = {
     dials: async ({ url, within_ms }) => {
       await this.#pass(within_ms, () => this.dialled.length > 0);
-      const hello = { type: "Hello", version: 1, cell: this.#cell, credential: "ada", tokenizer: 0 };
+      const hello = { type: "Hello", version: 1, cell: this.#cell, credential: "ada", tokenizer: 0, prefixes: 0 };
       assert.deepEqual(
         this.dialled.splice(0).map((socket) => [socket.url, socket.hello]),
         [[url, hello]],

@@ -65,6 +65,14 @@ class Cell:
             for connection in self._links():
                 connection.send(self._status)
 
+    def offer_prefixes(self, connections: list[PhoneConnection] | None = None) -> None:
+        """Send the named prefixes to those of the phones, or of all, that have another version."""
+        named = self._resources.prefixes
+        for connection in self._links() if connections is None else connections:
+            if connection.prefixes not in (None, named.version):
+                connection.prefixes = named.version
+                connection.send(named.message)
+
     def condition(self) -> Condition:
         resources, now = self._resources, self.context.clock.time()
         loop = resources.loop
@@ -143,6 +151,7 @@ class Cell:
             seat = self.service.scheduler.seats.by_phone.get(connection.phone) if self.service else None
             oldest = next(link for link in links if seat is None or link is not seat.connection)  # a hello may be late
             oldest.close(f"a phone may have {LINKS_PER_PHONE} links to one server at most")
+        self.offer_prefixes([connection])
         connection.send(self._status)
 
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:

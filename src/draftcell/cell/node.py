@@ -11,6 +11,7 @@ from draftcell.engine.loop import BatchLoop
 from draftcell.engine.planner import BatchPlanner
 from draftcell.engine.runner import BatchRunner, OnBatch
 from draftcell.engine.seating.connections import PhoneListener
+from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
 from draftcell.ports import Clock, Disk, Network, Records
@@ -57,7 +58,7 @@ class Node:
         self.lender = Lender(cost, clock, self._send)
         runner = BatchRunner(verifier, cost, clock, on_batch)
         loop = BatchLoop(BatchPlanner(verifier.max_batch, self.lender), runner, self.lender, clock)
-        self.resources = Resources(fleet, network, verifier, cost, loop)
+        self.resources = Resources(fleet, network, verifier, cost, loop, NamedPrefixes({}, verifier.text))
         self.accept_phone = self._listener.accept
         self.accept_peer = self._peers.accept
         self.reload(fleet)
@@ -67,6 +68,7 @@ class Node:
     def reload(self, fleet: Fleet) -> None:
         """Take on a changed fleet file. A cell's own settings and the policy apply from its next epoch."""
         self.resources.fleet = fleet
+        self.resources.prefixes = NamedPrefixes(fleet.prefixes, self.resources.verifier.text)
         self._peers.reload(fleet)
         wanted = {settings.id: settings for settings in fleet.cells}
         for cell_id in [cell_id for cell_id in self.cells if cell_id not in wanted]:
@@ -78,14 +80,16 @@ class Node:
                 context.candidates = fleet.candidates(settings)
                 context.standbys, context.retention_s = fleet.standbys, fleet.retention_s
                 cell.announce()
+                cell.offer_prefixes()
                 for connection in [link for name in fleet.revoked for link in cell.connections.get(name, ())]:
                     self._listener.confirm(connection)
             elif settings.id in self.copies or self.me.name in fleet.candidates(settings):
                 self._hold(settings)
 
-    def belong_to(self, fleet: str) -> None:
-        """Refuse from now on any server that describes its fleet otherwise."""
-        self._peers.greeting.fleet = fleet
+    def belong_to(self, fleet: str, generation: int, records: str) -> None:
+        """Refuse from now on any server that differs in one of these."""
+        self._peers.greeting.fleet = f"fleet {fleet}.{generation}, with its records {records}"
+        self.resources.generation = generation
 
     def drain(self) -> None:
         """Move this server's work to the others. `drained` says when that is done."""

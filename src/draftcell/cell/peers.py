@@ -9,6 +9,7 @@ from math import inf
 import msgspec
 from msgspec.structs import replace
 
+from draftcell.cell.link_texts import LinkTexts
 from draftcell.cell.round_trips import RoundTrips
 from draftcell.ports import Clock, Link, Network, Receiver
 from draftcell.protocol import peer
@@ -25,7 +26,15 @@ OPENING_S = 2.0  # for those, while the round trip is unknown
 IDLE_S = 30.0
 MOST_UNECHOED = 50_000
 POKE = peer.encode(None)
-SHARED_SETTINGS = ("servers", "cells", "standbys", "lend", "retention_s", "control")  # the rest may be local
+SHARED_SETTINGS = (
+    "servers",
+    "cells",
+    "standbys",
+    "lend",
+    "retention_s",
+    "control",
+    "prefixes",
+)  # the rest may be local
 MOST_DISPLACED = 1000
 OTHER_MODEL = "servers of one fleet must run the same model and protocol"
 OTHER_FLEET = "servers of one fleet must share one record store: etcd, or one SQLite file on one machine"
@@ -87,7 +96,7 @@ class Peers:
         """The message is dropped if the server cannot be reached."""
         outbound = self.outbound.get(name) or self._dial(name)
         if outbound is not None:
-            outbound.send(peer.encode(message))
+            outbound.send(outbound.texts.encode(message, peer_unpacks=outbound.start != 0))
 
     def accept(self, link: Link) -> Receiver:
         return Inbound(self, link)
@@ -119,6 +128,7 @@ class Outbound:
     def __init__(self, peers: Peers, name: str, network: Network, url: str) -> None:
         self.quiet_s = 0.0  # since the last echo, or since one became due
         self.expecting = True
+        self.texts = LinkTexts()
         self.start = 0  # of the process that answers
         self._peers = peers
         self._name = name
@@ -170,6 +180,7 @@ class Inbound:
         self._sender: Member | None = None
         self._echo_at = 0.0
         self._received = 0
+        self._texts = LinkTexts()
         self._told: dict[str, int] | None = None
 
     def received(self, data: bytes) -> None:
@@ -178,8 +189,8 @@ class Inbound:
         self.poke_at = now + POKE_AFTER_S
         self._received += 1
         try:
-            message = (peer.messages if self._sender else peer.greetings).decode(data)
-        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            message = self._texts.decode(data) if self._sender else peer.greetings.decode(data)
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
             self.link.close(f"not a message between servers: {error}")
             return
         if isinstance(message, peer.Greeting):

@@ -13,9 +13,11 @@ from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.planner import LEAVING_WEIGHT
 from draftcell.engine.scheduler import CellScheduler
+from draftcell.engine.seating.composer import Composer
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import Contests
 from draftcell.engine.seating.migration import Migrations
+from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
@@ -43,7 +45,9 @@ class Resources:
     verifier: Verifier
     cost: VerifierCost
     loop: BatchLoop
+    prefixes: NamedPrefixes
     draining: bool = False
+    generation: int = 0  # of the fleet's model
 
     def seats(self) -> int:
         return sum(len(scheduler.seats) for scheduler in self.loop.schedulers)
@@ -77,8 +81,9 @@ class Service:
             primary, table, controller, seats, Outbox(primary, clock), resources.verifier, meter
         )
         migrations = Migrations(context.cell, primary.epoch, resources.holders, context.send)
+        composer = Composer(table, resources.verifier.text, lambda: resources.prefixes, resources.generation)
         self.session_manager: SessionManager = SessionManager(
-            self.scheduler, table, resources.verifier, migrations, Contests(links), self._most_seats
+            self.scheduler, table, resources.verifier, migrations, Contests(links), composer, self._most_seats
         )
         self.handover = Handover(primary, self._sweep, controller.linking)
         self.borrower = Borrower(context, self.scheduler, resources.loop)

@@ -10,6 +10,7 @@ from draftcell.client.errors import (
     UnavailableError,
 )
 from draftcell.client.tls import phone_tls
+from draftcell.models.chats import chat_blocks
 from draftcell.models.load import load_drafter, load_text
 from draftcell.models.text import ChatMessage
 from draftcell.protocol.phone import Finish, Request
@@ -27,6 +28,7 @@ __all__ = [
     "RequestError",
     "UnavailableError",
     "Update",
+    "chat_blocks",
     "load_drafter",
     "load_text",
     "phone_tls",

@@ -22,6 +22,7 @@ from draftcell.ports import Clock, Network
 from draftcell.protocol.phone import Finish, Request
 
 SHOWN_DRAFT_TOKENS = 8  # a quiet cell orders no drafts, and a reader who wants them would see none
+LOOK_EVERY_S = 0.01
 
 _system_tls = cache(phone_tls)  # reading the system's authorities takes tens of milliseconds
 
@@ -192,7 +193,7 @@ class Client:
         network = network or WebSocketNetwork(tls)
         drafter = drafter or NoDrafter(0 if text is None else text.tokenizer)
         token = credential if isinstance(credential, str) else Renewable(credential)
-        self._phone = Phone(self._clock, network, drafter, servers, cell, token)
+        self._phone = Phone(self._clock, network, drafter, servers, cell, token, text)
 
     @property
     def primary(self) -> str | None:
@@ -205,6 +206,33 @@ class Client:
         self._check_open()
         self._reply = Reply(self._clock, self._phone, self._text, request, self._patience_s, seat_within_s)
         return self._reply
+
+    async def prefixes(self) -> dict[str, str]:
+        """The operator's system prompts, by name. A request that contains one uploads only its name."""
+        self._check_open()
+        phone, deadline = self._phone, self._clock.time() + self._patience_s
+        phone.denial = None
+        try:
+            while phone.links.primary is None:
+                if phone.denial is not None:
+                    raise DeniedError(phone.denial)
+                if self._clock.time() > deadline:
+                    raise UnavailableError(f"no primary for {self._patience_s:g} s: {phone.links.trouble}")
+                phone.links.need(True)
+                await asyncio.sleep(LOOK_EVERY_S)
+                self._check_open()
+        finally:
+            if phone.session is None:
+                phone.links.need(False)
+        return dict(phone.quoter.prefixes.texts)
+
+    def split(self, text: str) -> tuple[tuple[str, ...], str]:
+        """A prefix and a prompt for a text that may carry on one of this phone's, or begin with a named prefix."""
+        return self._phone.quoter.split(text)
+
+    def known_chars(self, text: str) -> int:
+        """How much of the text's start this phone need not upload."""
+        return len(text) - len(self.split(text)[1])
 
     def move(self, servers: Sequence[str], cell: int) -> None:
         """The rider is now at another station. A reply under way continues there."""

@@ -11,7 +11,7 @@ from typing import Protocol
 import msgspec
 
 from draftcell.ports import Clock, Network, Timer
-from draftcell.protocol.phone import DENIED, Ack, Admit, Error, Refuse, Status, to_client
+from draftcell.protocol.phone import DENIED, Ack, Admit, Error, Prefixes, Refuse, Status, to_client
 
 TICK_S = 0.5
 BLINK_S = 0.25  # a primary that stops serving for less than this is not worth a new handshake
@@ -36,6 +36,8 @@ class Owner(Protocol):
         """There is a new primary link or epoch, which knows nothing of what was sent before."""
 
     def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None: ...
+
+    def offered(self, prefixes: Prefixes) -> None: ...
 
     def greet(self, send: Callable[[bytes], object]) -> None:
         """Send the hello for a new link, now or once there is a token."""
@@ -132,7 +134,9 @@ class Links:
             line.link.close()
             self.closed(line, "it sent a message that is not in the protocol")
             return
-        if not isinstance(message, Status):
+        if isinstance(message, Prefixes):
+            self._owner.offered(message)
+        elif not isinstance(message, Status):
             self._owner.answered(message, line is self.primary)
         else:
             line.heartbeat = data

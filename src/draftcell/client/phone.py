@@ -8,10 +8,12 @@ from draftcell.client.credential import Renewable, check_credential
 from draftcell.client.drafting import LARGEST_COUNT, Pace
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import Links
+from draftcell.client.quoting import Quoter
 from draftcell.client.session import Listener, Session, check_request
 from draftcell.models.base import Drafter, RankedDrafter
+from draftcell.models.text import Text
 from draftcell.ports import Clock, Network
-from draftcell.protocol.phone import VERSION, Ack, Admit, Error, Hello, Leave, Refuse, Request, encode
+from draftcell.protocol.phone import VERSION, Ack, Admit, Error, Hello, Leave, Prefixes, Refuse, Request, encode
 
 TOKEN_DENIED = "the token"  # how a denial starts when another token may cure it
 LEAVE = encode(Leave())
@@ -58,7 +60,9 @@ class Phone:
         servers: Sequence[str],
         cell: int,
         credential: str | Renewable,
+        text: Text | None = None,
     ) -> None:
+        self.quoter = Quoter(text)
         self.cell = cell
         self.denial: str | None = None  # the latest since there was a primary
         self._clock = clock
@@ -81,7 +85,9 @@ class Phone:
         check_request(request)
         self.denial = None
         self._ticket = self._ticket % LARGEST_COUNT + 1
-        session = Session(self._clock, self.links, self._drafter, self._pace, self._ticket, request, listener)
+        session = Session(
+            self._clock, self.links, self._drafter, self._pace, self.quoter, self._ticket, request, listener
+        )
         self._latest = session
         self.links.need(True)
         if self.links.primary is not None:
@@ -119,12 +125,15 @@ class Phone:
         cell = self.cell
 
         def greet_with(token: str) -> None:
-            send(encode(Hello(VERSION, cell, token, self._drafter.tokenizer)))
+            send(encode(Hello(VERSION, cell, token, self._drafter.tokenizer, self.quoter.prefixes.version)))
 
         if isinstance(self._credential, str):
             greet_with(self._credential)
         else:
             self._credential.fetch(greet_with, self._lacks_token)
+
+    def offered(self, prefixes: Prefixes) -> None:
+        self.quoter.prefixes = prefixes
 
     def switched(self) -> None:
         self.denial = None

@@ -5,11 +5,13 @@ import msgspec
 from draftcell.client.drafting import LARGEST_COUNT, Chain, Drafting, Pace
 from draftcell.client.errors import ClientError, ContradictionError, RequestError
 from draftcell.client.links import Links
+from draftcell.client.quoting import Quoter
 from draftcell.client.tree import Tree
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.ports import Clock, Timer
 from draftcell.protocol import limits
 from draftcell.protocol.phone import (
+    MISSING_TEXT,
     Ack,
     Admit,
     Ask,
@@ -71,6 +73,7 @@ class Session:
         links: Links,
         drafter: Drafter | RankedDrafter,
         pace: Pace,
+        quoter: Quoter,
         ticket: int,
         request: Request,
         to: Listener,
@@ -93,6 +96,8 @@ class Session:
         self._listener = to
         self._answer_by: float | None = None  # set while an ask or a resume is unanswered
         self._repeats = 0
+        self._quoter = quoter
+        self._misses = 0
         self._retry: Timer | None = None
 
     def use(self, links: Links) -> None:
@@ -128,8 +133,11 @@ class Session:
             self._links.flowing = True  # it has nothing better to do than open its spare links
             self._retry = self._clock.call_at(self._clock.time() + retry_s, self._ask)
             self._listener.refused(message.reason, retry_s)
-        else:
+        elif message.code != MISSING_TEXT:
             self.end(RequestError(message.code, message.message))
+        elif self.id is None:
+            self._misses += 1
+            self._ask()
 
     def end(self, error: ClientError | None) -> None:
         self.stop()
@@ -147,7 +155,7 @@ class Session:
         self.draft.unsend()
         now = self._clock.time()
         if self.id is None:
-            data = encode_ask(Ask(self.ticket, self.request))
+            data = encode_ask(self._quoter.ask(self.ticket, self.request, self._misses))
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
             data = encode(Resume(self.ticket, self.id, len(self.tokens), waited_ms, self.from_cell))
@@ -165,6 +173,7 @@ class Session:
             self.draft.unsend()
         if self.id is None:
             self.id = admit.session
+            self._quoter.remember(admit.session, self.request, self.tokens)
             self._listener.admitted()
 
     def _take(self, ack: Ack, by_primary: bool) -> None:

@@ -1,12 +1,15 @@
 """The two roles that a model can fill."""
 
 from collections.abc import Callable, Iterable, Sequence
-from typing import Protocol, runtime_checkable
+from typing import TYPE_CHECKING, Protocol, runtime_checkable
 
 from msgspec import Struct
 
 from draftcell.protocol.phone import Finish, Request
 from draftcell.protocol.trees import CHAIN as CHAIN
+
+if TYPE_CHECKING:
+    from draftcell.models.text import Text
 
 NO_LIMIT = 2**31
 
@@ -66,6 +69,9 @@ class Verifier(Protocol):
     tokenizer: int  # the tokenizer's fingerprint, as in a phone's hello
 
     @property
+    def text(self) -> "Text": ...
+
+    @property
     def patience_s(self) -> float:
         """A batch that is overdue by this much means that the verifier has hung."""
 
@@ -75,7 +81,7 @@ class Verifier(Protocol):
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """How it would cache the request: the parts that others may share, in order, then the rest under `session`.
 
-        A shared part's key follows from all the text up to its end, and is the same on every server.
+        A shared part's key follows from `request.salt` and all the text up to its end, alike on every server.
         """
 
     def reserve(self, session: bytes, request: Request) -> bool:

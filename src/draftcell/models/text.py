@@ -35,6 +35,11 @@ class Text(Protocol):
         """A token's bytes, which may be part of a character. Control tokens and unknown ids have none."""
 
 
+def reply_text(text: Text, tokens: Iterable[int]) -> str:
+    """All of it, stop strings too."""
+    return b"".join(map(text.piece, tokens)).decode(errors="replace")
+
+
 def stops_of(text: Text, requested: Iterable[str]) -> Stops:
     """The request's stop strings and the model's own."""
     return Stops((*requested, *text.stop_strings), text.piece, text.controls)

@@ -4,14 +4,18 @@ MAX_SEATS = 1000
 WHOLE_UPLINK = 1_000_000  # shares are counted in millionths, so that they add up exactly
 FLOOR_SHARE = WHOLE_UPLINK // MAX_SEATS
 
-MAX_PROMPT_BYTES = 16_384
+MAX_PROMPT_BYTES = 131_072  # with the prefix
+MAX_BLOCKS = 255  # of a prefix
+MAX_QUOTES = 8  # of earlier sessions, in one request
+MAX_PASSAGES = 2048
+MAX_NAMED_BYTES = 262_144  # of all the named prefixes, which every phone is sent
 MAX_REPLY_TOKENS = 8192
 MAX_DRAFT_TOKENS = 64
 MAX_TEMPERATURE = 10
 MAX_STOPS = 8
 MAX_STOP_CHARS = 64
 MAX_NAME_CHARS = 64
-MAX_MESSAGE_BYTES = 20_480  # before the padding that drafts may carry
+MAX_MESSAGE_BYTES = 139_264  # before the padding that drafts may carry
 
 MESSAGES_PER_S = 250
 MESSAGE_BURST = 500

@@ -37,11 +37,22 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     temperature: Annotated[float, Meta(ge=0, le=limits.MAX_TEMPERATURE)] = 0.0
     stop: Annotated[tuple[StopString, ...], Meta(max_length=limits.MAX_STOPS)] = ()
     prefix: tuple[str, ...] = ()  # blocks of text before the prompt, which other requests may begin with too
+    # The server sets these two. A verifier shares the first `public` blocks among all phones, and the rest with none.
+    owner: str = ""
+    public: int = 0
 
     @property
     def text(self) -> str:
         """All that the model is given."""
         return "".join(self.prefix) + self.prompt
+
+    @property
+    def blocks(self) -> tuple[str, ...]:
+        return (*self.prefix, self.prompt)
+
+    def salt(self, block: int) -> bytes:
+        """What a cache must mix into that block's key."""
+        return b"" if block < self.public else self.owner.encode()
 
 
 class Order(Struct, array_like=True, frozen=True, gc=False):
@@ -79,11 +90,45 @@ class Hello(Message, tag=0):
     cell: Count
     credential: Annotated[str, Meta(min_length=1, max_length=1024)]  # a signed token, or a name if there are none
     tokenizer: int = 0  # the drafter's tokenizer fingerprint; 0 leaves it unchecked
+    prefixes: int | None = None  # the version of the named prefixes that it has; None if it cannot take them
 
 
 class Ask(Message, tag=1):
     ticket: Count  # chosen by the phone, and repeated in every answer
     request: Request
+
+
+class Named(Struct, array_like=True, tag=0):
+    """One of the operator's prefixes."""
+
+    name: str
+
+
+class Blocks(Struct, array_like=True, tag=1):
+    """Blocks of one of this phone's earlier sessions, whose prompt counts as its last block."""
+
+    session: SessionId
+    first: Count
+    count: Annotated[int, Meta(ge=1, le=limits.MAX_BLOCKS + 1)]
+
+
+class Said(Struct, array_like=True, tag=2):
+    """Bytes of the reply in one of this phone's earlier sessions."""
+
+    session: SessionId
+    start: Count
+    length: Count
+    crc: int  # CRC-32 of them, in case the phone decodes tokens otherwise
+
+
+Passage = str | Named | Blocks | Said | None  # None ends a block
+
+
+class Compose(Ask, tag=8):
+    """An ask whose prefix, and the start of its prompt, are put together from passages."""
+
+    version: int  # of the named prefixes
+    passages: Annotated[list[Passage], Meta(max_length=limits.MAX_PASSAGES)]
 
 
 class Resume(Message, tag=2):
@@ -163,8 +208,17 @@ class Error(Message, tag=20):
     message: str
 
 
-FromPhone = Hello | Ask | Resume | Draft | Alive | Leave
-ToPhone = Status | Admit | Ack | Refuse | Error
+class Prefixes(Message, tag=24):
+    """The operator's named prefixes, sent to a phone that has another version."""
+
+    version: int
+    texts: dict[str, str]
+
+
+MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
+
+FromPhone = Hello | Ask | Compose | Resume | Draft | Alive | Leave
+ToPhone = Status | Prefixes | Admit | Ack | Refuse | Error
 
 # A server that closes a link because dialling again cannot help starts its reason with this.
 DENIED = "denied: "
@@ -172,7 +226,9 @@ DENIED = "denied: "
 encode = msgspec.msgpack.Encoder().encode
 from_phone: msgspec.msgpack.Decoder[FromPhone] = msgspec.msgpack.Decoder(FromPhone)
 to_phone: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(ToPhone)
-to_client: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(Status | Admit | TreeAck | Refuse | Error)
+to_client: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(
+    Status | Prefixes | Admit | TreeAck | Refuse | Error
+)
 
 
 def encode_draft(draft: Draft) -> bytes:
@@ -184,13 +240,14 @@ def encode_ask(ask: Ask) -> bytes:
     fields = list(msgspec.structs.astuple(ask.request))
     while len(fields) > USUAL_REQUEST_FIELDS and not fields[-1]:
         fields.pop()
-    return encode((Ask.__struct_config__.tag, ask.ticket, fields))
+    return encode((ask.__struct_config__.tag, ask.ticket, fields, *msgspec.structs.astuple(ask)[2:]))
 
 
-def session_id(phone: str, request: Request) -> bytes:
-    """The id binds the owner and the request, so two copies of a session can differ only in length."""
+def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
+    """The id binds the owner, the request and the model, so two copies of a session can differ only in length."""
     fields = (phone, request.prompt, request.seed, request.max_tokens, float(request.temperature), request.stop)
-    return hashlib.sha256(encode(fields + request.prefix)).digest()[:SESSION_ID_BYTES]
+    switched = (generation,) if generation else ()
+    return hashlib.sha256(encode(fields + request.prefix + switched)).digest()[:SESSION_ID_BYTES]
 
 
 def stamp(now: float) -> int:

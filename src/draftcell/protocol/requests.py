@@ -8,8 +8,10 @@ TOO_LONG = "the prompt has"  # how a reason starts if a shorter prompt would be 
 
 def objection(request: Request) -> str:
     """Why no server would take this request; empty if it is within the limits."""
-    if (size := len(request.prompt.encode())) > limits.MAX_PROMPT_BYTES:
+    if (size := len(request.text.encode())) > limits.MAX_PROMPT_BYTES:
         return f"{TOO_LONG} {size} bytes, and may have {limits.MAX_PROMPT_BYTES}"
+    if len(request.prefix) > limits.MAX_BLOCKS or not all(request.prefix):
+        return f"prefix may have {limits.MAX_BLOCKS} blocks at most, and none may be empty"
     if not 1 <= request.max_tokens <= limits.MAX_REPLY_TOKENS:
         return f"max_tokens must be from 1 to {limits.MAX_REPLY_TOKENS}"
     if not 0 <= request.seed < 2**64:

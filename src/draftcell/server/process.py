@@ -115,7 +115,7 @@ async def _build_node(
         on_batch = partial(_record_batch, History(launch.history), number)
     start = secrets.randbits(48) + 1
     node = Node(launch.name, start, fleet, clock, network, disk, records, verifier, security.credentials, on_batch)
-    binding.follow(lambda now: node.belong_to(f"fleet {now.fleet}.{now.generation}, with its records {store.site}"))
+    binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
     return node, store
 
 

@@ -3,7 +3,6 @@
 import zlib
 from collections.abc import Callable
 
-from draftcell.protocol import limits
 from draftcell.protocol.phone import Request, encode
 from draftcell.sessions.table import TOKEN_BYTES, Session
 
@@ -16,14 +15,6 @@ STORED_BYTES_PER_S = 40_000  # of requests and replies
 BURST_S = 5.0
 
 Refusal = tuple[float, str]  # when to retry, and why
-
-
-def objection(request: Request) -> str:
-    if len(request.prompt.encode()) > limits.MAX_PROMPT_BYTES:
-        return f"a prompt may have {limits.MAX_PROMPT_BYTES} bytes at most"
-    if not 1 <= request.max_tokens <= limits.MAX_REPLY_TOKENS:
-        return f"max_tokens must be from 1 to {limits.MAX_REPLY_TOKENS}"
-    return ""
 
 
 def full(phone: str, now: float) -> Refusal:

@@ -63,6 +63,7 @@ class PhoneListener:
         else:
             del self.strangers[connection]
             connection.phone, connection.host = connection.grant.name, host
+            connection.prefixes = hello.prefixes
             host.arrived(connection)
 
     def confirm(self, connection: "PhoneConnection") -> bool:
@@ -78,12 +79,13 @@ class PhoneListener:
 class PhoneConnection:
     """Owns one link from a phone, and its allowance of messages."""
 
-    __slots__ = ("_allowance", "_counted_at", "_link", "_listener", "grant", "host", "phone", "quiet")
+    __slots__ = ("_allowance", "_counted_at", "_link", "_listener", "grant", "host", "phone", "prefixes", "quiet")
 
     def __init__(self, listener: PhoneListener, link: Link) -> None:
         self.phone = ""
         self.grant = Grant("", 0)
         self.host: Host | None = None
+        self.prefixes: int | None = None  # the version of the named prefixes that the phone has, if it takes them
         self.quiet = False  # nothing has been sent since the last round of heartbeats
         self._listener = listener
         self._link: Link | None = link

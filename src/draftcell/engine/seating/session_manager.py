@@ -5,7 +5,8 @@ from functools import partial
 from math import inf
 
 from draftcell.engine.scheduler import CellScheduler
-from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full, objection
+from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full
+from draftcell.engine.seating.composer import Composer, MissingTextError
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import ASK_AGAIN_S, Contests
 from draftcell.engine.seating.migration import Migration, Migrations
@@ -13,7 +14,8 @@ from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.models.base import Verifier
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
-from draftcell.protocol.phone import Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode, session_id
+from draftcell.protocol.phone import MISSING_TEXT, Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode
+from draftcell.protocol.requests import objection
 from draftcell.sessions.table import Session, Table
 
 REVIEW_EVERY_S = 0.1
@@ -35,6 +37,7 @@ class SessionManager:
         verifier: Verifier,
         migrations: Migrations,
         contests: Contests,
+        composer: Composer,
         most_seats: Callable[[], int],
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
@@ -45,6 +48,7 @@ class SessionManager:
         self._verifier = verifier
         self._migrations = migrations
         self._contests = contests
+        self._composer = composer
         self._admission = Admission(most_seats)
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
         self._starting: dict[Seat, tuple[float, float]] = {}  # waiting for the shaper: since, and until
@@ -174,10 +178,16 @@ class SessionManager:
             self._resume(connection, message, now)
 
     def _ask(self, connection: PhoneConnection, ask: Ask, now: float) -> None:
-        if reason := objection(ask.request) or self._verifier.objection(ask.request):
+        try:
+            request, added_bytes = self._composer.compose(connection.phone, ask)
+        except MissingTextError as error:
+            connection.send(encode(Error(ask.ticket, MISSING_TEXT, str(error))))
+            return
+        self._admission.charge(connection.phone, added_bytes, now)
+        if reason := objection(request) or self._verifier.objection(request):
             connection.send(encode(Error(ask.ticket, "bad_request", reason)))
             return
-        name = session_id(connection.phone, ask.request)
+        name = self._composer.session_id(connection.phone, request)
         if self._table.get(name) is not None:
             self._resume(connection, Resume(ask.ticket, name, 0), now)
             return
@@ -188,14 +198,14 @@ class SessionManager:
         refusal = self._admission.ask(connection.phone, seat is not None, others, now)
         if not refusal and seat is not None:
             self._forget(seat)
-        if not refusal and (self.closing or not self._verifier.reserve(name, ask.request)):
+        if not refusal and (self.closing or not self._verifier.reserve(name, request)):
             refusal = full(connection.phone, now)
         if refusal:
             if seat is not None and not seat.running:
                 self._free(seat, now)
             self._refuse(connection, ask.ticket, refusal, now)
             return
-        session = self._table.open(name, Head(connection.phone, ask.request))
+        session = self._table.open(name, Head(connection.phone, request))
         self._seat(connection, Resume(ask.ticket, name, 0), session, now)
 
     def _resume(self, connection: PhoneConnection, resume: Resume, now: float) -> None:

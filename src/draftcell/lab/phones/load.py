@@ -36,6 +36,9 @@ async def run_phones(
     credentials, tls = Credentials(fleet.secret_file), phone_tls(fleet.tls.ca) if fleet.tls else None
     urls = {cell: cell_urls(fleet, cell) for cell in shapers}
     riders = []
+    if any(spec.phone == 0 for spec in specs):  # so once in a run, however its phones are spread
+        for name, text in scenario.prefixes.items():
+            history.add(start, "prefix", name=name, text=text)
     for spec in specs:
         name = str(spec.phone)
         credential = credentials.issue("phone", name)
@@ -43,7 +46,7 @@ async def run_phones(
             shapers[spec.cell], name, spec.channel, spec.round_trip_ms, credential, spec.fading, spec.seed
         )
         network = WebSocketNetwork(tls, opener=opener)
-        riders.append(Rider(spec, scenario.seed, clock, network, urls[spec.cell], credential, history.add, start))
+        riders.append(Rider(spec, scenario, clock, network, urls[spec.cell], credential, history.add, start))
     gc.freeze()
     gc.set_threshold(*COLLECT_AFTER)
     lateness = Lateness(clock, start)

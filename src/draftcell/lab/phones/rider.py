@@ -7,7 +7,7 @@ from typing import Protocol
 from draftcell.client.errors import ClientError
 from draftcell.client.phone import Phone
 from draftcell.client.session import Listener
-from draftcell.lab.scenario.spec import PhoneSpec, draw
+from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw, random_text
 from draftcell.models.standin.drafter import HashDrafter
 from draftcell.models.standin.ranked_drafter import RankedHashDrafter
 from draftcell.ports import Clock, Network, Timer
@@ -27,7 +27,7 @@ class Rider(Listener):
     def __init__(
         self,
         spec: PhoneSpec,
-        model_seed: int,
+        scenario: Scenario,
         clock: Clock,
         network: Network,
         servers: Sequence[str],
@@ -40,8 +40,11 @@ class Rider(Listener):
         self._clock = clock
         self._record = record
         self._rng = random.Random(spec.seed)
-        drafting, ranked = (clock, model_seed, spec.seed, spec.draft_tokens_s, spec.agreement), spec.group.ranked
+        drafting, ranked = (clock, scenario.seed, spec.seed, spec.draft_tokens_s, spec.agreement), spec.group.ranked
         self._drafter = RankedHashDrafter(*drafting, ranked, spec.confidence_bias) if ranked else HashDrafter(*drafting)
+        shareable = scenario.verifier.prefill_token_ms or spec.group.prefix  # where equal prompts would be a saving
+        self._prompts = random.Random(f"{spec.seed}/prompts") if shareable else None
+        self._prefix = () if spec.group.prefix is None else (scenario.prefixes[spec.group.prefix],)
         self._asked = 0
         self._session = ""
         self._vanishing: Timer | None = None
@@ -90,13 +93,15 @@ class Rider(Listener):
             return
         spec, group, rng = self._spec, self._spec.group, self._rng
         size = round(draw(group.prompt_bytes, rng))
-        prompt = (QUESTION * (size // len(QUESTION) + 1))[:size]
-        request = Request(prompt, seed=spec.phone << 32 | self._asked, max_tokens=round(draw(group.reply_tokens, rng)))
+        prompt = random_text(size, self._prompts) if self._prompts else (QUESTION * (size // len(QUESTION) + 1))[:size]
+        seed, max_tokens = spec.phone << 32 | self._asked, round(draw(group.reply_tokens, rng))
+        request = Request(prompt, seed, max_tokens, prefix=self._prefix)
         self._drafter.agreement = spec.agreement + rng.uniform(-1, 1) * group.agreement_drift
         self._asked += 1
         self._session = session_id(str(spec.phone), request).hex()
-        cell, seed, max_tokens = self.phone.cell, request.seed, request.max_tokens
-        self._note("ask", cell=cell, session=self._session, prompt=prompt, seed=seed, max_tokens=max_tokens)
+        keys = {"prompt": prompt, "seed": seed, "max_tokens": max_tokens}
+        named = {"prefix": group.prefix} if self._prefix else {}
+        self._note("ask", cell=self.phone.cell, session=self._session, **keys, **named)
         self.phone.ask(request, self)
 
     def _depart(self) -> Phone | None:

@@ -32,7 +32,7 @@ FIRST_PORT = 7400
 LONGEST_S = 1_000_000
 MOST_PHONES = 1_000_000
 MOST_SEED = 2**63 - 1
-MOST_PREFIX_BYTES = 1 << 20
+MOST_PREFIX_BYTES = MAX_PROMPT_BYTES
 SPREAD_FORMS = "a number, [low, high], or [percentile, value] points from 0 to 100"
 
 Spread = Annotated[float | tuple[float | tuple[float, float], ...], Meta(description=SPREAD_FORMS)]
@@ -333,4 +333,5 @@ def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int]
         retention_s=scenario.retention_s,
         model=ModelSettings(seed=scenario.seed, **asdict(verifier)),
         control=control,
+        prefixes=scenario.prefixes,
     )

@@ -51,6 +51,8 @@ class Cluster:
         self.reload(self.fleet)
         self.run_until(self.whole, READY_WITHIN_S, "a new fleet to found its cells", step_s=0.25)
         self.start_s = self.world.now
+        for name, text in self.scenario.prefixes.items():
+            self.note(self.start_s, "prefix", name=name, text=text)
         for spec in draw_phones(self.scenario):
             if spec.cell in self.stations:
                 self.add_rider(spec)
@@ -77,9 +79,7 @@ class Cluster:
     def add_rider(self, spec: PhoneSpec) -> None:
         handset = self._handsets[spec.phone] = Handset(spec, self.stations[spec.cell])
         urls, name = cell_urls(self.fleet, spec.cell), str(spec.phone)
-        self.riders[spec.phone] = Rider(
-            spec, self.scenario.seed, self.world, handset, urls, name, self.note, self.start_s
-        )
+        self.riders[spec.phone] = Rider(spec, self.scenario, self.world, handset, urls, name, self.note, self.start_s)
 
     def move(self, phone: int, cell: int) -> None:
         if self.riders[phone].phone is not None:

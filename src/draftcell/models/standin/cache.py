@@ -5,7 +5,7 @@ from hashlib import sha256
 
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job, Part
-from draftcell.protocol.phone import Request
+from draftcell.protocol.phone import Request, encode
 
 TOKEN_BYTES = 4
 
@@ -15,16 +15,17 @@ def count_tokens(text: str) -> int:
 
 
 @lru_cache(maxsize=4096)
-def shared_parts(prefix: tuple[str, ...]) -> tuple[Part, ...]:
+def shared_parts(prefix: tuple[str, ...], salts: tuple[bytes, ...]) -> tuple[Part, ...]:
     parts, key = [], b""
-    for block in prefix:
-        key = sha256(key + block.encode()).digest()[:16]
+    for block, salt in zip(prefix, salts, strict=True):
+        key = sha256(encode((key, salt, block))).digest()[:16]
         parts.append(Part(key, count_tokens(block)))
     return tuple(parts)
 
 
 def parts(session: bytes, request: Request) -> tuple[Part, ...]:
-    return (*shared_parts(request.prefix), Part(session, count_tokens(request.prompt)))
+    salts = tuple(map(request.salt, range(len(request.prefix))))
+    return (*shared_parts(request.prefix, salts), Part(session, count_tokens(request.prompt)))
 
 
 class CountingCache:

@@ -39,6 +39,7 @@ def advance(state: bytes, tokens: Iterable[int]) -> bytes:
 class HashVerifier:
     patience_s = 0.7
     tokenizer = TOKENIZER
+    text = Words()
     context_tokens = NO_LIMIT
 
     def __init__(self, settings: ModelSettings, clock: Clock) -> None:

@@ -1,0 +1,93 @@
+"""Texts that a link between servers has carried lately, so that a later request sends only their numbers."""
+
+from collections import OrderedDict
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from draftcell.protocol import peer
+from draftcell.protocol.peer import PeerMessage, Piece
+from draftcell.protocol.phone import Request
+
+PACKED = b"\xc1"  # starts a message whose requests are packed; MessagePack never uses it, so an older server refuses it
+KEPT_CHARS = 16 << 20
+ENTRY_CHARS = 200  # what an entry costs besides its text
+
+Carrier = peer.Write | peer.Fill | peer.Filled
+
+
+class LinkTexts:
+    """One end's table. Both ends see the same texts in the same order, so they forget the same ones."""
+
+    def __init__(self) -> None:
+        self._texts: OrderedDict[int, str] = OrderedDict()
+        self._numbers: dict[str, int] = {}
+        self._count = self._chars = 0
+
+    def encode(self, message: PeerMessage, peer_unpacks: bool) -> bytes:
+        """A request with a prefix is packed for any peer, since one that cannot unpack would drop the prefix."""
+        requests = _requests(message)
+        if requests and (peer_unpacks or any(request.prefix for request in requests)):
+            return PACKED + peer.encode(_map_requests(message, lambda request: _map_blocks(request, self._pack)))
+        return peer.encode(message)
+
+    def decode(self, data: bytes) -> PeerMessage:
+        if not data.startswith(PACKED):
+            return peer.messages.decode(data)
+        message = peer.messages.decode(memoryview(data)[1:])
+        return _map_requests(message, lambda request: _map_blocks(request, self._unpack))
+
+    def _pack(self, text: str) -> str:
+        if (number := self._numbers.get(text)) is None:
+            self._add(text)
+            return f"+{text}"
+        self._texts.move_to_end(number)
+        return str(number)
+
+    def _unpack(self, packed: str) -> str:
+        if packed.startswith("+"):
+            return self._add(packed[1:])
+        if (number := int(packed)) not in self._texts:
+            raise ValueError(f"text {number} was never sent")
+        self._texts.move_to_end(number)
+        return self._texts[number]
+
+    def _add(self, text: str) -> str:
+        self._count += 1
+        self._texts[self._count], self._numbers[text] = text, self._count
+        self._chars += len(text) + ENTRY_CHARS
+        while self._chars > KEPT_CHARS:
+            _, oldest = self._texts.popitem(last=False)
+            self._numbers.pop(oldest, None)
+            self._chars -= len(oldest) + ENTRY_CHARS
+        return text
+
+
+def _requests(message: PeerMessage) -> list[Request]:
+    if isinstance(message, peer.Borrow):
+        return [loan.request for loan in message.loans]
+    if isinstance(message, peer.Fetched):
+        return [message.piece.head.request] if message.piece and message.piece.head else []
+    pieces = message.pieces if isinstance(message, Carrier) else ()
+    return [piece.head.request for piece in pieces if piece.head is not None]
+
+
+def _map_blocks(request: Request, change: Callable[[str], str]) -> Request:
+    *prefix, prompt = map(change, request.blocks)
+    return replace(request, prefix=tuple(prefix), prompt=prompt)
+
+
+def _map_requests(message: PeerMessage, change: Callable[[Request], Request]) -> PeerMessage:
+    """A copy, since the message's pieces also go to other links and to the disk."""
+
+    def changed(piece: Piece) -> Piece:
+        head = piece.head
+        return piece if head is None else replace(piece, head=replace(head, request=change(head.request)))
+
+    if isinstance(message, Carrier):
+        return replace(message, pieces=[changed(piece) for piece in message.pieces])
+    if isinstance(message, peer.Fetched) and message.piece is not None:
+        return replace(message, piece=changed(message.piece))
+    if isinstance(message, peer.Borrow):
+        return replace(message, loans=[replace(loan, request=change(loan.request)) for loan in message.loans])
+    return message

@@ -1,0 +1,110 @@
+"""Asking without uploading text that the cell has: its named prefixes, and this phone's earlier turns and replies."""
+
+import zlib
+from collections import deque
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from draftcell.models.chats import common_length
+from draftcell.models.text import Text, reply_text
+from draftcell.protocol.limits import MAX_BLOCKS, MAX_QUOTES
+from draftcell.protocol.phone import Ask, Blocks, Compose, Named, Passage, Prefixes, Request, Said
+
+SESSIONS_KEPT = 8
+LEAST_CHARS = 32  # a quote costs about this many bytes
+
+
+class Earlier(NamedTuple):
+    id: bytes
+    blocks: tuple[str, ...]
+    tokens: Sequence[int]
+
+
+class Quoter:
+    """Owns the phone's belief about what the cell has. A wrong belief costs a round trip, and changes no text."""
+
+    def __init__(self, text: Text | None) -> None:
+        self.prefixes = Prefixes(0, {})
+        self.earlier: deque[Earlier] = deque(maxlen=SESSIONS_KEPT)  # the latest first
+        self._text = text
+
+    def remember(self, session: bytes, request: Request, tokens: Sequence[int]) -> None:
+        self.earlier.appendleft(Earlier(session, request.blocks, tokens))
+
+    def split(self, text: str) -> tuple[tuple[str, ...], str]:
+        """A prefix and a prompt for a text that may carry on an earlier one, or begin with a named prefix."""
+        starts = [earlier.blocks for earlier in self.earlier] + [(named,) for named in self.prefixes.texts.values()]
+        fitting = [blocks for blocks in starts if all(blocks) and len(blocks) < MAX_BLOCKS]
+        sized = [(len(start), blocks) for blocks in fitting if text.startswith(start := "".join(blocks))]
+        size, blocks = max((pair for pair in sized if LEAST_CHARS <= pair[0] < len(text)), default=(0, ()))
+        return blocks, text[size:]
+
+    def ask(self, ticket: int, request: Request, misses: int) -> Ask:
+        """After one miss it quotes no session, and after two it names no prefix."""
+        names = self.prefixes.texts if misses < 2 else {}
+        if not request.prefix and not names:
+            return Ask(ticket, request)
+        passages = list(
+            self._passages(request.blocks, names, list(self.earlier) if request.prefix and not misses else [])
+        )
+        prompt = last if isinstance(last := passages[-1], str) else None
+        if prompt is not None:
+            passages.pop()
+        rest = replace(request, prompt=prompt or "", prefix=())
+        return Compose(ticket, rest, self.prefixes.version, passages) if passages else Ask(ticket, rest)
+
+    def _passages(self, blocks: tuple[str, ...], names: dict[str, str], earlier: list[Earlier]) -> Iterator[Passage]:
+        place, quotes = 0, 0
+        while place < len(blocks):
+            if place:
+                yield None
+            sessions = earlier if quotes < MAX_QUOTES else []
+            run = _longest_run(blocks[place:], sessions)
+            # A name outlasts any session, so it is the better way to say one block.
+            if run is not None and (run.count > 1 or blocks[place] not in names.values()):
+                yield run
+                place, quotes = place + run.count, quotes + 1
+                continue
+            before, said, after = self._said(blocks[place], sessions)
+            yield from _named(before, names)
+            if said is not None:
+                yield said
+                yield from _named(after, names) if after else ()
+                quotes += 1
+            place += 1
+
+    def _said(self, block: str, sessions: list[Earlier]) -> tuple[str, Said | None, str]:
+        """Apps trim and cut replies, so this looks for a reply's start and takes as much as matches."""
+        if self._text is None:
+            return block, None, ""
+        for earlier in sessions:
+            reply = reply_text(self._text, earlier.tokens)
+            said = reply.lstrip()
+            if len(said) >= LEAST_CHARS and (at := block.find(said[:LEAST_CHARS])) >= 0:
+                start = len(reply[: len(reply) - len(said)].encode())
+                said = said[: common_length(said, block[at:])]
+                quote = Said(earlier.id, start, len(said.encode()), zlib.crc32(said.encode()))
+                return block[:at], quote, block[at + len(said) :]
+        return block, None, ""
+
+
+def _longest_run(blocks: tuple[str, ...], sessions: list[Earlier]) -> Blocks | None:
+    runs = [
+        Blocks(earlier.id, first, common_length(blocks, earlier.blocks[first:]))
+        for earlier in sessions
+        for first, block in enumerate(earlier.blocks)
+        if block == blocks[0]
+    ]
+    run = max(runs, key=lambda run: run.count, default=None)
+    return run if run is not None and sum(map(len, blocks[: run.count])) >= LEAST_CHARS else None
+
+
+def _named(text: str, names: dict[str, str]) -> list[Passage]:
+    """The text, with the longest named prefix that it contains given by name."""
+    name = max((name for name, named in names.items() if named in text), key=lambda n: len(names[n]), default=None)
+    if name is None or len(names[name]) < LEAST_CHARS:
+        return [text]
+    before, _, after = text.partition(names[name])
+    return [passage for passage in (before, Named(name), after) if passage != ""]

@@ -1,0 +1,106 @@
+"""Turns what a phone sent into a whole request, from text that the cell already has."""
+
+import zlib
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+from hashlib import sha256
+
+from msgspec.structs import replace
+
+from draftcell.engine.seating.prefixes import NamedPrefixes
+from draftcell.models.text import Text, reply_text
+from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_QUOTES
+from draftcell.protocol.phone import Ask, Blocks, Compose, Named, Passage, Request, Said, session_id
+from draftcell.sessions.table import Session, Table
+
+COMMON_AFTER = 3  # other phones with the same first block, after which it is no longer any one rider's
+FIRST_BLOCKS_KEPT = 10_000
+
+
+class MissingTextError(Exception):
+    """The cell lacks something that a phone pointed to. Another phone's text counts as lacking."""
+
+
+class Composer:
+    """Owns the rule of what is shared: a phone can point only to the operator's prefixes and to its own sessions."""
+
+    def __init__(self, table: Table, text: Text, named: Callable[[], NamedPrefixes], generation: int) -> None:
+        self._generation = generation
+        self._table = table
+        self._text = text
+        self._named = named
+        self._senders: OrderedDict[bytes, set[str]] = OrderedDict()  # by the hash of a first block
+
+    def session_id(self, phone: str, request: Request) -> bytes:
+        return session_id(phone, request, self._generation)
+
+    def compose(self, phone: str, ask: Ask) -> tuple[Request, int]:
+        """The request, and the bytes that storing it will take besides those of `ask.request`."""
+        request, added = ask.request, 0
+        if isinstance(ask, Compose):
+            stored = dict(self._named().blocks)
+            blocks = [stored.get(block, block) for block in self._blocks(phone, ask, stored)]
+            added = sum(len(block.encode()) for block in blocks if block not in stored) - len(request.prompt.encode())
+            request = replace(request, prefix=tuple(blocks[:-1]), prompt=blocks[-1])
+        owner = phone if request.prefix else ""
+        return replace(request, owner=owner, public=self._public(phone, request)), max(added, 0)
+
+    def _blocks(self, phone: str, ask: Compose, stored: dict[str, str]) -> Iterator[str]:
+        """The prefix's blocks and then the prompt. Those quoted whole are added to `stored`."""
+        if sum(isinstance(passage, Blocks | Said) for passage in ask.passages) > MAX_QUOTES:
+            raise MissingTextError(f"a request may quote its earlier sessions {MAX_QUOTES} times at most")
+        block, size = "", 0
+        for passage in ask.passages:
+            for text in self._texts(phone, ask.version, passage):
+                if text is None:
+                    yield block
+                    block = ""
+                    continue
+                if (size := size + len(text)) > MAX_PROMPT_BYTES:
+                    raise MissingTextError(f"the text would have over {MAX_PROMPT_BYTES} bytes")
+                if isinstance(passage, Blocks):
+                    stored[text] = text
+                block += text
+        yield block + ask.request.prompt
+
+    def _texts(self, phone: str, version: int, passage: Passage) -> list[str | None]:
+        """None ends a block."""
+        if isinstance(passage, Named):
+            named = self._named()
+            if version != named.version or passage.name not in named.texts:
+                raise MissingTextError("the cell has no such prefix, or its prefixes have changed")
+            return [named.texts[passage.name]]
+        if isinstance(passage, Blocks):
+            blocks = self._own(phone, passage.session).head.request.blocks[
+                passage.first : passage.first + passage.count
+            ]
+            if len(blocks) < passage.count:
+                raise MissingTextError("that session has fewer blocks")
+            return [each for block in blocks for each in (None, block)][1:]
+        if isinstance(passage, Said):
+            reply = reply_text(self._text, self._own(phone, passage.session).tokens)
+            said = reply.encode()[passage.start : passage.start + passage.length].decode(errors="replace")
+            if zlib.crc32(said.encode()) != passage.crc:
+                raise MissingTextError("that session's reply reads otherwise")
+            return [said]
+        return [passage]
+
+    def _own(self, phone: str, session_id: bytes) -> Session:
+        session = self._table.get(session_id)
+        if session is None or session.head.phone != phone:
+            raise MissingTextError("this phone has no such session, or it has expired")
+        return session
+
+    def _public(self, phone: str, request: Request) -> int:
+        """How many blocks a verifier may share with other riders, whose first tokens would then come sooner."""
+        named = self._named().blocks
+        count = next((place for place, block in enumerate(request.prefix) if block not in named), len(request.prefix))
+        if count or not request.prefix:
+            return count
+        key = sha256(request.prefix[0].encode()).digest()
+        senders = self._senders[key] = self._senders.pop(key, set())
+        if len(self._senders) > FIRST_BLOCKS_KEPT:
+            self._senders.popitem(last=False)
+        if len(senders) <= COMMON_AFTER:
+            senders.add(phone)
+        return int(len(senders) > COMMON_AFTER)

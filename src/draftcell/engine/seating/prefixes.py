@@ -1,0 +1,21 @@
+"""The operator's named prefixes, as a server offers them to phones."""
+
+from hashlib import sha256
+
+from draftcell.models.chats import system_blocks
+from draftcell.models.text import Text
+from draftcell.protocol.phone import Prefixes, encode
+
+VERSION_BYTES = 6
+
+
+class NamedPrefixes:
+    """One fleet file's prefixes. Their version follows from the texts, so servers with the same file agree on it."""
+
+    def __init__(self, texts: dict[str, str], text: Text) -> None:
+        digest = sha256(encode(sorted(texts.items()))).digest()
+        self.texts = texts
+        self.version = int.from_bytes(digest[:VERSION_BYTES]) + 1 if texts else 0
+        self.message = encode(Prefixes(self.version, texts))
+        # Each text alone, and as a chat's system turn. Equal blocks then share one string.
+        self.blocks = {block: block for named in texts.values() for block in (named, *system_blocks(text, named))}
