@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import shutil
 import socket
 import ssl
 import threading
@@ -11,15 +12,22 @@ from pathlib import Path
 
 import pytest
 import trustme
+from client.stub_cell import in_loop
 from fuzz.sockets import RawLink
 from msgspec.structs import replace
 from real_fleet import real_fleet, until
+from tools import need
 
 from draftcell.client import Client, DeniedError, Request
+from draftcell.errors import UserError
 from draftcell.lab.check.target import target_reply
+from draftcell.lab.cluster.certificates import local_tls
+from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.net.credentials import NOT_SIGNED
 from draftcell.protocol.phone import Ask
 from draftcell.settings import ControlSettings
+from draftcell.storage.records import open_store
+from draftcell.storage.store import StoreError
 
 pytestmark = pytest.mark.cluster
 PHONES = 30
@@ -140,6 +148,29 @@ def test_certificates_and_their_authority_are_replaced_with_no_outage(tmp_path):
             all_served()
             assert fleet.cell("a")["epoch"] == epoch
             rejoins(fleet)
+
+
+@in_loop
+async def test_a_certificate_that_etcd_refuses_is_not_taken_and_a_renewed_one_is(tmp_path):
+    need("etcd")
+    good, foreign, ours = (local_tls(tmp_path / name) for name in ("good", "foreign", "ours"))
+
+    def install(tls):
+        shutil.copy(tls.cert, ours.cert)
+        shutil.copy(tls.key, ours.key)
+
+    async with LocalEtcd(tmp_path / "etcd", tls=good) as etcd:
+        store = open_store(replace(etcd.settings, tls=replace(ours, ca=good.ca)))
+        with pytest.raises(StoreError):
+            await store.read(0)
+        install(good)
+        await store.read_credentials()
+        assert await store.read(0) is None
+        install(foreign)
+        with pytest.raises(UserError, match="etcd takes the old certificates and password, but not the new"):
+            await store.read_credentials()
+        assert await store.read(0) is None
+        await store.close()
 
 
 def test_a_revoked_phone_is_cut_off_in_mid_reply_and_no_other(tmp_path):

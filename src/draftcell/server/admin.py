@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, closing
 from functools import partial
 from importlib.resources import files
@@ -63,8 +63,8 @@ class Admin:
 
         return self._access.guard(handler, "admin")
 
-    async def reload(self, reload: Callable[[], str], request: web.Request) -> web.Response:
-        postponed = reload()
+    async def reload(self, reload: Callable[[], Awaitable[str]], request: web.Request) -> web.Response:
+        postponed = await reload()
         return _json(msgspec.structs.replace(self._node.status(), postponed=postponed))
 
     async def discard(self, request: web.Request) -> web.Response:
@@ -130,7 +130,7 @@ async def admin_port(app: web.Application, host: str, port: int, security: Secur
         await runner.cleanup()
 
 
-def admin_app(node: Node, credentials: Credentials, reload: Callable[[], str]) -> web.Application:
+def admin_app(node: Node, credentials: Credentials, reload: Callable[[], Awaitable[str]]) -> web.Application:
     access = Access(credentials, node)
     admin, app = Admin(node, access), web.Application()
     app.cleanup_ctx.append(admin.recording)

@@ -160,9 +160,9 @@ async def _until_stopped(node: Node, reloader: Reloader) -> None:
     loop, stop = asyncio.get_running_loop(), asyncio.Event()
     deadline = float("inf")
 
-    def reload() -> None:
+    async def reload() -> None:
         try:
-            reloader.reload()
+            await reloader.reload()
         except UserError as error:
             logger.error("%s: %s", node.me.name, error)
 
@@ -173,7 +173,7 @@ async def _until_stopped(node: Node, reloader: Reloader) -> None:
         deadline = loop.time() + DRAIN_WITHIN_S
         node.drain()
 
-    loop.add_signal_handler(signal.SIGHUP, reload)
+    loop.add_signal_handler(signal.SIGHUP, lambda: loop.create_task(reload()))
     loop.add_signal_handler(signal.SIGTERM, drain)
     loop.add_signal_handler(signal.SIGINT, stop.set)
     while not stop.is_set() and loop.time() < deadline and not (deadline < float("inf") and node.drained()):

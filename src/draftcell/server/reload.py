@@ -1,5 +1,6 @@
 """Applying a changed fleet file, and changed secrets and certificates, to a running server."""
 
+import asyncio
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ class Reloader:
 
     def __init__(self, file: Path, node: Node, security: Security, store: Store, listens_on_host: bool) -> None:
         self._file = file
+        self._one_at_a_time = asyncio.Lock()
         self._node = node
         self._security = security
         self._store = store
@@ -27,8 +29,12 @@ class Reloader:
         (self._me,) = [server for server in self._started_with.servers if server.name == node.me.name]
         self._own_keys = (*PORTS, "host") if listens_on_host else PORTS
 
-    def reload(self) -> str:
+    async def reload(self) -> str:
         """Returns what applies only later, if anything does."""
+        async with self._one_at_a_time:
+            return await self._reload()
+
+    async def _reload(self) -> str:
         node, before = self._node, self._node.resources.fleet
         try:
             fleet = load_fleet(self._file)
@@ -36,7 +42,7 @@ class Reloader:
                 raise UserError(f"{key}: changing this needs a restart")
             newer = self._security.read_again(fleet, (fleet.server(node.me.name) or self._me).host)
             self._check_rotation(newer)
-            self._store.read_credentials()
+            await self._store.read_credentials()
         except UserError as error:
             raise UserError(f"{error}; nothing was reloaded") from error
         self._security.become(newer)

@@ -34,13 +34,27 @@ class EtcdStore:
         self._http = aiohttp.ClientSession(connector=connector)
         self._members = [EtcdMember(self._http, url, credentials) for url in settings.etcd]
 
-    def read_credentials(self) -> None:
+    async def read_credentials(self) -> None:
+        """Cells run on without etcd, so credentials that it refuses would otherwise show only at the next failover."""
         credentials = _credentials(self._settings)
+        trials = [EtcdMember(self._http, member.url, credentials) for member in self._members]
+        try:
+            new, old = await asyncio.gather(self._survey(trials, patient=False), self.survey(patient=False))
+        finally:
+            for trial in trials:
+                trial.close()
+        if all(isinstance(found, str) for found in new.values()) and not all(isinstance(f, str) for f in old.values()):
+            raise UserError(
+                f"records: etcd takes the old certificates and password, but not the new: {new.popitem()[1]}"
+            )
         for member in self._members:
             member.credentials = credentials
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
-        found: dict[str, Identity | str] = {member.url: SILENT for member in self._members}
+        return await self._survey(self._members, patient)
+
+    async def _survey(self, members: list[EtcdMember], patient: bool) -> dict[str, Identity | str]:
+        found: dict[str, Identity | str] = {member.url: SILENT for member in members}
 
         async def ask(member: EtcdMember) -> None:
             reply = await member.transact({"success": self._reads(LINEAGE)})
@@ -51,7 +65,7 @@ class EtcdStore:
         until = _deadline()
         try:
             async with asyncio.timeout_at(until) as limit:
-                await asyncio.gather(*map(ask, self._members))
+                await asyncio.gather(*map(ask, members))
         except TimeoutError:
             pass
         return found

@@ -46,7 +46,7 @@ class SqliteStore:
     async def swap(self, cell: int, old: bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         return bool(await self._ask(expected, cell=cell, old=_hex(old), new=new.hex()))
 
-    def read_credentials(self) -> None:
+    async def read_credentials(self) -> None:
         pass
 
     async def close(self) -> None:

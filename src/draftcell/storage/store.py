@@ -37,7 +37,7 @@ class Store(Protocol):
     async def swap(self, cell: int, old: bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """True: it landed, and cannot land again. False: it did not land, and never will."""
 
-    def read_credentials(self) -> None:
-        """Read its certificates and password from their files again. Raises `UserError` and keeps the old ones."""
+    async def read_credentials(self) -> None:
+        """Read its certificates and password from their files again. If they are bad, raise `UserError`."""
 
     async def close(self) -> None: ...
