@@ -25,6 +25,9 @@ class Link(Protocol):
     def send(self, data: bytes) -> None:
         """Send, or queue while the link is opening. A link whose other end stops reading closes itself."""
 
+    def ping(self, answered: Callable[[], object]) -> None:
+        """Call back once the other end has answered. What arrives after that was sent after the ping reached it."""
+
     def close(self, reason: str = "") -> None:
         """Close, telling the other end why. This end's receiver hears nothing more, not even `closed`."""
 

@@ -44,6 +44,9 @@ class Wire:
     def send(self, data):
         self.said.append(data)
 
+    def ping(self, answered):
+        self._process.run_after(0, self, answered)
+
     def close(self, reason=""):
         self.reason = reason
 

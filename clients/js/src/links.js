@@ -63,9 +63,15 @@ export class Links {
       } else if (now - link.heardAt >= (link.status ? SILENT_MS : ABANDONED_DIAL_MS)) {
         // When the last link falls silent, the fault may be the phone's own, so earlier failures say nothing.
         if (this.#links.size === 1) this.#redialAt.clear();
-        this.#drop(link, outdated ? 0 : REDIAL_MS.silent);
+        this.#drop(link, outdated || this.#isVouchedFor(link, now) ? 0 : REDIAL_MS.silent);
       }
     }
+  }
+
+  /** Other servers still put it first. They would have replaced it by now, so only this link was cut. */
+  #isVouchedFor(link, now) {
+    const heard = [...this.#links.values()].filter((other) => other !== link && now - other.heardAt < SILENT_MS / 2);
+    return Boolean(link.status) && heard.some((other) => other.status?.servers[0] === link.url);
   }
 
   /** Dials at most one server, since handshakes share a thin uplink. */

@@ -4,6 +4,8 @@ import math
 from collections import deque
 from functools import partial
 
+from draftcell.cell.handover import reach
+from draftcell.cell.handover.trouble import Cause
 from draftcell.cell.service import STALLED_DISK_S, Resources, Service
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.seating import migration as migrations
@@ -29,6 +31,7 @@ class Cell:
         self.service: Service | None = None
         self.meter = CellMeter(context.clock)
         self.connections: dict[str, list[PhoneConnection]] = {}
+        self.unreached = False  # it gave the cell up because phones did not reach it, and none has since
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool] = (None, False)
         self._status = self._encode_status()
@@ -45,8 +48,7 @@ class Cell:
         if (service := self.service) is not None:
             service.tick(now, elapsed_s)
             if service.handover.due(now):
-                rebuild_s = service.rebuild_s()
-                service.handover.consider(now, self.settings.home, self.condition(), service.trouble(now), rebuild_s)
+                service.consider_handover(now, self.settings.home, self.condition())
         standing = (self.replica.record, self.serving)
         if standing != self._standing:
             self._standing = standing
@@ -75,11 +77,11 @@ class Cell:
 
     def condition(self) -> Condition:
         resources, now = self._resources, self.context.clock.time()
-        loop = resources.loop
-        healthy = (
-            loop.runner.measured and not loop.runner.hung(now) and self.context.copy.stalled_s(now) < STALLED_DISK_S
-        )
-        return Condition(healthy, resources.draining, resources.seats(), len(self.connections))
+        runner = resources.loop.runner
+        healthy = runner.measured and not runner.hung(now) and self.context.copy.stalled_s(now) < STALLED_DISK_S
+        healthy = healthy and not (self.unreached or resources.pace.stalling(now) or resources.pace.resting(now))
+        room = max(0, resources.cost.seats() - resources.seats())
+        return Condition(healthy, resources.draining, resources.seats(), len(self.connections), room)
 
     def status(self) -> CellStatus:
         replica, record, service = self.replica, self.replica.record, self.service
@@ -117,6 +119,10 @@ class Cell:
             self._answer(sender, message, final=False)
             if service is not None and self.serving:
                 self._answer_finally(service, sender, message)
+        elif isinstance(message, peer.Prepare):
+            self._prepare(sender, message, now)
+        elif service is not None and isinstance(message, peer.Prepared):
+            service.successors.prepared(sender.name, message, now)
         elif service is not None and isinstance(message, peer.Offer):
             service.borrower.offered(sender.name, message, now)
         elif service is not None and isinstance(message, peer.Lent):
@@ -125,6 +131,23 @@ class Cell:
             service.session_manager.fetched(message, now)
         else:
             self.replica.receive(sender, message)
+
+    def _prepare(self, sender: Member, prepare: peer.Prepare, now: float) -> None:
+        role = self.replica.role
+        if not isinstance(role, Primary) and role.follows(sender, prepare.epoch):
+            reached = reach.answering(self.connections, prepare.phones, now)
+            waiting_for = self._get_ready(now) if prepare.planned else ""
+            self.context.send(
+                sender.name, peer.Prepared(prepare.cell, prepare.epoch, prepare.sync, reached, waiting_for)
+            )
+
+    def _get_ready(self, now: float) -> str:
+        """Work towards taking the cell in a planned handover, and say what is still lacking.
+
+        The primary asks ten times a second for as long as it wants to hand over, and goes ahead once nothing is.
+        """
+        role = self.replica.role
+        return "" if isinstance(role, Primary) or role.in_step else "it is catching up"
 
     def _answer_finally(self, service: Service, sender: Member, fetch: peer.Fetch) -> None:
         """A copy that ends before the rider's position is the last word only if no other server may have more."""
@@ -147,6 +170,9 @@ class Cell:
     def arrived(self, connection: PhoneConnection) -> None:
         links = self.connections.setdefault(connection.phone, [])
         links.append(connection)
+        self.unreached = False
+        if self.service is not None:
+            self.service.reach.heard_at = connection.heard_at
         if len(links) > LINKS_PER_PHONE:
             seat = self.service.scheduler.seats.by_phone.get(connection.phone) if self.service else None
             oldest = next(link for link in links if seat is None or link is not seat.connection)  # a hello may be late
@@ -156,7 +182,7 @@ class Cell:
 
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
         if (service := self.service) is not None:
-            service.heard_at = now
+            service.reach.heard_at = now
             service.session_manager.heard(connection, message, size, now)
             self._resources.loop.wake()
 
@@ -171,12 +197,14 @@ class Cell:
     # From the replica.
 
     def begin(self, primary: Primary) -> None:
-        self.service = Service(
-            self.context, self.settings, self._resources, primary, self.meter, self.connections.__getitem__
-        )
+        self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
 
     def end(self) -> None:
         if self.service is not None:
+            if (trouble := self.service.handover.asked_for) is not None:
+                self.unreached = trouble.cause is Cause.UNREACHED
+                if trouble.cause is Cause.SLOW:
+                    self._resources.pace.rest(self.context.clock.time())
             self.service.close()
             self.service = None
 

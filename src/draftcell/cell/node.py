@@ -25,6 +25,7 @@ from draftcell.replication.standby import Standby
 from draftcell.settings import CellSettings, Fleet
 
 TICK_S = 0.02
+LATE_TICK_S = 0.02  # less than this is the event loop's ordinary work
 LONGEST_TICK_S = 0.1  # time that this process spent paused says nothing about the others
 STUCK_S = 2.0
 
@@ -172,6 +173,8 @@ class Node:
 
     def _tick(self) -> None:
         now = self._clock.time()
+        if (late_s := now - self._ticked_at - TICK_S) > LATE_TICK_S:
+            self.resources.pace.stalled(now, late_s)
         elapsed_s, self._ticked_at = min(now - self._ticked_at, LONGEST_TICK_S), now
         self._clock.call_at(now + TICK_S, self._tick)
         self._peers.tick(now, elapsed_s)

@@ -1,10 +1,13 @@
 """All that a server does for a cell's phones during one epoch as its primary."""
 
 from collections import deque
-from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from draftcell.cell.handover import UNREACHED, Handover
+from draftcell.cell.handover.handover import Handover
+from draftcell.cell.handover.lull import Lull
+from draftcell.cell.handover.reach import Reach
+from draftcell.cell.handover.successors import Successors
+from draftcell.cell.handover.trouble import Cause, Pace, Trouble
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.engine.lending.borrower import Borrower
@@ -22,7 +25,8 @@ from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
 from draftcell.ports import Network
-from draftcell.protocol.limits import ALIVE_EVERY_S
+from draftcell.protocol.limits import FLOOR_SHARE
+from draftcell.protocol.peer import Condition
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.settings import CellSettings, Fleet
@@ -31,6 +35,8 @@ from draftcell.uplink.shares import ShareTable
 GOODPUT_WINDOW_S = 5
 STALLED_DISK_S = 0.7
 STUCK_S = 1.0
+CRAWLING_SHARE = 0.8  # of its time lost to stalls, at which even short waits mean few tokens
+LATE_WAIT_S = 1.5  # longer than any policy plans for
 LONGEST_SWEEP_S = 1.0
 LEAVING_S = 0.2  # from asking a standby to its takeover
 PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
@@ -48,6 +54,7 @@ class Resources:
     prefixes: NamedPrefixes
     draining: bool = False
     generation: int = 0  # of the fleet's model
+    pace: Pace = field(default_factory=Pace)
 
     def seats(self) -> int:
         return sum(len(scheduler.seats) for scheduler in self.loop.schedulers)
@@ -66,13 +73,13 @@ class Service:
         resources: Resources,
         primary: Primary,
         meter: CellMeter,
-        links: Callable[[str], list[PhoneConnection]],
+        links: dict[str, list[PhoneConnection]],
     ) -> None:
         fleet, table, clock = resources.fleet, context.copy.table, context.clock
         self.primary = primary
-        self.heard_at = clock.time()  # from any phone
         self._context = context
         self._resources = resources
+        self._padded = settings.bytes_per_draft_token > 0
         controller = make_controller(fleet.control, settings, resources.cost, tls=fleet.tls is not None)
         shaper = fleet.url(settings.shaper) if settings.shaper else None
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
@@ -83,9 +90,18 @@ class Service:
         migrations = Migrations(context.cell, primary.epoch, resources.holders, context.send)
         composer = Composer(table, resources.verifier.text, lambda: resources.prefixes, resources.generation)
         self.session_manager: SessionManager = SessionManager(
-            self.scheduler, table, resources.verifier, migrations, Contests(links), composer, self._most_seats
+            self.scheduler,
+            table,
+            resources.verifier,
+            migrations,
+            Contests(links.__getitem__),
+            composer,
+            self._most_seats,
         )
-        self.handover = Handover(primary, self._sweep, controller.linking)
+        self.reach = Reach(links, self._owed, primary.epoch, clock.time())
+        self.successors = Successors(context, primary)
+        self.handover = Handover(primary, self.successors, self.reach, self._sweep_s, self._hurry)
+        self._lull = Lull()
         self.borrower = Borrower(context, self.scheduler, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
         resources.loop.schedulers.append(self.scheduler)
@@ -98,9 +114,7 @@ class Service:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         resources = self._resources
-        self.session_manager.closing = self.handover.closing(now)
-        if not self.session_manager.open:
-            self.heard_at = now  # phones and the shaper have no reason to speak yet
+        self.session_manager.closing = self._lull.closing(now)
         self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.runner.measured)
         if self.session_manager.open:
             self.scheduler.replan(now)
@@ -113,7 +127,7 @@ class Service:
         if now - self._counts[-1][0] >= 1:
             self._counts.append((now, self.scheduler.meter.tokens))
 
-    def rebuild_s(self) -> float:
+    def _rebuild_s(self) -> float:
         seats = self.scheduler.seats.by_phone.values()
         return self._resources.verifier.rebuild_s(seat.session.id for seat in seats if seat.session is not None)
 
@@ -121,33 +135,60 @@ class Service:
         (first_at, first), (last_at, last) = self._counts[0], self._counts[-1]
         return (last - first) / (last_at - first_at) if last_at > first_at else 0.0
 
-    def trouble(self, now: float) -> str:
-        """Why another server might serve this cell where this one cannot."""
-        if self._resources.loop.runner.hung(now):
-            return "its verifier has hung"
-        if self._context.copy.stalled_s(now) > STALLED_DISK_S:
-            return "its disk has stalled"
-        if self.primary.membership.trouble and self.primary.held_s(now) > STUCK_S:
-            return "it cannot reach the record store to replace a standby"
-        unheard_s = now - max(self.heard_at, self.shares.heard_at)
-        if (
-            self.shares.url
-            and self.session_manager.open
-            and len(self.scheduler.seats)
-            and unheard_s > ALIVE_EVERY_S / 2
-        ):
-            return UNREACHED
-        return ""
+    def longest_wait_s(self, now: float) -> float:
+        """Among the waits that are still going on."""
+        served_at, seats = self.scheduler.meter.served_at, self.scheduler.seats.by_number.values()
+        return max(now - min((served_at[seat.number] for seat in seats if seat.running), default=now), 0.0)
 
-    def _sweep(self, now: float) -> float:
-        """A cell that shares its verifier takes most of it meanwhile, so that the first served do not wait long."""
+    def consider_handover(self, now: float, home: str, own: Condition) -> None:
+        if self.session_manager.open:
+            self.reach.look(now)
+        else:
+            self.reach.reset(now)
+        rebuild_s = self._rebuild_s()
+        self._lull.look(now, rebuild_s, self.scheduler.controller.linking(now), own.draining, self.handover.homeward)
+        if rebuild_s:
+            # Reading, here or on a successor, makes a batch longer than the controller allows for.
+            # So no session may sit out more than one.
+            self._hurry(now)
+        self.handover.consider(now, home, own, self.scheduler.running, self._trouble(now), self._lull.obstacle)
+
+    def _trouble(self, now: float) -> Trouble | None:
+        """Why another server might serve this cell where this one cannot."""
+        resources = self._resources
+        if resources.loop.runner.hung(now):
+            return Trouble(Cause.BROKEN, "its verifier has hung")
+        if self._context.copy.stalled_s(now) > STALLED_DISK_S:
+            return Trouble(Cause.BROKEN, "its disk has stalled")
+        if self.primary.membership.trouble and self.primary.held_s(now) > STUCK_S:
+            return Trouble(Cause.BROKEN, "it cannot reach the record store to replace a standby")
+        pace = resources.pace
+        if pace.stalling(now) and (pace.lost_share(now) > CRAWLING_SHARE or self.longest_wait_s(now) > LATE_WAIT_S):
+            return Trouble(Cause.SLOW, "its process keeps stalling")
+        return None
+
+    def _owed(self) -> dict[str, float]:
+        """The phones that are owed tokens, each with how long a padded draft may keep it silent."""
+        owed = [seat for seat in self.scheduler.seats.by_number.values() if seat.running or seat.lost_at is not None]
+        if not self._padded:
+            return {seat.phone: 0.0 for seat in owed}
+        on_floor_s, shares = self.scheduler.controller.excused_s, self.shares.shares
+        return {s.phone: on_floor_s(s.number) * FLOOR_SHARE / (shares.get(s.phone) or FLOOR_SHARE) for s in owed}
+
+    def _sweep_s(self) -> float:
         scheduler, cost = self.scheduler, self._resources.cost
-        scheduler.hurry(now)
         others = self._resources.loop.running() - scheduler.running
-        batches = (scheduler.running + others / LEAVING_WEIGHT) / cost.max_batch
-        sweep_s = min(batches * cost.predict(cost.max_batch, 0), LONGEST_SWEEP_S)
-        scheduler.leaving_until = now + sweep_s + LEAVING_S
-        return sweep_s
+        batches = (scheduler.running + others / (LEAVING_WEIGHT if self._takes_more() else 1)) / cost.max_batch
+        return min(batches * cost.predict(cost.max_batch, 0), LONGEST_SWEEP_S)
+
+    def _hurry(self, now: float) -> None:
+        self.scheduler.hurry(now)
+        if self._takes_more():
+            self.scheduler.leaving_until = now + LEAVING_S
+
+    def _takes_more(self) -> bool:
+        """Of a shared verifier, during its sweep. A cell that has most of it already would only starve the others."""
+        return 3 * self.scheduler.running <= 2 * self._resources.loop.running()
 
     def _most_seats(self) -> int:
         others = self._resources.seats() - len(self.scheduler.seats)

@@ -231,7 +231,7 @@ class Links:
                 line.heard_at = min(now, line.heard_at + late_s)
             elif now - line.heard_at > (SILENCE_S if line.status else OPEN_WITHIN_S):
                 line.link.close()
-                self._forget(line, "it fell silent", 0 if self._outdated(line) else SILENCE_S)
+                self._forget(line, "it fell silent", 0 if self._outdated(line) or self._vouched(line) else SILENCE_S)
                 if not self._lines:
                     self._redial_at = {line.url: self._redial_at[line.url]}  # all fell silent, so start afresh
             elif line.status is None and self._outdated(line) and now - line.heard_at > self._handshake_s + STUCK_S:
@@ -249,6 +249,14 @@ class Links:
         """Its server has won an epoch since. A link that a power cut interrupted is never answered, nor refused."""
         epoch = line.status.epoch if line.status else line.dialled_in
         return line.url == self._members[0] and self.known_epoch > epoch
+
+    def _vouched(self, line: Line) -> bool:
+        """Other servers still put it first. They would have replaced it by now, so only this link was cut."""
+        now = self._clock.time()
+        others = (other for other in self._lines.values() if other is not line and now - other.heard_at < SILENCE_S / 2)
+        return line.status is not None and any(
+            other.status and other.status.servers[:1] == [line.url] for other in others
+        )
 
     def _dial_next(self) -> None:
         """Dial the server that is due, or set a timer if one is due before the next tick."""

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import socket
 import ssl
+from collections import deque
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 
@@ -17,6 +18,7 @@ from draftcell.protocol.limits import HELLO_WITHIN_S, MESSAGE_BURST
 BETWEEN_SERVERS_BYTES = 64 << 20
 CLOSE_REASON_BYTES = 120
 CLOSE_WITHIN_S = 0.5
+MOST_PINGS = 16  # unanswered on one link
 BINARY = WSMsgType.BINARY
 
 Opener = Callable[[str, int], Awaitable[socket.socket]]
@@ -36,6 +38,8 @@ class WebSocketLink(picows.WSListener):
         self._early: list[bytes] = []
         self._parts = bytearray()
         self._scraps = (0, 0)
+        self._pings: deque[tuple[bytes, Callable[[], object]]] | None = None
+        self._pinged = 0
         self._reason = "the connection was lost"
         self._closed = False
         self.file_number = -1
@@ -46,6 +50,13 @@ class WebSocketLink(picows.WSListener):
             self._transport.send(BINARY, data)
         elif not self._closed:
             self._early.append(data)
+
+    def ping(self, answered: Callable[[], object]) -> None:
+        if self._transport is not None:
+            self._pinged += 1
+            self._pings = self._pings or deque(maxlen=MOST_PINGS)
+            self._pings.append((payload := self._pinged.to_bytes(4), answered))
+            self._transport.send_ping(payload)
 
     def close(self, reason: str = "") -> None:
         self._receiver = None
@@ -99,7 +110,11 @@ class WebSocketLink(picows.WSListener):
         elif kind == WSMsgType.CLOSE:
             self._reason = (frame.get_close_message() or b"the other end closed the link").decode(errors="replace")
             self._hang_up("")
-        elif kind != WSMsgType.PONG:
+        elif kind == WSMsgType.PONG:
+            payload = frame.get_payload_as_bytes()
+            while self._pings and self._pings[0][0] <= payload:  # a client may answer only the latest of several
+                self._pings.popleft()[1]()
+        else:
             self._hang_up("messages must be binary")
 
     def _too_many_scraps(self) -> bool:

@@ -23,6 +23,7 @@ MAX_STRANGERS = 2048  # connections that have not said hello
 HELLO_WITHIN_S = 10.0
 LINKS_PER_PHONE = 2  # on one server; a third closes the oldest
 
+PROMISED_WAIT_S = 2.0  # between a phone's tokens
 SEAT_KEPT_S = 10.0  # for a silent phone, counted while a primary serves
 ALIVE_EVERY_S = 3.0  # a phone with a session sends something at least this often
 STATUS_EVERY_S = 1.0  # a server sends something on every link about this often

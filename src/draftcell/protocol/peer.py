@@ -68,6 +68,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     draining: bool
     seats: int  # in the cells that it leads
     phones: int  # of this cell, that have a link to it
+    room: int | None = None  # further sessions that it could serve in time
 
     @property
     def willing(self) -> bool:
@@ -174,6 +175,18 @@ class Handover(Step):
     reason: str
 
 
+class Prepare(Step):
+    """The primary may soon ask this standby to take the cell. It repeats this for as long as that holds."""
+
+    phones: list[str]  # to try to reach; if none, any that have a link
+    planned: bool  # so there is time to get ready
+
+
+class Prepared(Step):
+    reached: bool  # most of those phones have just answered it
+    waiting_for: str  # what it lacks for a planned handover, if anything
+
+
 class PreVote(Message, tag="Canvass"):
     poll: int
 
@@ -239,7 +252,10 @@ class Lent(Message):
 
 FromPrimary = Lead | Compare | Fill | Write | Handover
 FromStandby = Join | Holdings | Filled | Confirm | Decline
-PeerMessage = FromPrimary | FromStandby | PreVote | Witness | Fetch | Fetched | Need | Offer | Borrow | Lent
+AboutHandover = Prepare | Prepared
+PeerMessage = (
+    FromPrimary | FromStandby | AboutHandover | PreVote | Witness | Fetch | Fetched | Need | Offer | Borrow | Lent
+)
 
 encode = msgspec.msgpack.Encoder().encode
 echoes: msgspec.msgpack.Decoder[Echo | None] = msgspec.msgpack.Decoder(Echo | None)

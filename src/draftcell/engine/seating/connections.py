@@ -79,7 +79,19 @@ class PhoneListener:
 class PhoneConnection:
     """Owns one link from a phone, and its allowance of messages."""
 
-    __slots__ = ("_allowance", "_counted_at", "_link", "_listener", "grant", "host", "phone", "prefixes", "quiet")
+    __slots__ = (
+        "_allowance",
+        "_counted_at",
+        "_link",
+        "_listener",
+        "grant",
+        "heard_at",
+        "host",
+        "phone",
+        "pinged_at",
+        "prefixes",
+        "quiet",
+    )
 
     def __init__(self, listener: PhoneListener, link: Link) -> None:
         self.phone = ""
@@ -90,12 +102,21 @@ class PhoneConnection:
         self._listener = listener
         self._link: Link | None = link
         self._allowance = float(limits.MESSAGE_BURST)
-        self._counted_at = listener.clock.time()
+        self._counted_at = self.heard_at = self.pinged_at = listener.clock.time()
 
     def send(self, data: bytes) -> None:
         if self._link is not None:
             self.quiet = False
             self._link.send(data)
+
+    def ping(self, then: Callable[[], object] = lambda: None) -> None:
+        def answered() -> None:
+            self.heard_at = self._listener.clock.time()
+            then()
+
+        if self._link is not None:
+            self.pinged_at = self._listener.clock.time()
+            self._link.ping(answered)
 
     def close(self, reason: str) -> None:
         if self._link is not None:
@@ -105,7 +126,7 @@ class PhoneConnection:
     def received(self, data: bytes) -> None:
         now = self._listener.clock.time()
         allowance = min(self._allowance + (now - self._counted_at) * limits.MESSAGES_PER_S, limits.MESSAGE_BURST) - 1
-        self._allowance, self._counted_at = allowance, now
+        self._allowance, self._counted_at, self.heard_at = allowance, now, now
         if allowance < 0:
             self.close(f"a phone may send {limits.MESSAGES_PER_S} messages a second at most")
             return

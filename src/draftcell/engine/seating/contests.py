@@ -2,26 +2,25 @@
 
 TCP can deliver a request half a minute late, on a link that the phone has long given up. Tickets cannot order the two
 alone, since an app that restarts counts from 1 again. So a request takes a busy seat at once only if its link is the
-newer and its ticket is no lower. Any other is refused once. A phone that still wants it asks again after the time that
-the refusal names. A given-up link has only its backlog, which arrives together, and so is refused again.
+newer and its ticket is no lower. Any other link is pinged and then refused. A request that follows the answer to that
+ping was sent after it, so it is current. A link that was given up has only its backlog, and never answers.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import Seat
 
 ASK_AGAIN_S = 0.3
-EARLIEST_S = 0.8 * ASK_AGAIN_S  # the phone's clock may run fast
 
 
 @dataclass
 class Challenge:
-    ticket: int
     against: tuple[PhoneConnection, int]  # the seat's link and ticket
-    sent_at: float
-    answered: bool = False
+    ponged: bool = False
+    answered: bool = False  # by a request that came after the pong
 
 
 class Contests:
@@ -32,15 +31,15 @@ class Contests:
         self._links = links
         self._challenges: dict[PhoneConnection, Challenge] = {}
 
-    def asked(self, connection: PhoneConnection, ticket: int, now: float) -> None:
+    def asked(self, connection: PhoneConnection) -> None:
         """Note a request as it arrives, since it may be acted on much later."""
         if (challenge := self._challenges.get(connection)) is not None:
-            challenge.answered = ticket == challenge.ticket and now - challenge.sent_at >= EARLIEST_S
+            challenge.answered = challenge.ponged
 
     def forget(self, connection: PhoneConnection) -> None:
         self._challenges.pop(connection, None)
 
-    def wins(self, connection: PhoneConnection, ticket: int, seat: Seat, holder: PhoneConnection, now: float) -> bool:
+    def wins(self, connection: PhoneConnection, ticket: int, seat: Seat, holder: PhoneConnection) -> bool:
         """If not, the connection has been challenged, and must be told to ask again after `ASK_AGAIN_S`."""
         challenge, against = self._challenges.pop(connection, None), (holder, seat.ticket)
         if challenge is not None:
@@ -49,5 +48,6 @@ class Contests:
             links = self._links(connection.phone)
             won = ticket >= seat.ticket and links.index(connection) > links.index(holder)
         if not won:
-            self._challenges[connection] = Challenge(ticket, against, now)
+            challenge = self._challenges[connection] = Challenge(against)
+            connection.ping(partial(setattr, challenge, "ponged", True))
         return won

@@ -69,7 +69,7 @@ class SessionManager:
                 self._scheduler.controller.alive(seat.number, now, message, size)
         elif isinstance(message, Ask | Resume):
             self._withdraw(connection)
-            self._contests.asked(connection, message.ticket, now)
+            self._contests.asked(connection)
             self._request(connection, message, now)
         elif isinstance(message, Leave):
             self._withdraw(connection)
@@ -191,7 +191,7 @@ class SessionManager:
         if self._table.get(name) is not None:
             self._resume(connection, Resume(ask.ticket, name, 0), now)
             return
-        if self._contested(connection, ask.ticket, now):
+        if self._contested(connection, ask.ticket):
             return
         seat = self._seats.by_phone.get(connection.phone)
         others = len(self._seats) - (seat is not None)
@@ -213,7 +213,7 @@ class SessionManager:
         if session is not None and session.head.phone != connection.phone:
             session = None
         if session is not None and resume.position <= len(session.tokens):
-            if self._contested(connection, resume.ticket, now):
+            if self._contested(connection, resume.ticket):
                 return
             seated = connection.phone in self._seats.by_phone
             if not seated and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
@@ -245,12 +245,12 @@ class SessionManager:
         busy = seat.running or seat.state is STARTING
         return seat.connection if busy and seat.connection is not connection else None
 
-    def _contested(self, connection: PhoneConnection, ticket: int, now: float) -> bool:
+    def _contested(self, connection: PhoneConnection, ticket: int) -> bool:
         """True if the request may be older than the one in the seat. The link has then been told to ask again."""
         seat = self._seats.by_phone.get(connection.phone)
         if seat is None or (holder := self._holder(seat, connection)) is None:
             return False
-        if self._contests.wins(connection, ticket, seat, holder, now):
+        if self._contests.wins(connection, ticket, seat, holder):
             return False
         connection.send(encode(Refuse(ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK)))
         return True

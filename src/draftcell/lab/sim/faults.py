@@ -21,13 +21,22 @@ Repair = Callable[[], object]
 
 ROLLBACK_S = 5
 LATE_DISK_S = 3.0
+STUTTER_RUNS_S, STUTTER_STOPS_S = 0.05, 0.7
 SLOW_SYNC_S = 0.5
 JUMP_S = 3600.0
 ELECTION_S = 1.5  # how long etcd goes without a leader
 LOOK_EVERY_S = 0.1
 MOST_SERVERS = 7
 ADDED_PORTS_FROM = 9200
-OF_A_CELL = ("drop_phones", "restart_shaper", "lose_record", "rollback_record", "one_good_disk", "late_and_listed")
+OF_A_CELL = (
+    "drop_phones",
+    "restart_shaper",
+    "pause_shaper",
+    "lose_record",
+    "rollback_record",
+    "one_good_disk",
+    "late_and_listed",
+)
 OF_THE_FLEET = ("power_cut", "blackout", "etcd_down", "vague_records", "restore_records")
 
 
@@ -138,6 +147,18 @@ class Faults:
         machine.process.pause()
         return machine.process.resume
 
+    def stutter(self, machine: Machine) -> Repair:
+        """It runs only in short bursts, as on a throttled host, but is never silent for long enough to seem lost."""
+        process, going = machine.process, [True]
+
+        def switch(stop: bool) -> None:
+            if going:
+                (process.pause if stop else process.resume)()
+                self._world.after(STUTTER_STOPS_S if stop else STUTTER_RUNS_S, partial(switch, not stop))
+
+        switch(True)
+        return _together([going.clear, process.resume])
+
     def clock_jump(self, machine: Machine) -> Repair:
         machine.process.jump(JUMP_S)
         return _together([])
@@ -215,6 +236,11 @@ class Faults:
         station = self._cluster.stations[cell]
         station.kill()
         return partial(self._world.after, self._cluster.hardware.launch_s, station.restart)
+
+    def pause_shaper(self, cell: int) -> Repair:
+        station = self._cluster.stations[cell]
+        station.pause()
+        return station.resume
 
     def etcd_down(self) -> Repair:
         return self._cluster.store.cut_off(None)

@@ -9,6 +9,7 @@ from draftcell.ports import Acceptor, Receiver
 HANDSHAKE_BYTES = 156  # the request that opens a WebSocket
 RETRANSMIT_S = 0.2  # TCP's first retry; each later one waits twice as long
 KNOCK_AGAIN_S = 1.0  # the same, while a link is opening
+PING_BYTES = 10
 LOST = "the connection was lost"
 
 # Takes a message's size on the wire, and calls back when it has arrived.
@@ -72,6 +73,18 @@ class End:
             self._tap(self._greeting, data)
         size = len(data)
         self._carry(size + (6 if size < 126 else 8 if size < 65_536 else 14), partial(self.far._arrive, data))
+
+    def ping(self, answered: Callback) -> None:
+        def answer() -> None:
+            if self.far.open:
+                self.far._carry(PING_BYTES, partial(self._run, hear))
+
+        def hear() -> None:
+            if self.open:
+                answered()
+
+        if self.open:
+            self._carry(PING_BYTES, partial(self.far._run, answer))
 
     def close(self, reason: str = "") -> None:
         if self.open:

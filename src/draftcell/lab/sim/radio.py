@@ -1,5 +1,6 @@
 """A cell's shaper, built from the real uplink model and share table, and its phones' way through it."""
 
+from collections.abc import Callable
 from functools import partial
 
 from draftcell.lab.phones.rider import Recorder
@@ -24,6 +25,7 @@ class Station:
         self._record = record
         self._host = Host(backhaul.world, f"shaper{cell.id}")
         self._air = Host(backhaul.world, f"phones{cell.id}")
+        self.relay = Process(backhaul.world)  # while it is paused, the phones' links stay open and carry nothing
         self._dark = 0  # how many faults keep the phones off the air
         self._forgotten: dict[str, float] = {}
         self._start()
@@ -36,6 +38,16 @@ class Station:
 
     def restore(self) -> None:
         self._dark -= 1
+
+    def pause(self) -> None:
+        self.relay.pause()
+        if self._host.process is not None:
+            self._host.process.pause()
+
+    def resume(self) -> None:
+        self.relay.resume()
+        if self._host.process is not None:
+            self._host.process.resume()
 
     def kill(self) -> None:
         self.go_dark()
@@ -53,13 +65,16 @@ class Station:
         pipe = self._uplink.open(str(spec.phone), spec.channel, spec.round_trip_ms, spec.fading, spec.seed)
         host, air = port.host if port else Host(world, url), self._air.name
         up, down = Retransmitter(self._backhaul, air, host.name), Retransmitter(self._backhaul, host.name, air)
-        end = End(self._air, partial(_up, pipe, up), pipe.close)
+        end = End(self._air, partial(_up, pipe, partial(self._pass, up)), pipe.close)
         if self._dark or port is None or (port.host.powered and not port.listening):
             pipe.close()  # the shaper finds that nobody listens before it charges for anything
             world.after(REFUSED_IN_S, end.broken)
-        far = End(host, lambda _, arrive: pipe.down(partial(down.reach, arrive)))
+        far = End(host, lambda _, arrive: pipe.down(partial(self._pass, down, arrive)))
         end.connect(receiver, partial(self._backhaul.ports.get, url), far, HELLO_WITHIN_S)
         return end
+
+    def _pass(self, onward: Retransmitter, arrive: Callback) -> None:
+        self.relay.run(onward, partial(onward.reach, arrive))
 
     def _start(self) -> None:
         self._uplink = Uplink(self._cell, self._backhaul.world)
@@ -72,9 +87,9 @@ class Station:
         self._record(self._backhaul.world.now, "shares", cell=self._cell.id, epoch=epoch, set=shares, whole=whole)
 
 
-def _up(pipe: Pipe, onward: Retransmitter, size_bytes: int, arrive: Callback) -> None:
+def _up(pipe: Pipe, onward: Callable[[Callback], object], size_bytes: int, arrive: Callback) -> None:
     """What has left the phone is retransmitted to the server, even after the phone has closed the link."""
-    arrive = partial(onward.reach, arrive)
+    arrive = partial(onward, arrive)
     if size_bytes:
         pipe.up(size_bytes, arrive)
     else:

@@ -1,0 +1,105 @@
+"""Whether a cell's phones reach a server.
+
+An open link proves nothing, since a cut or a frozen shaper closes none. So a server pings a few phones that it has not
+heard lately. Every WebSocket client answers a ping, on a spare link too, so a standby can put the same question.
+"""
+
+import random
+from collections.abc import Callable, Mapping, Sequence
+from math import inf
+from statistics import median
+
+from draftcell.cell.handover.trouble import Cause, Trouble
+from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.protocol.limits import SEAT_KEPT_S
+
+SAMPLE_PHONES = 9
+SAMPLE_KEPT_S = 2.0
+QUIET_S = 0.5  # before a phone with a session is pinged
+IDLE_QUIET_S = 2.0
+ANSWER_WITHIN_S = 1.5  # while no phone at all is heard
+UPLOAD_WITHIN_S = 6.0  # while others are, since an answer queues behind its phone's draft or handshake
+FRESH_S = 1.2
+DIAL_WITHIN_S = 4.0  # for a phone that has found a standby to find the primary
+UNREACHED = Trouble(Cause.UNREACHED, "phones do not reach it")
+
+Links = Mapping[str, Sequence[PhoneConnection]]
+
+
+def most_heard(links: Links, phones: Sequence[str], since: float) -> bool:
+    heard = sum(any(link.heard_at > since for link in links.get(phone, ())) for phone in phones)
+    return 2 * heard >= len(phones)
+
+
+def ping(links: Links, phones: Sequence[str], since: float) -> None:
+    """Ping those that have been neither heard nor pinged since that time."""
+    for phone in phones:
+        for link in links.get(phone, ()):
+            if max(link.heard_at, link.pinged_at) < since:
+                link.ping()
+
+
+def answering(links: Links, phones: Sequence[str], now: float) -> bool:
+    """A standby's side. With no names it tries its own newest phones. It takes a few calls for the pings to return."""
+    phones = phones or list(links)[-SAMPLE_PHONES:]
+    if not most_heard(links, phones, now - FRESH_S / 2):
+        ping(links, phones, now - FRESH_S / 2)
+    return bool(phones) and most_heard(links, phones, now - FRESH_S)
+
+
+class Reach:
+    """A primary's side. Owns a sample of its phones, and how long most of them have been silent."""
+
+    def __init__(self, links: Links, seated: Callable[[], dict[str, float]], epoch: int, now: float) -> None:
+        """`seated` gives the phones that are owed tokens, each with how long its upload may keep it silent."""
+        self.sample: list[str] = []
+        self.idle = True  # nobody was owed tokens, so the sample is of phones that only keep a link
+        self.heard_at = now  # from any phone
+        self._links = links
+        self._seated = seated
+        self._rng = random.Random(epoch)
+        self._excused_s = 0.0
+        self._sampled_at = -inf
+        self._quiet_since: float | None = None
+        self._sought_since = inf  # when a phone first came to a standby, with none heard here since
+
+    def reset(self, now: float) -> None:
+        """Phones have no reason to speak to a primary that is not serving."""
+        self.heard_at, self._quiet_since, self._sampled_at = now, None, -inf
+
+    def look(self, now: float) -> None:
+        quiet_since = self._quiet_since
+        if now >= self._sampled_at + (SAMPLE_KEPT_S if quiet_since is None else SEAT_KEPT_S) or self.idle:
+            self._draw(now)
+        links, quiet_s = self._links, IDLE_QUIET_S if self.idle else QUIET_S
+        self.heard_at = max([self.heard_at, *(link.heard_at for phone in self.sample for link in links.get(phone, ()))])
+        if most_heard(links, self.sample, (self._quiet_since or now) - quiet_s):
+            self._quiet_since = None
+        else:
+            self._quiet_since = self._quiet_since or now
+            ping(links, self.sample, now - 2 * QUIET_S)
+
+    def trouble(self, now: float, sought_at: float) -> Trouble | None:
+        """The phones may only have gone, which a standby's pings will show. `sought_at` is its last hello."""
+        if self._sought_since < self.heard_at or self._sought_since == inf:
+            self._sought_since = sought_at if sought_at > self.heard_at + QUIET_S else inf
+        sought = self.idle and now - self._sought_since > DIAL_WITHIN_S
+        return UNREACHED if sought or self._silent(now) else None
+
+    def _silent(self, now: float) -> bool:
+        if self._quiet_since is None:
+            return False
+        # A few phones may all be in the middle of an upload, but a crowd never is.
+        excused_s = self._excused_s if len(self.sample) < SAMPLE_PHONES else 0.0
+        nobody = now > max(self.heard_at, self._quiet_since) + ANSWER_WITHIN_S + excused_s
+        return nobody or now > self._quiet_since + UPLOAD_WITHIN_S + self._excused_s
+
+    def _draw(self, now: float) -> None:
+        seated = self._seated()
+        stale = now >= self._sampled_at + SEAT_KEPT_S
+        if self.idle and not seated and not stale and self.sample:
+            return
+        phones = list(seated or self._links)
+        self.sample = self._rng.sample(phones, min(len(phones), SAMPLE_PHONES))
+        self.idle, self._sampled_at, self._quiet_since = not seated, now, None
+        self._excused_s = median(seated[phone] for phone in self.sample) if seated else 0.0

@@ -1,0 +1,99 @@
+"""The standbys that could take a primary's cell, and what each has said of its readiness."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from math import inf
+
+from draftcell.cell.handover.trouble import WINDOW_S
+from draftcell.protocol.peer import Condition, Prepare, Prepared
+from draftcell.replication.context import Context
+from draftcell.replication.follower import Follower
+from draftcell.replication.primary import Primary
+
+RECENT_S = 0.5  # beyond a round trip, for a confirmation
+ANSWER_KEPT_S = 1.0
+STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
+FIRST_LINK_S = 8.0
+
+
+@dataclass
+class Successor:
+    follower: Follower
+    condition: Condition
+    most_phones: int  # that have been linked to it at once
+    most_at: float
+    round_trip_s: float = 0.0
+    joined_at: float = -inf  # when a phone last linked up with it
+    answered_at: float = -inf
+    waiting_for: str = ""
+    reached_from: float = inf  # the span in which it has kept saying that the phones reach it
+    reached_to: float = -inf
+
+    @property
+    def name(self) -> str:
+        return self.follower.name
+
+    def linked(self, phones: int, now: float) -> bool:
+        """Phones that have a spare link to it resume in a round trip. The others must dial."""
+        patience_s = STRAGGLERS_S if self.condition.phones else FIRST_LINK_S
+        return self.condition.phones >= phones or now - self.most_at > patience_s
+
+    def reached_s(self, now: float) -> float:
+        """How long the phones have been answering it. Negative if they are not."""
+        return self.reached_to - self.reached_from if now - self.reached_to < ANSWER_KEPT_S else -inf
+
+    def unready(self, phones: int, serving: bool, now: float) -> str:
+        """What it still lacks for a planned handover, if anything. `phones` are linked to the primary."""
+        if not self.linked(phones, now):
+            return f"phones are still opening spare links to {self.name}"
+        if self.condition.room is None:
+            return ""  # it runs a release that cannot be asked, and a rolling upgrade must still drain to it
+        if now - self.answered_at > ANSWER_KEPT_S:
+            return f"{self.name} has not said that it is ready"
+        if serving and self.reached_s(now) < 0:
+            return f"most phones do not reach {self.name}"
+        return self.waiting_for and f"{self.name} is not ready: {self.waiting_for}"
+
+
+class Successors:
+    """Owns one `Successor` for each listed standby."""
+
+    def __init__(self, context: Context, primary: Primary) -> None:
+        self._context = context
+        self._primary = primary
+        self._by_name: dict[str, Successor] = {}
+
+    def fit(self, now: float, home: str, stalling: bool) -> list[Successor]:
+        """Those that are healthy and in step, best first. A primary that is stalling has only older news of them."""
+        before, self._by_name = self._by_name, {}
+        for member in self._primary.membership.record.standbys:
+            follower = self._primary.in_sync.of(member)
+            if follower is None or (condition := follower.condition) is None:
+                continue
+            successor = before.get(member.name) or Successor(follower, condition, condition.phones, now)
+            if condition.phones > successor.condition.phones:
+                successor.joined_at = now
+            if condition.phones > successor.most_phones:
+                successor.most_phones, successor.most_at = condition.phones, now
+            successor.follower, successor.condition = follower, condition
+            successor.round_trip_s = self._context.round_trip_s(member.name)
+            self._by_name[member.name] = successor
+        recent_s = WINDOW_S if stalling else RECENT_S
+        current = (s for s in self._by_name.values() if now - s.follower.fresh_at < recent_s + s.round_trip_s)
+        fit = [s for s in current if s.follower.confirming and s.condition.healthy]
+        return sorted(fit, key=lambda s: (s.condition.draining, s.name != home, s.condition.seats))
+
+    def prepare(self, successor: Successor, phones: Sequence[str], planned: bool) -> None:
+        if successor.condition.room is not None:
+            step = self._context.cell, self._primary.epoch, successor.follower.sync
+            self._context.send(successor.name, Prepare(*step, list(phones), planned))
+
+    def prepared(self, name: str, answer: Prepared, now: float) -> None:
+        successor = self._by_name.get(name)
+        if successor is None or (answer.epoch, answer.sync) != (self._primary.epoch, successor.follower.sync):
+            return
+        successor.answered_at, successor.waiting_for = now, answer.waiting_for
+        if answer.reached:
+            if successor.reached_s(now) < 0:
+                successor.reached_from = now
+            successor.reached_to = now

@@ -1,0 +1,57 @@
+"""Why a primary is failing its phones, and how much of its time a server loses to stalls."""
+
+from collections import deque
+from enum import Enum
+from math import inf
+from typing import NamedTuple
+
+WINDOW_S = 1.6  # two long stalls, after which a third would break a promise
+LONGEST_STALL_S = 0.7  # of one stall that counts, so that a single pause or a jump of the clock is not slowness
+SLOW_SHARE = 0.5
+FIRST_REST_S = 15.0
+LONGEST_REST_S = 600.0
+
+
+class Cause(Enum):
+    BROKEN = "broken"  # any healthy standby would do better
+    SLOW = "slow"  # one with room for the sessions would
+    UNREACHED = "unreached"  # one that the phones reach would
+
+
+class Trouble(NamedTuple):
+    cause: Cause
+    reason: str
+
+
+class Pace:
+    """Owns a server's recent stalls, and its rest after it has given up a cell for being slow.
+
+    A server that was slow only because of its load looks well once the load has gone. So it takes no cell by choice for
+    a time, which doubles whenever that happens again.
+    """
+
+    def __init__(self) -> None:
+        self._stalls: deque[tuple[float, float]] = deque()  # when each ended, and its length
+        self._rest_until = -inf
+        self._rest_s = 0.0
+
+    def stalled(self, now: float, seconds: float) -> None:
+        self._stalls.append((now, min(seconds, LONGEST_STALL_S)))
+        self.lost_share(now)
+
+    def lost_share(self, now: float) -> float:
+        while self._stalls and self._stalls[0][0] < now - WINDOW_S:
+            self._stalls.popleft()
+        return min(sum(seconds for _, seconds in self._stalls) / WINDOW_S, 1.0)
+
+    def stalling(self, now: float) -> bool:
+        return self.lost_share(now) > SLOW_SHARE
+
+    def resting(self, now: float) -> bool:
+        return now < self._rest_until
+
+    def rest(self, now: float) -> None:
+        if not self.resting(now):
+            again = now < self._rest_until + LONGEST_REST_S
+            self._rest_s = min(2 * self._rest_s, LONGEST_REST_S) if again else FIRST_REST_S
+            self._rest_until = now + self._rest_s

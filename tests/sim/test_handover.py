@@ -1,0 +1,144 @@
+"""A primary is judged by what its phones get. It hands over when that helps, and only then."""
+
+import pytest
+from msgspec.structs import replace
+from simulated import events, flowing, running, scenario
+
+from draftcell.cell.cell import Cell
+from draftcell.lab.scenario.spec import fleet_for
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.trial import Trial
+from draftcell.settings import ControlSettings
+
+
+def without_shaper(*groups):
+    """The phones still go through a radio, but no server talks to it. So no checker can judge the shares."""
+    plan = scenario(*groups, max_batch=64, fixed_ms=30)
+    fleet = fleet_for(plan, ControlSettings())
+    fleet = replace(fleet, cells=tuple(replace(cell, shaper=None) for cell in fleet.cells))
+    sim = Trial(plan, ControlSettings(), Hardware(), seed=1, fleet=fleet)
+    sim.run_for(6)
+    return sim
+
+
+def longest_gap_s(sim, since_s):
+    last, longest = {}, 0.0
+    for row in events(sim, "ack", since_s):
+        longest = max(longest, row["t"] - last.get(row["phone"], sim.start_s + since_s))
+        last[row["phone"]] = row["t"]
+    return longest
+
+
+def epochs(sim):
+    return len({row["epoch"] for row in events(sim, "shares")})
+
+
+@pytest.mark.parametrize("phones", [1, 100])
+def test_a_primary_that_phones_cannot_reach_hands_over_and_stays_out_until_they_can(phones):
+    sim = without_shaper({"count": phones, "reply_tokens": 3000})
+    home, since_s = sim.primary(), sim.now_s
+    repair = sim.faults.cut_from_phones(home)
+    sim.run_for(5)
+    record = sim.record(0)
+    assert record.primary.name != home.name
+    sim.run_for(25)
+    assert sim.record(0).epoch == record.epoch
+    assert len(flowing(sim)) == phones
+    assert longest_gap_s(sim, since_s) < 5
+    since_s = sim.now_s
+    repair()
+    sim.settle()
+    sim.run_for(3)
+    assert longest_gap_s(sim, since_s) < 2
+
+
+def test_so_does_one_whose_shaper_still_answers():
+    sim = running(20)
+    repair = sim.faults.inject("cut_from_phones")
+    sim.run_for(8)
+    repair()
+    sim.settle()
+    sim.conclude()
+
+
+def test_the_first_phone_of_the_day_is_served_although_it_cannot_reach_the_primary():
+    sim = without_shaper({"count": 1, "join_s": 8})
+    sim.faults.cut_from_phones(sim.primary())
+    sim.run_until(lambda: events(sim, "ack"), 12, "a token")
+
+
+def test_a_phone_that_was_idle_when_the_primary_went_out_of_reach_is_served():
+    sim = without_shaper({"count": 1, "reply_tokens": 250, "draft_tokens_s": 5, "think_s": 15})
+    sim.run_until(lambda: sim.riders[0].phone.session is None, 10, "the reply to end")
+    sim.run_for(1)
+    since_s = sim.now_s
+    sim.faults.cut_from_phones(sim.primary())
+    sim.run_until(lambda: events(sim, "ack", since_s), 15, "the next reply")
+
+
+@pytest.mark.parametrize("phones", [10, 700])
+def test_a_primary_that_runs_in_short_bursts_hands_over(phones):
+    sim = running({"count": phones, "join_s": [0, 2]}, max_batch=64, fixed_ms=30, for_s=8)
+    slow = sim.primary()
+    repair = sim.faults.inject("stutter", slow)
+    sim.run_until(lambda: sim.primary() is not slow, 4, "a handover")
+    epoch = sim.record(0).epoch
+    sim.run_for(8)
+    assert sim.record(0).epoch == epoch
+    repair()
+    sim.settle()
+    sim.conclude()
+
+
+def test_no_handover_is_made_when_every_server_is_as_slow():
+    sim = running(30)
+    for machine in sim.members()[1:]:
+        sim.faults.stutter(machine)
+    sim.run_for(3.5)
+    sim.faults.stutter(sim.primary())
+    sim.run_for(15)
+    assert epochs(sim) == 1
+
+
+def test_one_short_pause_is_not_slowness():
+    sim = running(100)
+    sim.world.after(0.7, sim.faults.pause(sim.primary()))
+    sim.run_for(6)
+    assert epochs(sim) == 1
+
+
+@pytest.mark.parametrize("for_s", [3, 21])
+def test_a_frozen_shaper_starts_no_handover(for_s):
+    sim = running(30)
+    repair = sim.faults.inject("pause_shaper")
+    sim.run_for(for_s)
+    repair()
+    sim.run_for(8)
+    assert epochs(sim) == 1
+    assert len(flowing(sim)) == 30
+
+
+def test_phones_that_all_vanish_start_no_handover():
+    sim = running(30)
+    sim.faults.cut([("phones0", name) for name in sim.machines])
+    sim.run_for(20)
+    assert epochs(sim) == 1
+
+
+def test_a_planned_handover_waits_until_its_successor_is_ready(monkeypatch):
+    sim = running()
+    old, lacking, asked = sim.primary(), ["its cache is cold"], []
+
+    def get_ready(cell, now):
+        asked.append(cell.context.me.name)
+        return lacking[0]
+
+    monkeypatch.setattr(Cell, "_get_ready", get_ready)
+    old.node.drain()
+    sim.run_for(5)
+    assert sim.primary() is old
+    assert "its cache is cold" in old.node.cells[0].service.handover.held
+    lacking[0] = ""
+    sim.run_until(lambda: sim.primary() is not old, 1, "a handover")
+    assert {sim.primary().name} == set(asked)
+    sim.conclude()
