@@ -136,3 +136,23 @@ def test_a_resume_waits_for_a_lost_disk_only_until_its_sessions_would_have_expir
     late = Probe(sim)
     late.resume(LONG, 0)
     assert late.wait_for(wire.Error).code == "unknown_session"
+
+
+@pytest.mark.parametrize("late_s", [2.5, 6])
+def test_replies_begun_on_old_disks_outlive_the_later_clock_of_the_good_ones(late_s):
+    sim = running({"count": 1, "reply_tokens": 3000}, servers=5, retention_s=15)
+    snapshot = move_on_from_a_snapshot(sim, stale_for_s=40)
+    repairs = cut_power(sim)
+    sim.store.values[0], sim.store.tampered = snapshot, True
+    repairs.pop("s0")()
+    repairs.pop("s1")()
+    sim.run_until(lambda: sim.primary().name != "s2" and sim.serving(), 5, "the former members to serve")
+    probe = Probe(sim)
+    probe.ask(LONG)
+    sim.run_for(late_s)
+    probe.link.close()
+    for repair in repairs.values():
+        repair()
+    sim.run_for(6)
+    assert len(probe.tokens()) > 0
+    assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
