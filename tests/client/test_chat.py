@@ -45,8 +45,8 @@ def test_a_reply_stays_text(terminal):
 async def test_a_long_conversation_forgets_its_oldest_exchanges_but_not_for_a_question_that_fails():
     conversation, taken = Conversation(Words(), "Be brief."), []
 
-    async def answer(prompt):
-        if len(prompt) > 70:
+    async def answer(prefix, prompt):
+        if len(prompt := "".join(prefix) + prompt) > 70:
             raise RequestError("bad_request", "too long")
         taken.append(prompt)
         return "Yes"

@@ -10,8 +10,8 @@ function littleEndian(value, size) {
   return Array.from({ length: size }, (_, index) => Number((BigInt(value) >> BigInt(8 * index)) & 255n));
 }
 
-const firstState = (modelSeed, { seed, prompt }) =>
-  sha256(littleEndian(modelSeed, 8), littleEndian(seed, 8), new TextEncoder().encode(prompt));
+const firstState = (modelSeed, { seed, prompt, prefix = [] }) =>
+  sha256(littleEndian(modelSeed, 8), littleEndian(seed, 8), new TextEncoder().encode(prefix.join("") + prompt));
 const nextState = (state, token) => sha256(new Uint8Array(state.buffer), littleEndian(token, 4));
 const tokenOf = (state) => Number(state.getBigUint64(0, true) % BigInt(VOCABULARY));
 

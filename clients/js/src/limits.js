@@ -31,11 +31,24 @@ export function checkStation(servers, cell) {
 }
 
 /** The app's request, with its defaults filled in. */
-export function checkRequest({ prompt, seed = randomSeed(), maxTokens = 256, temperature = 0, stop = [], ...rest }) {
+export function checkRequest({
+  prompt,
+  prefix = [],
+  seed = randomSeed(),
+  maxTokens = 256,
+  temperature = 0,
+  stop = [],
+  ...rest
+}) {
   const [unknown] = Object.keys(rest);
-  demand(!unknown, `${unknown} is not one of prompt, seed, maxTokens, temperature and stop`);
+  demand(!unknown, `${unknown} is not one of prompt, prefix, seed, maxTokens, temperature and stop`);
   demand(isText(prompt), "prompt must be well-formed text");
-  demand(new TextEncoder().encode(prompt).length <= 16384, "prompt must be at most 16,384 bytes");
+  demand(
+    Array.isArray(prefix) && prefix.length <= 255 && prefix.every((block) => isText(block) && block !== ""),
+    "prefix must be a list of up to 255 blocks of well-formed text, none of them empty",
+  );
+  const text = prefix.join("") + prompt;
+  demand(new TextEncoder().encode(text).length <= 131072, "prompt must be at most 131,072 bytes, with its prefix");
   demand(isWide(seed), "seed must be from 0 to 2^64 - 1, and a BigInt from 2^53 on");
   demand(isCount(maxTokens) && maxTokens >= 1 && maxTokens <= 8192, "maxTokens must be from 1 to 8,192");
   demand(Number.isFinite(temperature) && temperature >= 0 && temperature <= 10, "temperature must be from 0 to 10");
@@ -43,5 +56,7 @@ export function checkRequest({ prompt, seed = randomSeed(), maxTokens = 256, tem
     Array.isArray(stop) && stop.length <= 8 && stop.every(isStop),
     "stop must be a list of up to 8 strings, each of 1 to 64 characters",
   );
-  return Object.freeze({ prompt, seed, maxTokens, temperature, stop: [...stop] });
+  const request = { prompt, prefix: [...prefix], seed, maxTokens, temperature, stop: [...stop] };
+  // `text` is not enumerable, so that the request can be copied and asked again.
+  return Object.freeze(Object.defineProperty(request, "text", { value: text }));
 }

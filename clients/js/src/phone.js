@@ -2,20 +2,24 @@ import { Drafting } from "./drafting.js";
 import { PhoneError } from "./error.js";
 import { checkIdentity, checkRequest, checkStation } from "./limits.js";
 import { Links } from "./links.js";
+import { Quoter } from "./quoting.js";
 import { Reply } from "./reply.js";
 import { Session } from "./session.js";
 
 const TICK_MS = 50;
 
-/** Asks a cell for replies, one at a time, and hides its failovers. It dials only while a reply is running. */
+/** Asks a cell for replies, one at a time, and hides its failovers. It dials only while it needs an answer. */
 export class Phone {
   #hello;
   #WebSocket;
   #drafting;
+  #quoter;
   #links;
   #session = null;
   #tickets = 0;
   #timer = null;
+  /** The calls of `prefixes` that are waiting for a primary. */
+  #waiting = [];
 
   constructor({
     servers,
@@ -23,6 +27,7 @@ export class Phone {
     cell = 0,
     drafter = null,
     tokenizer = drafter?.tokenizer ?? 0,
+    decode = null,
     WebSocket = globalThis.WebSocket,
   }) {
     checkIdentity(credential, tokenizer);
@@ -31,6 +36,7 @@ export class Phone {
     this.#hello = { type: "Hello", version: 1, credential, tokenizer, prefixes: 0 };
     this.#WebSocket = WebSocket;
     this.#drafting = new Drafting(drafter);
+    this.#quoter = new Quoter(decode);
     this.#enter(servers, cell);
   }
 
@@ -46,11 +52,18 @@ export class Phone {
 
   ask(request) {
     if (this.#running) throw new PhoneError("busy", "a phone has one reply at a time, so cancel the last one first");
-    this.#session = new Session(checkRequest(request), ++this.#tickets, this.#drafting);
+    this.#session = new Session(checkRequest(request), ++this.#tickets, this.#drafting, this.#quoter);
     this.#session.enter(this.#hello.cell, this.#links);
-    this.#timer ??= setInterval(() => this.#tick(), TICK_MS);
     this.#tick();
     return new Reply(this.#session);
+  }
+
+  /** The operator's system prompts, by name. A request that contains one uploads only its name. */
+  prefixes() {
+    return new Promise((resolve, reject) => {
+      this.#waiting.push({ resolve, reject });
+      this.#tick();
+    });
   }
 
   /** Goes to another station's cell. A running reply continues there. */
@@ -66,6 +79,7 @@ export class Phone {
   /** Cancels a running reply, and closes every link. */
   close() {
     this.#running?.abandon();
+    this.#fail(new PhoneError("closed", "the phone was closed"));
     this.#links.close();
     this.#tick();
   }
@@ -82,19 +96,32 @@ export class Phone {
       WebSocket: this.#WebSocket,
       begun: () => Boolean(this.#running?.admitted),
       onSwitch: () => this.#running?.ask(),
-      onMessage: (message, fromPrimary) => this.#running?.receive(message, fromPrimary),
-      onDenied: (reason) => this.#running?.abandon(new PhoneError("denied", reason)),
+      onMessage: (message, fromPrimary) => this.#receive(message, fromPrimary),
+      onDenied: (reason) => this.#fail(new PhoneError("denied", reason)),
       // Browsers slow a hidden tab's timers but not its sockets, so the servers' messages keep the seat alive too.
       afterEvent: () => this.#tick(),
     });
   }
 
+  #receive(message, fromPrimary) {
+    if (message.type !== "Prefixes") return this.#running?.receive(message, fromPrimary);
+    this.#quoter.prefixes = message;
+    this.#hello.prefixes = message.version;
+  }
+
+  #fail(error) {
+    this.#running?.abandon(error);
+    for (const { reject } of this.#waiting.splice(0)) reject(error);
+  }
+
   #tick() {
     this.#links.dropDead();
     const session = this.#running;
-    if (session) {
-      session.tick();
-      this.#links.dial({ spares: session.wantsSpares });
+    if (this.primary) for (const { resolve } of this.#waiting.splice(0)) resolve({ ...this.#quoter.prefixes.texts });
+    if (session || this.#waiting.length > 0) {
+      this.#timer ??= setInterval(() => this.#tick(), TICK_MS);
+      session?.tick();
+      this.#links.dial({ spares: session?.wantsSpares });
     } else {
       clearInterval(this.#timer);
       this.#timer = null;

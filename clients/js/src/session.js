@@ -14,6 +14,8 @@ export class Session extends EventTarget {
 
   #ticket;
   #drafting;
+  #quoter;
+  #misses = 0;
   #links;
   #cell;
   /** The session's id and the cell that last admitted it. */
@@ -26,12 +28,13 @@ export class Session extends EventTarget {
   #sentAt = 0;
   #progressAt = performance.now();
 
-  constructor(request, ticket, drafting) {
+  constructor(request, ticket, drafting, quoter) {
     super();
     this.request = request;
     this.chain = new Chain(request.maxTokens);
     this.#ticket = ticket;
     this.#drafting = drafting;
+    this.#quoter = quoter;
     drafting.restart(this);
   }
 
@@ -76,6 +79,7 @@ export class Session extends EventTarget {
     else if (message.type === "Admit") this.#admit(message.session, fromPrimary);
     else if (!fromPrimary) return;
     else if (message.type === "Refuse") this.#refuse(message.retry_ms);
+    else if (message.code === "missing_text") this.#askWithMore();
     else if (message.type === "Error") this.#end({ error: new PhoneError(message.code, message.message) });
   }
 
@@ -97,7 +101,13 @@ export class Session extends EventTarget {
   }
 
   #firstAsk() {
-    return { type: "Ask", request: { ...this.request, max_tokens: this.request.maxTokens } };
+    return this.#quoter.ask(this.request, this.#misses);
+  }
+
+  #askWithMore() {
+    if (this.#admitted) return;
+    this.#misses++;
+    this.ask();
   }
 
   #resume() {
@@ -118,6 +128,7 @@ export class Session extends EventTarget {
   }
 
   #admit(session, fromPrimary) {
+    if (!this.#admitted) this.#quoter.remember(session, this.request, this.chain.final);
     this.#admitted = { session, cell: this.#cell };
     if (!fromPrimary) return;
     this.#askAt = null;

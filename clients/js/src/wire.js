@@ -43,6 +43,7 @@ function record(kinds) {
 const request = record({ prompt: str, seed: wide, max_tokens: count, temperature: number, stop: listOf(str) });
 const order = record({ send_at: count, step: count, send_max: count, draft_max: count });
 const tokens = listOf(count);
+const texts = checked("a map of str", (value) => Object.values(value).every(str.read));
 
 const MESSAGES = [
   [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }],
@@ -51,12 +52,13 @@ const MESSAGES = [
   [3, "Draft", { position: count, tokens, follows: bool, stamp: count, held_ms: count, pace_us: count, padding: bin }],
   [4, "Alive", { stamp: countOrNil, held_ms: count }],
   [5, "Leave", {}],
+  [8, "Compose", { ticket: count, request, version: wide, passages: array }],
   [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }],
   [17, "Admit", { ticket: count, session: bin }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],
   [20, "Error", { ticket: count, code: str, message: str }],
-  [24, "Prefixes", { version: wide, texts: { read: same, write: same } }],
+  [24, "Prefixes", { version: wide, texts }],
 ].map(([tag, type, kinds]) => ({ tag, type, ...record(kinds) }));
 
 const encoder = new Encoder({ useBigInt64: true });

@@ -213,7 +213,8 @@ for (const [name, draft] of Object.entries(BROKEN_DRAFTERS)) {
 test("input beyond a limit is refused by name, before any dial", async (t) => {
   const { phone, dialled } = new Script(t);
   const bad = {
-    prompt: [undefined, "é".repeat(8193), "🚂".slice(0, 1)],
+    prompt: [undefined, "é".repeat(65537), "🚂".slice(0, 1)],
+    prefix: ["x", [""], [5], Array(256).fill("x")],
     seed: [-1, 0.5, 2 ** 53, 2n ** 64n, "2"],
     maxTokens: [0, 8193, 1.5],
     max_tokens: [5],

@@ -14,7 +14,7 @@ from rich.console import Console
 from draftcell.cli.connection import Connection, Phones
 from draftcell.cli.main import INTERRUPTED
 from draftcell.cli.screen import ReplyScreen, printable
-from draftcell.client import Client, ClientError, Finish, Request, RequestError
+from draftcell.client import Client, ClientError, Finish, Request, RequestError, chat_blocks
 from draftcell.models.text import ChatMessage, ReplyText, Text
 from draftcell.protocol.limits import MAX_REPLY_TOKENS, MAX_TEMPERATURE
 
@@ -56,8 +56,8 @@ def chat(
     async def connect() -> Client:
         return source.client()
 
-    async def answer(client: Client, prompt: str) -> str:
-        request = Request(prompt, secrets.randbits(63) if seed is None else seed, max_tokens, temperature)
+    async def answer(client: Client, prefix: tuple[str, ...], prompt: str) -> str:
+        request = Request(prompt, secrets.randbits(63) if seed is None else seed, max_tokens, temperature, (), prefix)
         return await _show_reply(client, text, request, notes)
 
     # The loop runs only during a reply, so that the prompt is a plain `input` with its editing and its Ctrl-C.
@@ -85,7 +85,7 @@ class Conversation:
         self._opening = [ChatMessage("system", system)] if system else []
         self._turns: list[ChatMessage] = []
 
-    async def take_turn(self, line: str, answer: Callable[[str], Awaitable[str]]) -> None:
+    async def take_turn(self, line: str, answer: Callable[[tuple[str, ...], str], Awaitable[str]]) -> None:
         """Only the cell knows how long a prompt its model takes, so the oldest exchanges go until it takes one.
 
         A turn that fails forgets nothing.
@@ -93,7 +93,7 @@ class Conversation:
         turns = [*self._turns, ChatMessage("user", line)]
         while True:
             try:
-                reply = await answer(self._text.chat_prompt(self._opening + turns))
+                reply = await answer(*chat_blocks(self._text, self._opening + turns))
                 break
             except RequestError as error:
                 if error.code != "bad_request" or len(turns) == 1:

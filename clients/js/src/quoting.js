@@ -1,0 +1,106 @@
+// Asking without uploading text that the cell has: its named prefixes, and this phone's earlier turns and replies.
+
+const SESSIONS_KEPT = 8;
+const MOST_QUOTES = 8;
+// A quote costs about this many bytes.
+const LEAST_CHARS = 32;
+const [NAMED, BLOCKS, SAID] = [0, 1, 2];
+
+const utf8 = (text) => new TextEncoder().encode(text);
+
+function crc32(bytes) {
+  let crc = ~0;
+  for (const byte of bytes) {
+    crc ^= byte;
+    for (let bit = 0; bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0xedb88320 : 0);
+  }
+  return ~crc >>> 0;
+}
+
+function commonLength(one, other) {
+  let length = 0;
+  while (length < one.length && one[length] === other[length]) length++;
+  return length;
+}
+
+function longestRun(blocks, sessions) {
+  const runs = sessions.flatMap(({ id, blocks: theirs }) =>
+    theirs.map((_, first) => ({ id, first, count: commonLength(blocks, theirs.slice(first)) })),
+  );
+  const [run] = runs.sort((one, other) => other.count - one.count);
+  return run && blocks.slice(0, run.count).join("").length >= LEAST_CHARS ? run : null;
+}
+
+/** The text, with the longest named prefix that it contains given by name. */
+function named(text, names) {
+  const found = Object.entries(names).filter(([, prefix]) => prefix.length >= LEAST_CHARS && text.includes(prefix));
+  const [[name, prefix] = []] = found.sort((one, other) => other[1].length - one[1].length);
+  if (!name) return [text].filter(Boolean);
+  const at = text.indexOf(prefix);
+  return [text.slice(0, at), [NAMED, name], text.slice(at + prefix.length)].filter(Boolean);
+}
+
+/** Owns the phone's belief about what the cell has. A wrong belief costs a round trip, and changes no text. */
+export class Quoter {
+  prefixes = { version: 0, texts: {} };
+
+  #decode;
+  #earlier = [];
+
+  constructor(decode) {
+    this.#decode = decode;
+  }
+
+  remember(id, request, tokens) {
+    const blocks = [...request.prefix, request.prompt];
+    this.#earlier = [{ id, blocks, tokens }, ...this.#earlier].slice(0, SESSIONS_KEPT);
+  }
+
+  /** The message that asks. After one miss it quotes no session, and after two it names no prefix. */
+  ask({ prefix, prompt, maxTokens, ...rest }, misses) {
+    const names = misses < 2 ? this.prefixes.texts : {};
+    const passages = this.#passages([...prefix, prompt], names, prefix.length > 0 && !misses ? this.#earlier : []);
+    const request = {
+      ...rest,
+      max_tokens: maxTokens,
+      prompt: typeof passages.at(-1) === "string" ? passages.pop() : "",
+    };
+    if (passages.length === 0) return { type: "Ask", request };
+    return { type: "Compose", request, version: this.prefixes.version, passages };
+  }
+
+  #passages(blocks, names, earlier) {
+    const passages = [];
+    for (let place = 0, quotes = 0; place < blocks.length;) {
+      if (place > 0) passages.push(null);
+      const sessions = quotes < MOST_QUOTES ? earlier : [];
+      const run = longestRun(blocks.slice(place), sessions);
+      // A name outlasts any session, so it is the better way to say one block.
+      if (run && (run.count > 1 || !Object.values(names).includes(blocks[place]))) {
+        passages.push([BLOCKS, run.id, run.first, run.count]);
+        [place, quotes] = [place + run.count, quotes + 1];
+        continue;
+      }
+      const [before, said, after] = this.#said(blocks[place++], sessions);
+      passages.push(...named(before, names));
+      if (!said) continue;
+      passages.push(said, ...named(after, names));
+      quotes++;
+    }
+    return passages;
+  }
+
+  /** Apps trim and cut replies, so this looks for a reply's start and takes as much as matches. */
+  #said(block, sessions) {
+    for (const { id, tokens } of this.#decode ? sessions : []) {
+      const reply = this.#decode([...tokens]);
+      const trimmed = reply.trimStart();
+      const at = trimmed.length < LEAST_CHARS ? -1 : block.indexOf(trimmed.slice(0, LEAST_CHARS));
+      if (at < 0) continue;
+      const said = trimmed.slice(0, commonLength(trimmed, block.slice(at))).replace(/\p{Surrogate}$/u, "");
+      const [start, bytes] = [utf8(reply.slice(0, -trimmed.length)).length, utf8(said)];
+      return [block.slice(0, at), [SAID, id, start, bytes.length, crc32(bytes)], block.slice(at + said.length)];
+    }
+    return [block];
+  }
+}
