@@ -178,3 +178,14 @@ def test_a_verifier_shares_only_named_or_common_first_blocks_among_riders():
     assert a_first == b_first and a_second != b_second
     firsts = [keys(name, "An app's own system prompt")[0] for name in "abcde"]
     assert len(set(firsts)) == 4 and firsts[3] == firsts[4]
+
+
+def test_loans_carry_no_prefix_twice():
+    packed = {"count": 60, "prefix": "help", "reply_tokens": 3000}
+    sim = running(packed, prefix_bytes={"help": 50_000}, lend=True)
+    lent = sum(machine.node.lender.sequences for machine in sim.machines.values())
+    sent = sim.backhaul.bytes["s0"]
+    sim.run_for(3)
+    loans = sum(machine.node.lender.sequences for machine in sim.machines.values()) - lent
+    assert loans > 100 and (sim.backhaul.bytes["s0"] - sent) / loans < 1000
+    sim.conclude()

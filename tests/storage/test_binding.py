@@ -226,3 +226,24 @@ def test_a_certificate_for_servers_only_is_named(side, tmp_path):
         uvloop.run(eventually(replace(etcd.settings, tls=ours), side))
     finally:
         etcd.close()
+
+
+def test_a_running_server_follows_a_new_etcd_only_once_it_is_adopted(tmp_path):
+    async def script(start):
+        async with LocalEtcd(tmp_path / "old") as etcd, LocalEtcd(tmp_path / "other") as other:
+            fleet = fleet_on(etcd.settings)
+            server = await start(fleet, tmp_path / "a")
+            etcd.kill(0)
+            other.kill(0)
+            etcd._folder, etcd._peer_urls = tmp_path / "new", other._peer_urls  # which give it another cluster id
+            etcd.start(0)
+            await etcd.ready()
+            with pytest.raises(StoreError, match="adopt-store"):
+                await server.call("read", 0)
+            async with open_registry(fleet) as registry:
+                await registry.adopt(server.binding.lineage)
+            assert await server.call("read", 0) is None
+            assert await server.call("swap", 0, None, b"a") is True
+
+    need("etcd")
+    run(script)
