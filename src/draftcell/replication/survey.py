@@ -32,6 +32,7 @@ class Survey:
         self._open: set[str] = set()  # not yet ruled out in this round
         self._waiting: list[Settled] = []  # for this round
         self._next: list[Settled] = []
+        self._logged: list[str] = []
 
     @property
     def unmerged(self) -> tuple[str, ...]:
@@ -90,6 +91,8 @@ class Survey:
         return sorted(self._open) if len(self._open) > 1 or self._unmerged else []
 
     def _answer(self, suspects: list[str]) -> None:
-        waiting, self._waiting = self._waiting, []
+        if suspects and suspects != self._logged:
+            self._context.log(f"a resume must wait for the copy of {' or '.join(suspects)}, which may hold its session")
+        waiting, self._waiting, self._logged = self._waiting, [], suspects
         for settled in waiting:
             settled(suspects)

@@ -56,6 +56,8 @@ class Station:
 
     def restart(self) -> None:
         self.restore()
+        if self._host.process is not None:
+            return  # the repair of an overlapping fault has started it
         self._host.break_links()
         self._forgotten |= dict.fromkeys(self.table.shares, 0.0)
         self._start()
