@@ -9,13 +9,13 @@ from pathlib import Path
 
 import cyclopts
 import numpy as np
+from draftcell.models.real.context import CHUNK_TOKENS, Context
 from scipy.special import softmax
 
 from draftcell.models.base import Job
 from draftcell.models.load import load_model
 from draftcell.models.real.batches import Batches
 from draftcell.models.real.choice import TIE_MARGIN, scores
-from draftcell.models.real.context import CHUNK_TOKENS, Context
 from draftcell.models.text import ChatMessage
 from draftcell.protocol.phone import Request
 

@@ -50,9 +50,8 @@ class Recording(msgspec.Struct):
 
 def record(kind: str, question: str, target) -> Recording:
     import torch
-    from scipy.special import softmax
-
     from draftcell.models.real.context import Context
+    from scipy.special import softmax
 
     drafter = load_model(DRAFTER, 2, exact=False)
     prompt = drafter.text.chat_prompt([*SYSTEM[kind], ChatMessage("user", question)])

@@ -40,33 +40,32 @@ class Session:
 class Bench:
     def __init__(self, runner, name, **settings):
         async def load():
-            return load_verifier(ModelSettings(name=name, fixed_ms=0, threads=2, **settings), RealClock())
+            return load_verifier(ModelSettings(name=name, fixed_ms=0, **{"threads": 2} | settings), RealClock())
 
         self.runner = runner
         self.name = name
         self.verifier = runner.run(load())
         self.text = load_text(name)
 
-    def batch(self, drafts):
-        """Verify a draft for each session, commit, and return the new tokens of each."""
-
+    def submit(self, jobs):
         async def verify():
-            jobs = [Job(s.id, s.request, s.tokens, len(s.tokens), list(draft)) for s, draft in drafts.items()]
             done = asyncio.get_running_loop().create_future()
             self.verifier.submit(jobs, done.set_result)
             return await asyncio.wait_for(done, 60)
 
-        verdicts = self.runner.run(verify()).verdicts
+        return self.runner.run(verify())
+
+    def batch(self, drafts):
+        """Verify a draft for each session, commit, and return the new tokens of each."""
+        jobs = [Job(s.id, s.request, s.tokens, len(s.tokens), list(draft)) for s, draft in drafts.items()]
+        verdicts = self.submit(jobs).verdicts
         for session, verdict in zip(drafts, verdicts, strict=True):
             session.tokens += verdict.tokens
             session.finish = verdict.finish
         return [verdict.tokens for verdict in verdicts]
 
     def step(self, session, draft=()):
-        """Ask again until the verifier has read enough to answer."""
-        while not (tokens := self.batch({session: draft})[0]):
-            pass
-        return tokens
+        return self.batch({session: draft})[0]
 
     def finish(self, sessions, draft=lambda session: ()):
         while going := [session for session in sessions if not session.finish]:

@@ -46,9 +46,9 @@ class ModelSettings(Table, frozen=True, kw_only=True):
     jitter: Jitter = 0.0
     max_batch_tokens: TokenLimit | None = None  # sequences, drafted tokens and prefilled tokens together
     cache_tokens: TokenLimit | None = None
-    threads: Annotated[int, Meta(ge=1, le=256)] = 4  # this and the rest are a real model's
-    context_tokens: Annotated[int, Meta(ge=16, le=32_768)] = 1024  # prompt and reply together
-    cache_mb: Annotated[int, Meta(ge=1, le=1_000_000)] = 1024
+    threads: Annotated[int, Meta(ge=1, le=256)] = 8  # this and the rest are a real model's
+    context_tokens: Annotated[int, Meta(ge=16, le=32_768)] = 8192  # prompt and reply together
+    cache_mb: Annotated[int, Meta(ge=1, le=1_000_000)] = 4096
 
 
 class ControlSettings(Table, frozen=True, kw_only=True):

@@ -33,9 +33,4 @@ def smol(runner):
 
 @pytest.fixture(scope="module", params=["hash", pytest.param("real", marks=pytest.mark.models)])
 def bench(request, runner):
-    with pytest.MonkeyPatch.context() as patch:
-        if request.param == "real":
-            # A real verifier checks less of a draft when the machine is slow, and these tests count every token.
-            for budget in ("DRAFTS_S", "READING_S"):
-                patch.setattr(f"draftcell.models.real.batches.{budget}", 1e6)
-        yield Bench(runner, "hash" if request.param == "hash" else request.getfixturevalue("tiny_model"))
+    return Bench(runner, "hash" if request.param == "hash" else request.getfixturevalue("tiny_model"))

@@ -47,7 +47,8 @@ def test_a_prompt_longer_than_the_sliding_window_gets_the_librarys_reply(runner,
     sessions = [Session(Request(prompt, 0, 20)) for prompt in prompts]
     assert not any(bench.verifier.objection(session.request) for session in sessions)
     replies = generate(folder, prompts, 20)
-    assert len(set(replies[-1])) > 5, "a model that repeats itself would show nothing"
+    wide = save_tiny_model(tmp_path / "wide", family=family, sliding_window=999, tie_word_embeddings=False, **shape)
+    assert generate(wide, prompts, 20) != replies, "the window must matter, or this shows nothing"
     assert [session.tokens for session in bench.finish(sessions)] == replies
 
 

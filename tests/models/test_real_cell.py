@@ -85,7 +85,7 @@ def test_replies_stay_exact_through_a_failover_and_strangers_are_refused(runner,
         assert re.fullmatch(r"draftcell: .*tokenizer.*\n", stranger.stderr)
 
         logs = list((fleet_file.parent / "logs").glob("s?.log"))
-        while not any(re.search("refused .* same model.*context 999", log.read_text()) for log in logs):
+        while not any(re.search("cannot start: .*context 2048.*context 999", log.read_text()) for log in logs):
             await asyncio.sleep(0.2)
         await asyncio.sleep(1)
         async with AdminClient(load_fleet(fleet_file)) as admin:

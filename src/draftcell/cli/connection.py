@@ -16,7 +16,7 @@ from draftcell.client import Client, load_drafter, load_text, phone_tls
 from draftcell.client.phone import check_station
 from draftcell.errors import UserError
 from draftcell.gateway.stations import Stations
-from draftcell.models.base import Drafter
+from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.load import STAND_IN
 from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
@@ -98,7 +98,7 @@ class Phones:
                 self._issuer = Credentials(load_fleet(self._fleet_file).secret_file)
         return self._issuer.issue("phone", name)
 
-    def _new_drafter(self, number: int) -> Drafter | None:
+    def _new_drafter(self, number: int) -> Drafter | RankedDrafter | None:
         if self.drafter == STAND_IN:
             return HashDrafter(RealClock(), self._target.seed, number, STAND_IN_TOKENS_S, STAND_IN_AGREEMENT)
         return None if self.drafter == "none" else load_drafter(self.drafter)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from draftcell.errors import UserError
 from draftcell.extras import optional_imports
-from draftcell.models.base import Drafter, Verifier
+from draftcell.models.base import RankedDrafter, Verifier
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.models.standin.words import Words
 from draftcell.models.text import Text
@@ -46,7 +46,7 @@ def load_text(name: str) -> Text:
         return RealText(ModelFiles(name))
 
 
-def load_drafter(name: str, threads: int = 1) -> Drafter:
+def load_drafter(name: str, threads: int = 1) -> RankedDrafter:
     """A real model's drafter. Call inside the event loop that it is to emit on. Drafters share the weights.
 
     The stand-in's drafter needs a simulated phone's speed and agreement, so it belongs to the lab.

@@ -1,5 +1,7 @@
 """From logits to a token, in the same way for verifier and drafter."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -7,8 +9,10 @@ from draftcell.protocol.phone import Request
 
 Logits = NDArray[np.floating]
 
-# A lead smaller than this might be owed to the batch, whose shape changes how sums are rounded.
-TIE_MARGIN = 2e-3
+
+def choose(logits: Logits, request: Request, reply: Sequence[int]) -> int:
+    """The token that follows `reply`. It must depend on nothing but these three."""
+    return int(scores(logits, request, len(reply)).argmax())
 
 
 def scores(logits: Logits, request: Request, position: int) -> Logits:
@@ -23,9 +27,3 @@ def scores(logits: Logits, request: Request, position: int) -> Logits:
     uniform = ((bits >> np.uint64(12)) + 0.5) / 2.0**52
     noisy: Logits = logits - request.temperature * np.log(-np.log(uniform))
     return noisy
-
-
-def clear_winner(scores: Logits) -> int | None:
-    """The token with the highest score, or None for a near tie."""
-    best = int(scores.argmax())
-    return best if np.count_nonzero(scores > scores[best] - TIE_MARGIN) == 1 else None

@@ -1,66 +1,120 @@
 """The drafter for a real model."""
 
 import asyncio
+import secrets
 from collections.abc import Callable, Sequence
-from functools import partial
+from dataclasses import dataclass
+from functools import cache, lru_cache, partial
+from weakref import WeakKeyDictionary
 
+import numpy as np
+
+from draftcell.models.base import Guesses
+from draftcell.models.real.cache import NO_IDS, Floats, KvCache, Span
 from draftcell.models.real.choice import scores
-from draftcell.models.real.context import CHUNK_TOKENS, Context
-from draftcell.models.real.model import Model
+from draftcell.models.real.model import PASS_TOKENS, Model
+from draftcell.models.real.prompts import KEY_BYTES, split_prompt
 from draftcell.protocol.phone import Request
+
+GUESSES = 4
+PROMPTS_KEPT = 256
+
+
+@dataclass
+class _Step:
+    key: bytes
+    request: Request
+    text: list[int]  # the reply so far, and the path
+    done: Callable[[Guesses], object]
 
 
 class RealDrafter:
-    """Asks the model's thread for one step at a time, so a wrong chain is dropped at once and drafters take turns."""
+    """One phone's drafter. Call it inside the event loop that it is to answer on."""
 
     def __init__(self, model: Model) -> None:
         self.tokenizer = model.text.tokenizer
+        self._key = secrets.token_bytes(KEY_BYTES)
+        self._steps = _steps(model, asyncio.get_running_loop())
+
+    def guess(
+        self, request: Request, tokens: Sequence[int], path: Sequence[int], done: Callable[[Guesses], object]
+    ) -> None:
+        self._steps.start(self, _Step(self._key, request, [*tokens, *path], done))
+
+    def abandon(self) -> None:
+        self._steps.waiting.pop(self, None)
+
+
+class _Steps:
+    """Owns the cache that a model's drafters share, and runs all their waiting steps in one pass."""
+
+    def __init__(self, model: Model, loop: asyncio.AbstractEventLoop) -> None:
+        self.waiting: dict[RealDrafter, _Step] = {}
+        self._latest: WeakKeyDictionary[RealDrafter, tuple[bytes, Request]] = WeakKeyDictionary()
         self._model = model
-        self._loop = asyncio.get_running_loop()
-        self._chain: tuple[Request, list[int], Callable[[int], object]] | None = None
-        self._target = 0
-        self._stepping = False
-        self._prompt: str | None = None  # this and the context belong to the model's thread
-        self._context = Context([])
+        self._loop = loop
+        self._running = False
+        self._cache = KvCache()
+        self._split = lru_cache(PROMPTS_KEPT)(partial(split_prompt, model.text))
 
-    def begin(self, request: Request, tokens: Sequence[int], emit: Callable[[int], object]) -> None:
-        self._chain = request, list(tokens), emit
-        self._target = 0
+    def start(self, drafter: RealDrafter, step: _Step) -> None:
+        self.waiting[drafter] = step
+        self._latest[drafter] = step.key, step.request
+        self._loop.call_soon(self._run)
 
-    def run_to(self, position: int) -> None:
-        self._target = position
-        self._step()
+    def _run(self) -> None:
+        if self.waiting and not self._running:
+            self._running, steps = True, dict(self.waiting)
+            texts = list(self._latest.values())
+            work = self._loop.run_in_executor(self._model.thread, self._pass, list(steps.values()), texts)
+            work.add_done_callback(partial(self._answer, steps))
 
-    def _step(self) -> None:
-        if self._stepping or self._chain is None or len(self._chain[1]) >= self._target:
-            return
-        self._stepping = True
-        request, reply, _ = self._chain
-        work = self._loop.run_in_executor(self._model.thread, self._next_token, request, reply)
-        work.add_done_callback(partial(self._stepped, reply))
+    def _answer(self, steps: dict[RealDrafter, _Step], work: asyncio.Future[list[Guesses]]) -> None:
+        self._running = False
+        for (drafter, step), guesses in zip(steps.items(), work.result(), strict=True):
+            if guesses and self.waiting.get(drafter) is step:
+                del self.waiting[drafter]
+                step.done(guesses)
+        self._run()
 
-    def _stepped(self, drafted_after: list[int], work: asyncio.Future[int | None]) -> None:
-        self._stepping = False
-        token = work.result()
-        if self._chain and token is not None:
-            _, reply, emit = self._chain
-            if reply is drafted_after and len(reply) < self._target:
-                reply.append(token)
-                emit(token)
-        self._step()
+    def _pass(self, steps: list[_Step], texts: list[tuple[bytes, Request]]) -> list[Guesses]:
+        """A step whose text is still being prefilled gets no guesses, and stays for the next pass."""
+        shared = (self._split(request).shared for _, request in texts)
+        self._cache.drop_all_but({key for key, _ in texts}.union(*shared))
+        spans: list[Span] = []
+        scored: list[_Step] = []
+        found: dict[bytes, Guesses] = {}
+        for step in steps:
+            if self._split(step.request).length + len(step.text) > self._model.context_tokens:
+                found[step.key] = [(0, 0.0)]  # any guess is as good, and the phone may be waiting for a full draft
+            elif self._plan(step, spans):
+                scored.append(step)
+        for step, logits in zip(scored, self._model.run(self._cache, spans), strict=True):
+            found[step.key] = ranked_guesses(logits[0], step.request, len(step.text))
+        self._cache.settle()
+        return [found.get(step.key, ()) for step in steps]
 
-    def _next_token(self, request: Request, reply: list[int]) -> int | None:
-        """None if the step went on reading."""
-        if request.text != self._prompt:
-            self._prompt, self._context = request.text, Context(self._model.text.encode(request.text))
-        context = self._context
+    def _plan(self, step: _Step, spans: list[Span]) -> bool:
+        """Going to another branch computes its few tokens again, which adds next to nothing to a pass."""
+        prompt = self._split(step.request)
         # A target with a larger output layer may use ids that this model lacks.
-        context.move_to([token if token < self._model.vocabulary else 0 for token in reply])
-        if len(context.tokens) > self._model.context_tokens:
-            return 0  # any guess is as good, and the phone may be waiting for a full draft
-        if context.unread > CHUNK_TOKENS:
-            self._model.run([context.next_chunk()])
-            return None
-        token = int(scores(self._model.run([context.rest()])[0][-1], request, len(reply)).argmax())
-        context.extend([token])
-        return token
+        known = np.array([token if token < self._model.vocabulary else 0 for token in step.text], np.int32)
+        own, context = np.concatenate((prompt.own, known)), NO_IDS
+        for key, tokens in (*prompt.shared.items(), (step.key, own[:-1])):
+            affordable = self._cache.held(key, tokens) + max(PASS_TOKENS - sum(len(span.tokens) for span in spans), 0)
+            context = self._cache.hold(key, tokens[:affordable], context, spans)
+            if affordable < len(tokens):
+                return False
+        spans.append(self._cache.branch(context, [int(own[-1])], [-1]))
+        self._cache.keep(step.key, spans[-1], [0])
+        return True
+
+
+_steps = cache(_Steps)
+
+
+def ranked_guesses(logits: Floats, request: Request, position: int) -> Guesses:
+    scored = scores(logits, request, position)
+    best = np.argpartition(scored, -GUESSES)[-GUESSES:]
+    weights = np.exp(scored - scored.max())
+    return sorted(zip(best.tolist(), (weights[best] / weights.sum()).tolist(), strict=True), key=lambda each: -each[1])

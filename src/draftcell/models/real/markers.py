@@ -3,7 +3,10 @@
 import json
 import re
 import secrets
+from bisect import bisect_left
+from collections.abc import Sequence
 from functools import cached_property
+from operator import itemgetter
 
 from tokenizers import AddedToken, Tokenizer
 from tokenizers.models import WordLevel
@@ -51,17 +54,28 @@ class Markers:
                 ESCAPE + text[start:end] for start, end in zip(starts, ends, strict=True)
             )
 
-    def encode(self, prompt: str) -> list[int]:
-        """An escaped spelling is split as ordinary text, and all else as the library would split it."""
-        if ESCAPE not in prompt:
-            return list(self._tokenizer.encode(prompt, add_special_tokens=False).ids)
+    def encode(self, prompt: str, places: Sequence[int] = ()) -> tuple[list[int], list[int]]:
+        """The tokens, and how many of them end before each of the places in the prompt.
+
+        An escaped spelling is split as ordinary text, and all else as the library would split it.
+        """
+        tokenizer, true_ids = self._aliased if ESCAPE in prompt else (self._tokenizer, {})
+        if ESCAPE in prompt:
+            markers = self._find(prompt)
+            places = [len(self._with_aliases(prompt[:place], markers)) for place in places]
+            prompt = self._with_aliases(prompt, markers)
+        encoding = tokenizer.encode(prompt, add_special_tokens=False)
+        offsets = encoding.offsets if places else []
+        tokens = [true_ids.get(token, token) for token in encoding.ids] if true_ids else encoding.ids
+        return tokens, [bisect_left(offsets, place, key=itemgetter(1)) for place in places]
+
+    def _with_aliases(self, text: str, markers: list[tuple[int, int, int]]) -> str:
         parts, done = [], 0
-        for number, start, end in self._find(prompt):
-            parts += [_ESCAPED.sub(r"\1", prompt[done:start]), self._alias(number)]
-            done = end
-        parts.append(_ESCAPED.sub(r"\1", prompt[done:]))
-        tokenizer, numbers = self._aliased
-        return [numbers.get(token, token) for token in tokenizer.encode("".join(parts), add_special_tokens=False).ids]
+        for number, start, end in markers:
+            if end <= len(text):
+                parts += [_ESCAPED.sub(r"\1", text[done:start]), self._alias(number)]
+                done = end
+        return "".join(parts) + _ESCAPED.sub(r"\1", text[done:])
 
     def _find(self, text: str) -> list[tuple[int, int, int]]:
         """The id, start and end of each marker that is not escaped."""

@@ -4,6 +4,7 @@ import json
 import re
 from collections.abc import Mapping, Sequence
 from hashlib import sha256
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -34,9 +35,10 @@ class RealText:
         self._library = library
         definition = json.loads(library.backend_tokenizer.to_str()) | {"truncation": None, "padding": None}
         core = Tokenizer.from_str(json.dumps(definition))
-        self._markers = Markers(core, str(library.chat_template))
         framed = core.encode("a")
         self._opening: list[int] = framed.ids[: framed.sequence_ids.index(0)] if 0 in framed.sequence_ids else []
+        core.post_processor = None  # it would trim the tokens' offsets
+        self._markers = Markers(core, str(library.chat_template))
         self._blank = library.bos_token_id or library.eos_token_id or 0
 
         added = core.get_added_tokens_decoder()
@@ -73,7 +75,7 @@ class RealText:
         except (TemplateError, ValueError) as error:
             raise UserError(f"the chat template of {self._name} refuses these messages: {error}") from error
         as_it_is = not prompt.startswith(NO_OPENING) and (
-            not self._opening or self._opens(self._markers.encode(prompt))
+            not self._opening or self._opens(self._markers.encode(prompt)[0])
         )
         return prompt if as_it_is else NO_OPENING + prompt
 
@@ -85,10 +87,20 @@ class RealText:
 
     def encode(self, prompt: str) -> list[int]:
         """At least one token, since a model needs something to continue."""
-        tokens = self._markers.encode(prompt.removeprefix(NO_OPENING))
-        if not prompt.startswith(NO_OPENING) and not self._opens(tokens):
-            tokens = self._opening + tokens
-        return tokens or [self._blank]
+        return self.encode_blocks((), prompt)[0]
+
+    def encode_blocks(self, blocks: Sequence[str], rest: str) -> tuple[list[int], list[int]]:
+        """The tokens of all the text, and for each block a place near its end at which to cut them.
+
+        A block's last token may merge with what follows, so the cut comes before it.
+        """
+        prompt = "".join(blocks) + rest
+        skipped = prompt.startswith(NO_OPENING)
+        ends = [max(end - skipped, 0) for end in accumulate(map(len, blocks))]
+        tokens, cuts = self._markers.encode(prompt[skipped:], ends)
+        opening = [] if skipped or self._opens(tokens) else self._opening
+        tokens = opening + tokens or [self._blank]
+        return tokens, [min(len(opening) + cut, len(tokens) - 1) for cut in cuts]
 
     def _opens(self, tokens: list[int]) -> bool:
         return tokens[: len(self._opening)] == self._opening
