@@ -81,7 +81,8 @@ class Cell:
         healthy = runner.measured and not runner.hung(now) and self.context.copy.stalled_s(now) < STALLED_DISK_S
         healthy = healthy and not (self.unreached or resources.pace.stalling(now) or resources.pace.resting(now))
         room = max(0, resources.cost.seats() - resources.seats())
-        return Condition(healthy, resources.draining, resources.seats(), len(self.connections), room)
+        cold = resources.prefill.needed and resources.lender.texts.cold.get(self.settings.id, True)
+        return Condition(healthy, resources.draining, resources.seats(), len(self.connections), room, cold)
 
     def status(self) -> CellStatus:
         replica, record, service = self.replica, self.replica.record, self.service
@@ -126,7 +127,9 @@ class Cell:
         elif service is not None and isinstance(message, peer.Offer):
             service.borrower.offered(sender.name, message, now)
         elif service is not None and isinstance(message, peer.Lent):
-            service.borrower.lent(message, now)
+            service.borrower.lent(message)
+        elif service is not None and isinstance(message, peer.Stock):
+            service.helpers.answered(sender.name, message, service.scheduler.placement.seats)
         elif service is not None and isinstance(message, peer.Fetched):
             service.session_manager.fetched(message, now)
         else:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from draftcell.protocol import peer
-from draftcell.protocol.peer import PeerMessage, Piece
+from draftcell.protocol.peer import Excerpt, PeerMessage, Piece
 from draftcell.protocol.phone import Request
 
 PACKED = b"\xc1"  # starts a message whose requests are packed; MessagePack never uses it, so an older server refuses it
@@ -65,7 +65,9 @@ class LinkTexts:
 
 def _requests(message: PeerMessage) -> list[Request]:
     if isinstance(message, peer.Borrow):
-        return [loan.request for loan in message.loans]
+        return [loan.excerpt.request for loan in message.loans if loan.excerpt.request]
+    if isinstance(message, peer.Warm):
+        return [excerpt.request for excerpt, _, _ in message.orders if excerpt.request]
     if isinstance(message, peer.Fetched):
         return [message.piece.head.request] if message.piece and message.piece.head else []
     pieces = message.pieces if isinstance(message, Carrier) else ()
@@ -84,10 +86,15 @@ def _map_requests(message: PeerMessage, change: Callable[[Request], Request]) ->
         head = piece.head
         return piece if head is None else replace(piece, head=replace(head, request=change(head.request)))
 
+    def excerpted(excerpt: Excerpt) -> Excerpt:
+        return excerpt if excerpt.request is None else replace(excerpt, request=change(excerpt.request))
+
     if isinstance(message, Carrier):
         return replace(message, pieces=[changed(piece) for piece in message.pieces])
     if isinstance(message, peer.Fetched) and message.piece is not None:
         return replace(message, piece=changed(message.piece))
     if isinstance(message, peer.Borrow):
-        return replace(message, loans=[replace(loan, request=change(loan.request)) for loan in message.loans])
+        return replace(message, loans=[replace(loan, excerpt=excerpted(loan.excerpt)) for loan in message.loans])
+    if isinstance(message, peer.Warm):
+        return replace(message, orders=[(excerpted(excerpt), rank, s) for excerpt, rank, s in message.orders])
     return message

@@ -7,8 +7,10 @@ from draftcell.cell.peers import Peers
 from draftcell.cell.service import STALLED_DISK_S, Resources
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.lending.lender import Lender
+from draftcell.engine.lending.offers import Offers
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.planner import BatchPlanner
+from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.runner import BatchRunner, OnBatch
 from draftcell.engine.seating.connections import PhoneListener
 from draftcell.engine.seating.prefixes import NamedPrefixes
@@ -56,10 +58,13 @@ class Node:
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
         self._listener = PhoneListener(clock, tokens, verifier.tokenizer, self.cells.get)
         cost = VerifierCost(verifier.max_batch)
-        self.lender = Lender(cost, clock, self._send)
-        runner = BatchRunner(verifier, cost, clock, on_batch)
-        loop = BatchLoop(BatchPlanner(verifier.max_batch, self.lender), runner, self.lender, clock)
-        self.resources = Resources(fleet, network, verifier, cost, loop, NamedPrefixes({}, verifier.text))
+        prefill = Prefill(verifier, cost)
+        offers = Offers(cost, verifier.max_batch_tokens, clock, self._send)
+        lender = self.lender = Lender(prefill, offers, cost, clock, self._send)
+        runner = BatchRunner(verifier, prefill, cost, clock, on_batch)
+        loop = BatchLoop(BatchPlanner(verifier, prefill, lender), runner, lender, clock)
+        prefixes = NamedPrefixes({}, verifier.text)
+        self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, prefixes)
         self.accept_phone = self._listener.accept
         self.accept_peer = self._peers.accept
         self.reload(fleet)
@@ -104,7 +109,8 @@ class Node:
         self.resources.draining = False
 
     def drained(self) -> bool:
-        return all(cell.replica.spare for cell in self.cells.values())
+        hosting = self.resources.prefill.needed and self.lender.texts.live(self._clock.time())
+        return not hosting and all(cell.replica.spare for cell in self.cells.values())
 
     def discard(self) -> None:
         """Delete every session of a drained server. They have left the disk once `copies` has settled."""
@@ -181,6 +187,8 @@ class Node:
         self._listener.tick(now)
         for cell in self.cells.values():
             cell.tick(now, elapsed_s)
+        self.resources.prefill.tick(now)
+        self.lender.texts.tick(now)
         self.resources.loop.tick(now)
         self.copies.tick(now, elapsed_s, self.cells, self.resources.fleet.retention_s)
 
@@ -194,9 +202,14 @@ class Node:
         resources = self.resources
         if isinstance(message, peer.Need):
             if resources.fleet.lend and not resources.draining:
-                self.lender.needed(sender.name, message.cell)
+                self.lender.offers.needed(sender.name, message.cell)
         elif isinstance(message, peer.Borrow):
             self.lender.borrowed(sender.name, message)
+            resources.loop.wake()
+        elif isinstance(message, peer.Warm):
+            runner = resources.loop.runner
+            working = runner.measured and not runner.hung(self._clock.time())
+            self._send(sender.name, self.lender.stock(message, resources.loop.running(), working, resources.draining))
             resources.loop.wake()
         elif (cell := self.cells.get(message.cell)) is not None:
             cell.receive(sender, message)
@@ -209,3 +222,5 @@ class Node:
     def _peer_lost(self, name: str) -> None:
         for cell in self.cells.values():
             cell.replica.peer_lost(name)
+            if cell.service is not None:
+                cell.service.helpers.lost(name)

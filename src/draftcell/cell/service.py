@@ -11,10 +11,15 @@ from draftcell.cell.handover.trouble import Cause, Pace, Trouble
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.engine.lending.borrower import Borrower
+from draftcell.engine.lending.helpers import Helpers
+from draftcell.engine.lending.lender import Lender
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.planner import LEAVING_WEIGHT
+from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.recovery.guard import RecoveryGuard, Surroundings
+from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.composer import Composer
 from draftcell.engine.seating.connections import PhoneConnection
@@ -51,6 +56,8 @@ class Resources:
     verifier: Verifier
     cost: VerifierCost
     loop: BatchLoop
+    prefill: Prefill
+    lender: Lender
     prefixes: NamedPrefixes
     draining: bool = False
     generation: int = 0  # of the fleet's model
@@ -79,14 +86,17 @@ class Service:
         self.primary = primary
         self._context = context
         self._resources = resources
+        self._home = settings.home
+        self._opened = False
         self._padded = settings.bytes_per_draft_token > 0
         controller = make_controller(fleet.control, settings, resources.cost, tls=fleet.tls is not None)
         shaper = fleet.url(settings.shaper) if settings.shaper else None
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
-        self.scheduler = CellScheduler(
-            primary, table, controller, seats, Outbox(primary, clock), resources.verifier, meter
-        )
+        self.helpers = Helpers(context, primary.epoch)
+        placement, outbox = Placement(resources.prefill, self.helpers), Outbox(primary, clock)
+        self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
+        self.scheduler = CellScheduler(primary, table, controller, seats, outbox, resources.verifier, placement, meter)
         migrations = Migrations(context.cell, primary.epoch, resources.holders, context.send)
         composer = Composer(table, resources.verifier.text, lambda: resources.prefixes, resources.generation)
         self.session_manager: SessionManager = SessionManager(
@@ -96,19 +106,23 @@ class Service:
             migrations,
             Contests(links.__getitem__),
             composer,
+            self.guard,
             self._most_seats,
         )
         self.reach = Reach(links, self._owed, primary.epoch, clock.time())
         self.successors = Successors(context, primary)
-        self.handover = Handover(primary, self.successors, self.reach, self._sweep_s, self._hurry)
+        self.handover = Handover(primary, self.successors, self.reach, self._sweep_s, self._hurry, self.guard.ready_for)
         self._lull = Lull()
-        self.borrower = Borrower(context, self.scheduler, resources.loop)
+        self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
         resources.loop.schedulers.append(self.scheduler)
 
     def close(self) -> None:
         self._resources.loop.schedulers.remove(self.scheduler)
-        self.session_manager.close()
+        now = self._context.clock.time()
+        for text in self.scheduler.placement.texts.values():
+            self._resources.lender.texts.keep(self._context.cell, text, now)
+        self.session_manager.close(now)
         self.scheduler.outbox.close()
         self.shares.close()
 
@@ -117,19 +131,20 @@ class Service:
         self.session_manager.closing = self._lull.closing(now)
         self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.runner.measured)
         if self.session_manager.open:
+            if not self._opened:
+                self._opened = True  # the seats that it has inherited now hold what was kept warm here
+                resources.lender.texts.forget_cell(self._context.cell, now)
             self.scheduler.replan(now)
+            self.guard.tick(now, elapsed_s)
         sessions = resources.loop.running()
         packed = (
             resources.fleet.lend and self.scheduler.running and sessions > PACKED_BATCHES * resources.verifier.max_batch
         )
-        self.borrower.tick(now, resources.fleet.neighbours(self._context.me.name) if packed else [])
+        neighbours = resources.fleet.neighbours(self._context.me.name) if packed else []
+        self.borrower.tick(now, neighbours, resources.verifier.max_batch)
         self.scheduler.save(now)
         if now - self._counts[-1][0] >= 1:
             self._counts.append((now, self.scheduler.meter.tokens))
-
-    def _rebuild_s(self) -> float:
-        seats = self.scheduler.seats.by_phone.values()
-        return self._resources.verifier.rebuild_s(seat.session.id for seat in seats if seat.session is not None)
 
     def goodput_tokens_s(self) -> float:
         (first_at, first), (last_at, last) = self._counts[0], self._counts[-1]
@@ -145,12 +160,7 @@ class Service:
             self.reach.look(now)
         else:
             self.reach.reset(now)
-        rebuild_s = self._rebuild_s()
-        self._lull.look(now, rebuild_s, self.scheduler.controller.linking(now), own.draining, self.handover.homeward)
-        if rebuild_s:
-            # Reading, here or on a successor, makes a batch longer than the controller allows for.
-            # So no session may sit out more than one.
-            self._hurry(now)
+        self._lull.look(now, self.scheduler.controller.linking(now), own.draining, self.handover.homeward)
         self.handover.consider(now, home, own, self.scheduler.running, self._trouble(now), self._lull.obstacle)
 
     def _trouble(self, now: float) -> Trouble | None:
@@ -189,6 +199,14 @@ class Service:
     def _takes_more(self) -> bool:
         """Of a shared verifier, during its sweep. A cell that has most of it already would only starve the others."""
         return 3 * self.scheduler.running <= 2 * self._resources.loop.running()
+
+    def _surroundings(self) -> Surroundings:
+        """Helpers are the home's neighbours and theirs, so that whoever inherits the cell finds what they hold."""
+        fleet, loop, me = self._resources.fleet, self._resources.loop, self._context.me.name
+        standbys = [member.name for member in self.primary.membership.record.standbys]
+        nearby = [name for near in fleet.neighbours(self._home) for name in (near, *fleet.neighbours(near))]
+        lenders = [name for name in dict.fromkeys((self._home, *nearby, *standbys)) if name != me and fleet.lend]
+        return Surroundings(standbys, lenders, me == self._home, len(loop.schedulers), loop.running())
 
     def _most_seats(self) -> int:
         others = self._resources.seats() - len(self.scheduler.seats)

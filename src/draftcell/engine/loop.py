@@ -51,7 +51,7 @@ class BatchLoop:
         """Plan, and verify."""
         batch = self._planner.plan(self._clock.time(), self.schedulers, queued=bool(self.runner.batches))
         if batch is not None:
-            self.runner.submit(batch.jobs, partial(self._verified, batch))
+            self.runner.submit(batch.jobs, batch.reserved, partial(self._verified, batch))
             self._lender.offer(self.runner.due_at, self.running())
             if self.runner.batches == 1:
                 self._step_ahead()
@@ -63,7 +63,7 @@ class BatchLoop:
         self.wake()
         for scheduler in self.schedulers:
             scheduler.save(now)
-        self._lender.answer(batch.guests, for_guests)
+        self._lender.answer(batch.guests, iter(for_guests))
         if not idle:
             self._step_ahead()
 

@@ -35,14 +35,15 @@ class BatchMeter:
     """One for each verifier."""
 
     def __init__(self) -> None:
-        self.sequences = 0
+        self.sequences = self.prefilled = 0
         self.seconds = Histogram(STEPS_S)
         self.tokens = Histogram(TOKENS)
 
-    def verified(self, sequences: int, drafted: int, took_s: float) -> None:
+    def verified(self, sequences: int, drafted: int, prefilled: int, took_s: float) -> None:
         self.sequences += sequences
+        self.prefilled += prefilled
         self.seconds.add(took_s)
-        self.tokens.add(sequences + drafted)
+        self.tokens.add(sequences + drafted + prefilled)
 
 
 class CellMeter:
@@ -53,6 +54,7 @@ class CellMeter:
 
     def __init__(self, clock: Clock) -> None:
         self.tokens = self.drafts = self.drafted = self.accepted = 0
+        self.prompt_tokens = self.cached_prompt_tokens = 0
         self.refusals = Counter({"full": 0, "other": 0})
         self.finishes = Counter({"stop": 0, "length": 0})
         self.waits = Histogram(WAITS_S)
@@ -65,6 +67,10 @@ class CellMeter:
         self.length = [0.0] * MAX_SEATS
         self._asked_at: list[float | None] = [None] * MAX_SEATS  # None for a session that began elsewhere or earlier
         self._clock = clock
+
+    def prompted(self, tokens: int, uncached: int) -> None:
+        self.prompt_tokens += tokens
+        self.cached_prompt_tokens += tokens - uncached
 
     def started(self, seat: int, now: float, position: int) -> None:
         self.served_at[seat], self.length[seat] = now, 0.0

@@ -4,27 +4,33 @@ from collections.abc import Callable
 
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.meter import BatchMeter
+from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.probe import probes
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.ports import Clock
-from draftcell.protocol.phone import Request
 
-OnBatch = Callable[[float, float, int, int], object]  # start, end, sequences, drafted tokens
+OnBatch = Callable[[list[Job], Verified], object]
 
 
 class BatchRunner:
     """Owns the batches that are running or queued, and knows when the last should end."""
 
-    def __init__(self, verifier: Verifier, cost: VerifierCost, clock: Clock, on_batch: OnBatch | None) -> None:
+    def __init__(
+        self, verifier: Verifier, prefill: Prefill, cost: VerifierCost, clock: Clock, on_batch: OnBatch | None
+    ) -> None:
         self.measured = False  # the verifier's cost is known, so admission can follow it
         self.batches = 0
         self.due_at = 0.0
         self.meter = BatchMeter()
         self._verifier = verifier
+        self._prefill = prefill
         self._cost = cost
         self._clock = clock
         self._on_batch = on_batch
         self._last_s = 0.0  # how long the last batch submitted should take
-        self._probe([(1, 0), (1, 0), (verifier.max_batch, 0), (verifier.max_batch, 4)], cold=True)
+        self._probes = probes(verifier, prefill, clock.time())
+        self._warmed_up = False
+        self._probe(None)
 
     @property
     def idle(self) -> bool:
@@ -33,37 +39,32 @@ class BatchRunner:
     def hung(self, now: float) -> bool:
         return self.measured and self.batches > 0 and now > self.due_at + self._verifier.patience_s
 
-    def submit(self, jobs: list[Job], then: Callable[[Verified], object], observe: bool = True) -> None:
+    def submit(self, jobs: list[Job], reserved: int, then: Callable[[Verified], object]) -> None:
+        """`reserved` is the cache that was set aside for what the batch yields."""
         drafted = sum(len(job.draft) for job in jobs)
+        prefilled = sum(job.prefill for job in jobs) if self._prefill.needed else 0
 
         def done(verified: Verified) -> None:
             self.batches -= 1
             self.due_at = verified.end + (self._last_s if self.batches else 0.0)
-            if observe and verified.typical:
-                self._cost.observe(len(jobs), drafted, verified.end - verified.start)
+            if self._warmed_up and verified.typical:
+                self._cost.observe(len(jobs), drafted, verified.end - verified.start, prefilled)
+            self._warmed_up = True
+            if self._prefill.needed:
+                self._prefill.cache.verified(jobs, verified.verdicts, reserved)
             if self.measured:
-                self.meter.verified(len(jobs), drafted, verified.end - verified.start)
+                self.meter.verified(len(jobs), drafted, prefilled, verified.end - verified.start)
             if self._on_batch is not None:
-                self._on_batch(verified.start, verified.end, len(jobs), drafted)
+                self._on_batch(jobs, verified)
             then(verified)
 
-        self._last_s = self._cost.predict(len(jobs), drafted)
+        self._last_s = self._cost.predict(len(jobs), drafted, prefilled)
         self.due_at = max(self.due_at, self._clock.time()) + self._last_s
         self.batches += 1
         self._verifier.submit(jobs, done)
 
-    def _probe(self, shapes: list[tuple[int, int]], cold: bool = False) -> None:
-        """Run a few batches of different shapes. The first only warms the model up."""
-        if not shapes:
+    def _probe(self, last: Verified | None) -> None:
+        if (batch := next(self._probes, None)) is None:
             self.measured = True
-            return
-        sequences, drafted = shapes[0]
-        jobs = [Job(b"probe %d" % n, Request("Hello", n, 16), [], 0, [1] * drafted) for n in range(sequences)]
-
-        def next_shape(verified: Verified) -> None:
-            if len(shapes) == 1:
-                for job in jobs:
-                    self._verifier.forget(job.session)
-            self._probe(shapes[1:])
-
-        self.submit(jobs, next_shape, observe=not cold)
+        else:
+            self.submit(*batch, self._probe)

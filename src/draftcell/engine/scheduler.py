@@ -2,10 +2,16 @@
 
 from functools import partial
 
+import numpy as np
+
 from draftcell.control.base import Controller, Outcome, Room
+from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.engine.acks import Acks
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
+from draftcell.engine.prefill.cache import Space
+from draftcell.engine.prefill.pace import DUE_AFTER_S
+from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.seating.seat import READY, Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
@@ -30,12 +36,14 @@ class CellScheduler:
         seats: Seats,
         outbox: Outbox,
         verifier: Verifier,
+        placement: Placement,
         meter: CellMeter,
     ) -> None:
         self.primary = primary
         self.controller = controller
         self.seats = seats
         self.outbox = outbox
+        self.placement = placement
         self.running = 0  # sessions
         self.meter = meter
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
@@ -65,6 +73,24 @@ class CellScheduler:
         self._end_turns(seat, now)
         seat.detach()
 
+    def expect(self, seat: Seat, session: Session, now: float, new: bool) -> None:
+        """The seat is about to hold this session, so its text should be cached."""
+        placement = self.placement
+        if session.finish or not placement.prefill.needed:
+            if seat.session is not session or session.finish:
+                self.forget(seat, now)
+        elif not placement.holds(seat.number, session):
+            text = placement.add(seat.number, session, new, now)
+            if new:
+                self.meter.prompted(text.prompt_tokens, text.missing())
+
+    def forget(self, seat: Seat, now: float) -> None:
+        """The verifier has no more use for the seat's session."""
+        if self.placement.prefill.needed:
+            self.placement.remove(seat.number, now)
+        elif seat.session is not None:
+            self._verifier.forget(seat.session.id)
+
     def replan(self, now: float) -> None:
         """Let the controller revise its lengths and shares, and put the shares in force."""
         self.controller.plan(now)
@@ -85,6 +111,31 @@ class CellScheduler:
         if not self.running or not primary.serving(now) or primary.held_s(now) > UNSAVED_S:
             return 0
         return self.controller.ready(now)
+
+    def waits_at_home_s(self, now: float) -> Floats:
+        """Like the controller's waits, but only of the seats that this verifier can check."""
+        waits_s, ready = self.controller.waits_s(now), self.placement.ready_at_home()
+        return waits_s if ready is None else np.where(ready, waits_s, -1.0)
+
+    def checkable(self, now: float) -> Flags | None:
+        """The seats that may have a turn at home, or None for all."""
+        if not self.placement.prefill.needed:
+            return None
+        if (growing := self.placement.may_grow()) is None:
+            return self.placement.ready_at_home()
+        return self.waits_at_home_s(now) >= np.where(growing, 0.0, DUE_AFTER_S)
+
+    def take_at_home(self, room: Room, space: Space) -> list[Turn]:
+        turns, placement = self.take(space.now, room), self.placement
+        if not placement.prefill.needed:
+            space.slots -= len(turns)
+            space.tokens -= len(turns) + sum(len(job.draft) for _, job in turns)
+            space.keys.update(job.session for _, job in turns)
+            return turns
+        if unfit := [turn for turn in turns if not placement.check(turn[0].number, turn[1], space)]:
+            self._give_back(space.now, unfit)
+            turns = [(seat, job) for seat, job in turns if seat.job is job]
+        return turns
 
     def take(self, now: float, room: Room) -> list[Turn]:
         turns = []
@@ -132,6 +183,8 @@ class CellScheduler:
             else:
                 seat.settle()
         if outcomes:
+            if self.placement.texts:
+                self.placement.served([seat.number for seat in gained], now)
             self.outbox.when_saved(partial(self.meter.acknowledged, now, outcomes))
             self._acks.gained(gained, self.controller.verified(now, outcomes), now)
         for seat, session in finished:
@@ -153,7 +206,7 @@ class CellScheduler:
         self.meter.finished(seat.number, now, session.finish, len(session.tokens))
         self._end_turns(seat, now)
         seat.settle(finished=True)
-        self._verifier.forget(session.id)
+        self.forget(seat, now)
 
     def _end_turns(self, seat: Seat, now: float) -> None:
         self._acks.forget(seat)

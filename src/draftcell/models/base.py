@@ -1,6 +1,6 @@
 """The two roles that a model can fill."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Protocol, runtime_checkable
 
 from msgspec import Struct
@@ -83,15 +83,6 @@ class Verifier(Protocol):
 
         A shared part's key follows from `request.salt` and all the text up to its end, alike on every server.
         """
-
-    def reserve(self, session: bytes, request: Request) -> bool:
-        """Whether a new session can be taken on now, beside the others. Its room is held until `forget`."""
-
-    def expect(self, session: bytes, request: Request, position: int) -> None:
-        """Hold room for a session that the last primary was serving, until it has had its time to resume."""
-
-    def rebuild_s(self, sessions: Iterable[bytes]) -> float:
-        """How long another server would take to read those of the sessions that are live, if they moved there now."""
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         """Start a batch, or queue it behind the one that is running. Draft tokens may be any integers."""

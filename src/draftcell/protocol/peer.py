@@ -1,5 +1,7 @@
 """Messages between servers. Any may be lost, so each exchange is numbered and can start again."""
 
+from collections.abc import Sequence
+
 import msgspec
 from msgspec import Struct
 
@@ -69,6 +71,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     seats: int  # in the cells that it leads
     phones: int  # of this cell, that have a link to it
     room: int | None = None  # further sessions that it could serve in time
+    cold: bool = False  # another standby's cache holds much more of the cell's text
 
     @property
     def willing(self) -> bool:
@@ -232,16 +235,47 @@ class Offer(Message):
     sent_at: float
 
 
-class Loan(Struct, array_like=True, gc=False):
+class Excerpt(Struct, array_like=True, gc=False):
+    """What a helper lacks of a session's text."""
+
     session: bytes
-    request: Request
-    tokens: bytes
+    request: Request | None  # unless it has that
+    start: int
+    tokens: bytes  # to the reply's end
+
+
+class Warm(Message):
+    """A primary's orders to a server whose verifier has a cache. Polls are numbered upwards, across epochs."""
+
+    poll: int
+    orders: list[tuple[Excerpt, int, float]]  # what to prefill, its rank, and within how many seconds if it is urgent
+    forget: list[bytes]
+    claim: int  # the cache that the cell would need there if its primary were lost
+    cold: bool  # another standby should take over first, since its cache is much warmer
+
+
+class Stock(Message):
+    """All that a helper holds of the cell, and what more it could do."""
+
+    poll: int
+    texts: dict[bytes, tuple[int, int, int]]  # the reply's length, the tokens not yet cached, and its rank if queued
+    tokens_s: float = 0.0  # that it would prefill in a recovery; 0 if its verifier is not working
+    urgent_tokens: int = 0  # in its queue, for any cell
+    room: int = 0  # in its cache, for sessions that it might inherit
+    free: int = 0  # in its cache, for more warm text
+    idle: bool = False  # it has no riders of its own
+    leaving: bool = False
+
+
+class Loan(Struct, array_like=True, gc=False):
+    excerpt: Excerpt
     draft: list[int]
+    parents: Sequence[int]
 
 
 class Borrow(Message):
     serial: int
-    offered_at: float
+    offered_at: float | None  # None for turns that are due, and need no offer
     loans: list[Loan]
 
 
@@ -253,9 +287,8 @@ class Lent(Message):
 FromPrimary = Lead | Compare | Fill | Write | Handover
 FromStandby = Join | Holdings | Filled | Confirm | Decline
 AboutHandover = Prepare | Prepared
-PeerMessage = (
-    FromPrimary | FromStandby | AboutHandover | PreVote | Witness | Fetch | Fetched | Need | Offer | Borrow | Lent
-)
+AboutLending = Need | Offer | Borrow | Lent | Warm | Stock
+PeerMessage = FromPrimary | FromStandby | AboutHandover | PreVote | Witness | Fetch | Fetched | AboutLending
 
 encode = msgspec.msgpack.Encoder().encode
 echoes: msgspec.msgpack.Decoder[Echo | None] = msgspec.msgpack.Decoder(Echo | None)

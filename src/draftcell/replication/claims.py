@@ -105,9 +105,9 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
         if not witnesses:
             return f"no other server confirms that {record.primary.name} is lost"
 
-        def rank(member: Member) -> tuple[bool, int, int]:
+        def rank(member: Member) -> tuple[bool, bool, int, int]:
             condition = poll.answers[member].condition
-            return not condition.willing, condition.seats, record.members.index(member)
+            return not condition.willing, condition.cold, condition.seats, record.members.index(member)
 
         best = min((member for member in poll.answers if member in record.members), key=rank)
         if best != poll.me and poll.waited_s < (UNWILLING_S if rank(poll.me)[0] else YIELD_S):

@@ -13,8 +13,10 @@ from pathlib import Path
 from typing import Any
 
 from draftcell.cell.node import Node
+from draftcell.engine.batch_event import batch_event
 from draftcell.errors import UserError
 from draftcell.history import History
+from draftcell.models.base import Job, Verified, Verifier
 from draftcell.models.load import load_verifier
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import is_loopback
@@ -112,7 +114,7 @@ async def _build_node(
     on_batch = None
     if launch.history is not None:
         number = [server.name for server in fleet.servers].index(launch.name)
-        on_batch = partial(_record_batch, History(launch.history), number)
+        on_batch = partial(_record_batch, History(launch.history), number, verifier, fleet)
     start = secrets.randbits(48) + 1
     node = Node(launch.name, start, fleet, clock, network, disk, records, verifier, security.credentials, on_batch)
     binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
@@ -133,9 +135,12 @@ async def _until_placed(node: Node) -> None:
                 await asyncio.sleep(0.005)
 
 
-def _record_batch(history: History, server: int, start: float, end: float, sequences: int, drafted: int) -> None:
-    history.add(start, "batch", server=server, end=end, sequences=sequences, drafted=drafted)
-    history.flush()
+def _record_batch(
+    history: History, server: int, verifier: Verifier, fleet: Fleet, jobs: list[Job], verified: Verified
+) -> None:
+    if (event := batch_event(verifier, fleet.prefixes, jobs, verified)) is not None:
+        history.add(verified.start, "batch", server=server, end=verified.end, **event)
+        history.flush()
 
 
 def _tune_interpreter() -> None:

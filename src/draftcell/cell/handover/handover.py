@@ -37,8 +37,12 @@ class Handover:
         reach: Reach,
         sweep_s: Callable[[], float],
         hurry: Callable[[float], object],
+        warm: Callable[[str, float], bool],
     ) -> None:
-        """`hurry` puts the longest waits first for a moment. `sweep_s` is how long it takes to serve everyone so."""
+        """`hurry` puts the longest waits first for a moment. `sweep_s` is how long it takes to serve everyone so.
+
+        `warm` has the cell's text prefilled for a successor, and says whether enough of it has been.
+        """
         self.held = ""  # why a planned handover is not being made
         self.homeward = False
         self.asked_for: Trouble | None = None  # the trouble for which a standby was last asked to take the cell
@@ -47,6 +51,7 @@ class Handover:
         self._reach = reach
         self._sweep_s = sweep_s
         self._hurry = hurry
+        self._warm = warm
         self._look_at = self._ask_at = 0.0
         self._swept_at = inf  # when the sweep that is under way will have served everyone
         self._draining_since: float | None = None
@@ -117,6 +122,8 @@ class Handover:
             self.held = _too_long(successor, gap_s)
         if own.draining or not self.held:
             self._successors.prepare(successor, self._reach.sample, planned=True)
+            if not self._warm(successor.name, now):
+                self.held = self.held or f"the sessions are still being prefilled for {successor.name}"
         self.held = self.held or successor.unready(own.phones, sessions > 0, now)
         return not self.held or out_of_patience
 

@@ -1,11 +1,10 @@
 """A planned handover that the newest sessions could not survive waits for a lull, and closes the cell to make one.
 
-On a thin uplink, a newcomer has yet to open its spare links. A real model's successor must rebuild its caches.
+On a thin uplink, a newcomer has yet to open its spare links.
 """
 
 from math import inf
 
-LONGEST_REBUILD_S = 0.5  # so that a planned move keeps every wait under 2 s
 CLOSED_S, CLOSE_EVERY_S = 12.0, 60.0  # to new sessions, so that a busy cell's replies run out and it can go home
 
 
@@ -17,10 +16,9 @@ class Lull:
         self._closed_at = -inf
         self._emptying = False  # for a drain
 
-    def look(self, now: float, rebuild_s: float, linking: bool, draining: bool, homeward: bool) -> None:
-        self.obstacle = "its caches would take too long to rebuild" if rebuild_s > LONGEST_REBUILD_S else ""
-        self.obstacle = "new phones are still opening spare links" if linking else self.obstacle
-        self._emptying = draining and (self._emptying or linking or rebuild_s > 0)
+    def look(self, now: float, linking: bool, draining: bool, homeward: bool) -> None:
+        self.obstacle = "new phones are still opening spare links" if linking else ""
+        self._emptying = draining and (self._emptying or linking)
         if homeward and self.obstacle and now >= self._closed_at + CLOSE_EVERY_S:
             self._closed_at = now
 

@@ -81,7 +81,7 @@ class Successors:
         recent_s = WINDOW_S if stalling else RECENT_S
         current = (s for s in self._by_name.values() if now - s.follower.fresh_at < recent_s + s.round_trip_s)
         fit = [s for s in current if s.follower.confirming and s.condition.healthy]
-        return sorted(fit, key=lambda s: (s.condition.draining, s.name != home, s.condition.seats))
+        return sorted(fit, key=lambda s: (s.condition.draining, s.condition.cold, s.name != home, s.condition.seats))
 
     def prepare(self, successor: Successor, phones: Sequence[str], planned: bool) -> None:
         if successor.condition.room is not None:

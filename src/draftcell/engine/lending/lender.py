@@ -1,129 +1,152 @@
-"""Lending the spare slots of this server's batches to neighbouring cells.
+"""Checking other cells' sequences on this server's verifier.
 
-The lender sets the pace: it offers room once a batch, timed so that the sequences arrive just before the batch is
-planned. It commits nothing and keeps nothing but the verifier's cache, so losing it costs the borrower one retry.
+A lender commits nothing and keeps nothing but text that the borrower also has, so losing it costs only time.
 """
 
-from array import array
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from functools import partial
 
 from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.lending.guests import LIVE_S, GuestTexts
+from draftcell.engine.lending.offers import Offers
+from draftcell.engine.prefill.cache import Space
+from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.prefill.text import Rank, Text
 from draftcell.models.base import Job, Verdict
 from draftcell.ports import Clock
-from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.protocol.peer import Borrow, Lent, Offer, PeerMessage
-from draftcell.sessions.table import TOKEN_TYPE
+from draftcell.protocol.peer import Borrow, Lent, PeerMessage, Stock, Warm
+from draftcell.protocol.phone import Finish
+from draftcell.sessions.table import TOKEN_BYTES
 
-NEED_KEPT_S = 0.6
-OWN_SLOWDOWN = 0.06  # the most that guests may lengthen a batch that holds this server's own riders
-MARGIN_S = 0.003
 MOST_WAITING_BATCHES = 3
-
-
-@dataclass
-class Demand:
-    until: float = 0.0
-    round_trip_s: float = 0.0
+DUE_KEPT_S = 1.0
+TOP_UPS = 2  # a borrower's knowledge of the cache is a little old
 
 
 @dataclass
 class Guests:
+    """The sequences of one loan. None stands for one whose text is not here."""
+
     server: str
     cell: int
     serial: int
-    jobs: list[Job]
+    loans: list[tuple[Text, Job] | None]
     until: float
 
 
 class Lender:
     """Owns the neighbours' sequences that wait for this server's verifier."""
 
-    def __init__(self, cost: VerifierCost, clock: Clock, send: Callable[[str, PeerMessage], object]) -> None:
+    def __init__(
+        self,
+        prefill: Prefill,
+        offers: Offers,
+        cost: VerifierCost,
+        clock: Clock,
+        send: Callable[[str, PeerMessage], object],
+    ) -> None:
         self.sequences = 0  # verified for others
+        self.texts = GuestTexts(prefill)
+        self.offers = offers
+        self._prefill = prefill
         self._cost = cost
         self._clock = clock
         self._send = send
-        self._borrowers: dict[tuple[str, int], Demand] = {}
-        self._waiting: deque[Guests] = deque()
-        self._offers = 0
+        self._offered: deque[Guests] = deque()  # for spare slots
+        self._due: deque[Guests] = deque()  # whose text is cached only here
 
-    def needed(self, server: str, cell: int) -> None:
-        self._borrowers.setdefault((server, cell), Demand()).until = self._clock.time() + NEED_KEPT_S
+    @property
+    def due(self) -> int:
+        return sum(len(group.loans) for group in self._due)
+
+    def stock(self, warm: Warm, sessions: int, working: bool, leaving: bool) -> Stock:
+        """Take a primary's orders, and say what is held for it. `sessions` are those of this server's own cells."""
+        prefill, now = self._prefill, self._clock.time()
+        prefill.budget.claim(warm.cell, warm.claim, now)
+        texts = self.texts.warm(warm, now)
+        tokens_s = prefill.pace.tokens_s(sessions + self.texts.live(now)) * working
+        cache = prefill.queue.tokens(Rank.URGENT), prefill.budget.room, prefill.budget.free
+        return Stock(warm.cell, warm.poll, texts, tokens_s, *cache, idle=not sessions, leaving=leaving)
 
     def offer(self, planned_at: float, own: int) -> None:
-        """Offer the room that `own` sessions leave in the batch that is planned next, or in a later one."""
-        if not self._borrowers:
-            return
-        now, cost = self._clock.time(), self._cost
-        self._borrowers = {key: borrower for key, borrower in self._borrowers.items() if borrower.until > now}
-        slots, drafted = self._room(own)
-        slots -= sum(len(group.jobs) for group in self._waiting)
-        if slots <= 0 or not self._borrowers:
-            return
-        self._offers += 1
-        (server, cell), borrower = list(self._borrowers.items())[self._offers % len(self._borrowers)]
-        batch_s = cost.predict(own + slots, min(drafted, 2 * slots))
-        when = planned_at - borrower.round_trip_s - MARGIN_S
-        if when < now:
-            when = now + (when - now) % batch_s if planned_at > now else now
-        within_s = borrower.round_trip_s + 2 * batch_s
-        self._clock.call_at(when, partial(self._send_offer, server, cell, slots, drafted, within_s))
+        self.offers.offer(planned_at, own, self.due + sum(len(group.loans) for group in self._offered))
 
     def borrowed(self, server: str, borrow: Borrow) -> None:
         now = self._clock.time()
-        if (borrower := self._borrowers.get((server, borrow.cell))) is not None:
-            sample_s = min(now - borrow.offered_at, NEED_KEPT_S)
-            borrower.round_trip_s += (sample_s - borrower.round_trip_s) * (
-                0.2 if sample_s > borrower.round_trip_s else 0.03
-            )
-        jobs = []
+        loans: list[tuple[Text, Job] | None] = []
         for loan in borrow.loans:
-            tokens = array(TOKEN_TYPE, loan.tokens)
-            jobs.append(Job(loan.session, loan.request, tokens, len(tokens), loan.draft))
-        until = now + MOST_WAITING_BATCHES * self._cost.predict(self._cost.max_batch, 0)
-        self._waiting.append(Guests(server, borrow.cell, borrow.serial, jobs, until))
-        while len(self._waiting) > 2 * MOST_WAITING_BATCHES:
-            self.answer([self._waiting.popleft()], [])
-
-    def take(self, now: float, own: list[Job]) -> list[Guests]:
-        """Guests for the slots that this server's own sessions have left. Those that do not fit go back."""
-        if not self._waiting:
-            return []
-        room = self._room(len(own))[0]
-        sessions = {job.session for job in own}
-        taken: list[Guests] = []
-        while self._waiting and (room > 0 or now > self._waiting[0].until):
-            if taken and len(self._waiting[0].jobs) > room:
-                break
-            group = self._waiting.popleft()
-            group.jobs = group.jobs[: room if now <= group.until else 0]
-            if not group.jobs or any(job.session in sessions for job in group.jobs):
-                self.answer([group], [])
+            excerpt = loan.excerpt
+            if (text := self.texts.extend(borrow.cell, excerpt)) is None:
+                loans.append(None)
                 continue
-            sessions.update(job.session for job in group.jobs)
-            room -= len(group.jobs)
-            taken.append(group)
+            text.live_until, position = now + LIVE_S, excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
+            loans.append((text, Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)))
+        if borrow.offered_at is None:
+            self._due.append(Guests(server, borrow.cell, borrow.serial, loans, now + DUE_KEPT_S))
+            while now > self._due[0].until:
+                self._give_back(self._due.popleft())
+            return
+        self.offers.taken(server, borrow.cell, borrow.offered_at)
+        until = now + MOST_WAITING_BATCHES * self._cost.predict(self._cost.max_batch, 0)
+        self._offered.append(Guests(server, borrow.cell, borrow.serial, loans, until))
+        while len(self._offered) > 2 * MOST_WAITING_BATCHES:
+            self._give_back(self._offered.popleft())
+
+    def take_due(self, slots: int, space: Space) -> list[Guests]:
+        return self._take(self._due, slots, space)
+
+    def take_offered(self, space: Space) -> list[Guests]:
+        """Guests for the slots that are left."""
+        if not self._offered:
+            return []
+        return self._take(self._offered, self.offers.room(self._cost.max_batch - space.slots)[0], space)
+
+    def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
+        now = self._clock.time()
+        for group in guests:
+            answers: list[tuple[list[int], Finish]] = []
+            for loan in group.loans:
+                if loan is None:
+                    answers.append(([], Finish.NOT_YET))
+                    continue
+                verdict, job = next(verdicts), loan[1]
+                self.sequences += 1
+                answers.append((verdict.tokens, verdict.finish))
+                self.texts.checked(group.cell, job.session, job.position, verdict.tokens, bool(verdict.finish), now)
+            self._send(group.server, Lent(group.cell, group.serial, answers))
+
+    def _take(self, waiting: deque[Guests], slots: int, space: Space) -> list[Guests]:
+        """Those that do not fit go back."""
+        taken: list[Guests] = []
+        most_prefill = TOP_UPS * self._prefill.pace.top_up if waiting else 0
+        while waiting and (slots > 0 or space.now > waiting[0].until):
+            if taken and len(waiting[0].loans) > slots:
+                break
+            group = waiting.popleft()
+            loans, group.loans = group.loans[: slots if space.now <= group.until else 0], []
+            for loan in loans:
+                if loan is not None and self._lacks(*loan, most_prefill):
+                    loan = None
+                elif loan is not None and not self._prefill.check(*loan, most_prefill, space):
+                    break
+                group.loans.append(loan)
+            slots -= len(group.loans)
+            if any(group.loans):
+                taken.append(group)
+            else:
+                self.answer([group], iter(()))
         return taken
 
-    def answer(self, guests: list[Guests], verdicts: list[Verdict]) -> None:
-        self.sequences += len(verdicts)
-        for group in guests:
-            theirs, verdicts = verdicts[: len(group.jobs)], verdicts[len(group.jobs) :]
-            self._send(group.server, Lent(group.cell, group.serial, [(v.tokens, v.finish) for v in theirs]))
+    def _lacks(self, text: Text, job: Job, most_prefill: int) -> bool:
+        prefill = self._prefill
+        if text not in prefill.cache.texts or job.position > len(text.tokens):
+            return True
+        if not prefill.needed or not (text.shared_missing() or text.own_missing() > most_prefill):
+            return False
+        if not prefill.queue.holds(text):
+            prefill.queue.add(text, Rank.NEEDED)
+        return True
 
-    def _room(self, own: int) -> tuple[int, int]:
-        """The slots and drafted tokens that guests may have beside `own` sequences."""
-        cost = self._cost
-        slots = max(0, cost.max_batch - own)
-        if not own:
-            return slots, slots * MAX_DRAFT_TOKENS
-        spare_s = OWN_SLOWDOWN * cost.predict(own, 0)
-        slots = min(slots, int(spare_s / max(cost.per_sequence_s + cost.per_token_s, 1e-9)))
-        drafted = (spare_s - slots * cost.per_sequence_s) / max(cost.per_token_s, 1e-9)
-        return slots, min(int(drafted), slots * MAX_DRAFT_TOKENS)
-
-    def _send_offer(self, server: str, cell: int, slots: int, drafted: int, within_s: float) -> None:
-        self._send(server, Offer(cell, slots, drafted, within_s, self._clock.time()))
+    def _give_back(self, group: Guests) -> None:
+        self._send(group.server, Lent(group.cell, group.serial, []))

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from math import inf
 
+from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full
 from draftcell.engine.seating.composer import Composer, MissingTextError
@@ -24,6 +25,7 @@ SHAPER_WITHIN_S = 1.0  # after that, a session starts although its share is not 
 KEPT_SHARE_WITHIN_S = 0.3  # for a phone that is expected back, since shares stay in force through a failover
 TOUCHED_WITHIN_S = 2
 LONGEST_CLAIMED_WAIT_S = 5.0
+NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 OTHER_LINK = "another link holds this phone's seat; ask again to take it"
 
 
@@ -38,6 +40,7 @@ class SessionManager:
         migrations: Migrations,
         contests: Contests,
         composer: Composer,
+        guard: RecoveryGuard,
         most_seats: Callable[[], int],
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
@@ -49,9 +52,10 @@ class SessionManager:
         self._migrations = migrations
         self._contests = contests
         self._composer = composer
+        self._guard = guard
         self._admission = Admission(most_seats)
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
-        self._starting: dict[Seat, tuple[float, float]] = {}  # waiting for the shaper: since, and until
+        self._starting: dict[Seat, tuple[float, float]] = {}  # since when, and until when the shaper is awaited
         self._inherited = False
         self._review_at = 0.0
 
@@ -109,9 +113,12 @@ class SessionManager:
                 self._free(seat, now)
 
     def start_shared(self, now: float) -> None:
-        """Start the sessions whose shares are in force, so that no admitted phone is without one."""
+        """Start the sessions whose shares are in force and whose prompts are cached, so none waits once admitted."""
         for seat, (since, until) in list(self._starting.items()):
-            if seat.share_serial <= self._seats.table.applied or now > until:
+            if seat.share_serial > self._seats.table.applied and now <= until:
+                continue
+            seat.until = self._seats.served_s + SEAT_KEPT_S
+            if self._guard.admit(seat.number):
                 del self._starting[seat]
                 self._scheduler.start(seat, now, now - since)
 
@@ -121,9 +128,9 @@ class SessionManager:
             if seat is not None and seat.running and seat.session is session and seat.sent < len(session.tokens):
                 self._scheduler.start(seat, now, 0.0)
 
-    def close(self) -> None:
+    def close(self, now: float) -> None:
         for seat in self._seats.by_phone.values():
-            self._forget(seat)
+            self._scheduler.forget(seat, now)
 
     def touch_seated(self) -> None:
         for seat in self._seats.by_phone.values():
@@ -163,7 +170,7 @@ class SessionManager:
                 seat = seats.reserve(session.head.phone, now)
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
                 if not session.finish:
-                    self._verifier.expect(session.id, session.head.request, len(session.tokens))
+                    self._scheduler.expect(seat, session, now, new=False)
         seats.review(now)
 
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
@@ -188,17 +195,18 @@ class SessionManager:
             connection.send(encode(Error(ask.ticket, "bad_request", reason)))
             return
         name = self._composer.session_id(connection.phone, request)
-        if self._table.get(name) is not None:
-            self._resume(connection, Resume(ask.ticket, name, 0), now)
+        if (session := self._table.get(name)) is not None:
+            self._resume(connection, Resume(ask.ticket, name, 0), now, new=not session.tokens)
+            return
+        if reason := self._guard.objection(name, request, now):
+            connection.send(encode(Error(ask.ticket, "bad_request", reason)))
             return
         if self._contested(connection, ask.ticket):
             return
         seat = self._seats.by_phone.get(connection.phone)
         others = len(self._seats) - (seat is not None)
         refusal = self._admission.ask(connection.phone, seat is not None, others, now)
-        if not refusal and seat is not None:
-            self._forget(seat)
-        if not refusal and (self.closing or not self._verifier.reserve(name, request)):
+        if not refusal and (self.closing or not self._guard.has_room(name, request, now, new=True)):
             refusal = full(connection.phone, now)
         if refusal:
             if seat is not None and not seat.running:
@@ -206,9 +214,10 @@ class SessionManager:
             self._refuse(connection, ask.ticket, refusal, now)
             return
         session = self._table.open(name, Head(connection.phone, request))
-        self._seat(connection, Resume(ask.ticket, name, 0), session, now)
+        self._seat(connection, Resume(ask.ticket, name, 0), session, now, new=True)
 
-    def _resume(self, connection: PhoneConnection, resume: Resume, now: float) -> None:
+    def _resume(self, connection: PhoneConnection, resume: Resume, now: float, new: bool = False) -> None:
+        """A `new` session is one whose phone is still asking, and so has not been admitted."""
         session = self._table.get(resume.session)
         if session is not None and session.head.phone != connection.phone:
             session = None
@@ -218,8 +227,10 @@ class SessionManager:
             seated = connection.phone in self._seats.by_phone
             if not seated and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
                 self._refuse(connection, resume.ticket, refusal, now)
+            elif not session.finish and not self._guard.has_room(session.id, session.head.request, now, new):
+                self._refuse(connection, resume.ticket, (RETRY_RESUME_S, NO_CACHE), now)
             else:
-                self._seat(connection, resume, session, now)
+                self._seat(connection, resume, session, now, new)
         else:
             self._scheduler.primary.survey.settle(partial(self._missing, connection, resume, now))
 
@@ -255,7 +266,7 @@ class SessionManager:
         connection.send(encode(Refuse(ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK)))
         return True
 
-    def _seat(self, connection: PhoneConnection, resume: Resume, session: Session, now: float) -> None:
+    def _seat(self, connection: PhoneConnection, resume: Resume, session: Session, now: float, new: bool) -> None:
         seats = self._seats
         seat = seats.by_phone.get(connection.phone) or seats.take(connection.phone, now)
         if (holder := self._holder(seat, connection)) is not None and seat.session is not session:
@@ -266,12 +277,11 @@ class SessionManager:
         waited_s = inf if seat.running and seat.session is session else resume.waited_ms / 1000
         waited_s = min(waited_s, LONGEST_CLAIMED_WAIT_S)
         self._vacate(seat, now)
-        if seat.session is not session:
-            self._forget(seat)
+        self._scheduler.expect(seat, session, now, new)
         within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
         self._admission.seated(connection.phone, session, now)
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
-        if seat.share_serial <= seats.table.applied:
+        if seat.share_serial <= seats.table.applied and self._guard.admit(seat.number):
             self._scheduler.start(seat, now, waited_s)
         else:
             self._scheduler.touch(session)
@@ -292,10 +302,6 @@ class SessionManager:
 
     def _free(self, seat: Seat, now: float) -> None:
         self._vacate(seat, now)
-        self._forget(seat)
+        self._scheduler.forget(seat, now)
         self._admission.seated(seat.phone, None, now)
         self._seats.free(seat, now)
-
-    def _forget(self, seat: Seat) -> None:
-        if seat.session is not None:
-            self._verifier.forget(seat.session.id)

@@ -6,6 +6,7 @@ from functools import partial
 from msgspec import Struct
 
 from draftcell.cell.node import Node
+from draftcell.engine.batch_event import batch_event
 from draftcell.lab.phones.rider import Recorder
 from draftcell.lab.sim.disk import Folder
 from draftcell.lab.sim.links import Host, Port
@@ -59,6 +60,7 @@ class Machine:
         self.host.process, self.host.powered = process, True
         self.folder.mount(process)
         self.member = Member(self.name, world.rng.randrange(1, 2**48))
+        self._prefixes = fleet.prefixes
         self.verifier = Accelerator(fleet.model, world, process, self._batch)
         ports = process, Dialler(backhaul, self.host), self.folder, RecordClient(self._store, self.name, process)
         self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
@@ -78,7 +80,5 @@ class Machine:
         return next((row for row in rows if row.cell == cell), None)
 
     def _batch(self, jobs: list[Job], verified: Verified) -> None:
-        drafted = sum(len(job.draft) for job in jobs)
-        self._record(
-            verified.start, "batch", server=self.number, end=verified.end, sequences=len(jobs), drafted=drafted
-        )
+        if (event := batch_event(self.verifier, self._prefixes, jobs, verified)) is not None:
+            self._record(verified.start, "batch", server=self.number, end=verified.end, **event)

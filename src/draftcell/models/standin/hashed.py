@@ -61,15 +61,6 @@ class HashVerifier:
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         return hashed_cache.parts(session, request)
 
-    def reserve(self, session: bytes, request: Request) -> bool:
-        return True
-
-    def expect(self, session: bytes, request: Request, position: int) -> None:
-        pass
-
-    def rebuild_s(self, sessions: Iterable[bytes]) -> float:
-        return 0.0
-
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         cost = self._settings
         tokens = len(jobs) + sum(len(job.draft) for job in jobs)

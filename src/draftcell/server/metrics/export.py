@@ -22,7 +22,14 @@ HELP = {
     "batch_sequences_total": "Sequences verified.",
     "lent_sequences_total": "Sequences verified for other servers.",
     "batch_seconds": "The verifier's time for a batch.",
-    "iteration_tokens": "Positions checked in a batch.",
+    "iteration_tokens": "Positions checked or prefilled in a batch.",
+    "prefilled_tokens_total": "Tokens prefilled, for any cell.",
+    "kv_cache_tokens": "Tokens in the verifier's cache.",
+    "kv_cache_usage_perc": "The part of the verifier's cache that is in use, from 0 to 1.",
+    "prompt_tokens_total": "Tokens in the prompts of new sessions, if the verifier has a cache.",
+    "prefix_cache_hits_total": "Those of them that were cached already.",
+    "recovery_prefill_seconds": "How long other verifiers would prefill if this primary were lost now.",
+    "sessions_on_helpers": "Sessions that another server's verifier is checking, since only it has their text.",
     "role": "1 for this server's role in the cell.",
     "epoch": "The newest epoch that this server has seen.",
     "serving": "1 if this server is the primary, and its standbys are confirming it.",
@@ -32,7 +39,7 @@ HELP = {
     "connected_phones": "Phones with a link to this server.",
     "seats": "Phones that hold a seat.",
     "num_requests_running": "Sessions that are being given turns.",
-    "num_requests_waiting": "Sessions that have a seat, and wait for the shaper to give them a share.",
+    "num_requests_waiting": "Sessions that have a seat, and wait for a share or for their prompt's prefill.",
     "generation_tokens_total": "Tokens acknowledged. Its rate is goodput.",
     "request_success_total": "Replies finished.",
     "refusals_total": "Requests told to try again.",
@@ -86,6 +93,11 @@ class Exporter(Collector):
         yield "lent_sequences_total", {}, node.lender.sequences
         yield "batch_seconds", {}, resources.loop.runner.meter.seconds
         yield "iteration_tokens", {}, resources.loop.runner.meter.tokens
+        if resources.prefill.needed:
+            cache = resources.prefill.cache
+            yield "prefilled_tokens_total", {}, resources.loop.runner.meter.prefilled
+            yield "kv_cache_tokens", {}, cache.held
+            yield "kv_cache_usage_perc", {}, cache.held / cache.limit
         for cell in node.cells.values():
             labels = {"cell": str(cell.settings.id)}
             yield from _standing(cell, labels)
@@ -112,6 +124,8 @@ def _standing(cell: Cell, labels: Labels) -> Iterator[Reading]:
 def _work(cell: Cell, labels: Labels) -> Iterator[Reading]:
     meter = cell.meter
     yield "generation_tokens_total", labels, meter.tokens
+    yield "prompt_tokens_total", labels, meter.prompt_tokens
+    yield "prefix_cache_hits_total", labels, meter.cached_prompt_tokens
     for reason, count in meter.finishes.items():
         yield "request_success_total", labels | {"finished_reason": reason}, count
     for reason, count in meter.refusals.items():
@@ -134,6 +148,8 @@ def _leading(cell: Cell, labels: Labels) -> Iterator[Reading]:
     yield "seats", labels, len(seats)
     yield "num_requests_running", labels, service.scheduler.running
     yield "num_requests_waiting", labels, len(unstarted)
+    yield "recovery_prefill_seconds", labels, service.guard.recovery_s
+    yield "sessions_on_helpers", labels, service.scheduler.placement.away
     yield "uplink_allotted_ratio", labels, sum(shares) / WHOLE_UPLINK
     if shares:
         yield "uplink_smallest_share_ratio", labels, min(shares) / WHOLE_UPLINK

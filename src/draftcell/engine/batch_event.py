@@ -1,0 +1,28 @@
+"""A batch as the history records it."""
+
+from collections.abc import Mapping
+
+from draftcell.engine.probe import PROBE
+from draftcell.models.base import Job, Verified, Verifier
+
+
+def batch_event(
+    verifier: Verifier, prefixes: Mapping[str, str], jobs: list[Job], verified: Verified
+) -> dict[str, object] | None:
+    """None for a probe of a verifier with a cache, since its jobs are no session's. `prefixes` are texts by name."""
+    event: dict[str, object] = {"sequences": len(jobs), "drafted": sum(len(job.draft) for job in jobs)}
+    if not verifier.cache_tokens:
+        return event
+    if jobs[0].session.startswith(PROBE):
+        return None
+
+    def name(job: Job) -> str:
+        if not job.check and job.request.prefix and verifier.parts(b"", job.request)[0].key == job.session:
+            return next((name for name, text in prefixes.items() if text == job.request.prefix[0]), job.session.hex())
+        return job.session.hex()
+
+    rows = [
+        (name(job), job.prefill, job.position if job.check else None, len(verdict.tokens))
+        for job, verdict in zip(jobs, verified.verdicts, strict=True)
+    ]
+    return event | {"cached": verified.cached, "jobs": rows}

@@ -1,0 +1,98 @@
+"""The text that a server keeps for other servers' cells, to check it for them or to have it warm."""
+
+from array import array
+from collections import defaultdict
+from typing import cast
+
+from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.prefill.text import Rank, Text
+from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.peer import Excerpt, Warm
+from draftcell.sessions.table import TOKEN_BYTES, TOKEN_TYPE
+
+FORGET_AFTER_S = 20.0  # with no word from the cell's primary, and no loan of the session
+SWEEP_EVERY_S = 1.0
+LIVE_S = 3.0  # after a loan
+MOST_TEXTS = 3 * MAX_SEATS  # for one cell
+
+
+class GuestTexts:
+    """Owns each cell's texts on this server. They are only ever a saving, so any of them may be forgotten."""
+
+    def __init__(self, prefill: Prefill) -> None:
+        self.cold: dict[int, bool] = {}  # by cell, as its primary last said
+        self._prefill = prefill
+        self._sweep_at = 0.0
+        self._polls: dict[int, int] = {}
+        self._queue = prefill.queue
+        self._cells: defaultdict[int, dict[bytes, Text]] = defaultdict(dict)
+        self._heard_at: dict[int, float] = {}
+
+    def extend(self, cell: int, excerpt: Excerpt) -> Text | None:
+        """None if the excerpt does not join on to what is here."""
+        texts = self._cells[cell]
+        text = texts.get(excerpt.session)
+        if text is None:
+            if excerpt.request is None or len(texts) >= MOST_TEXTS:
+                return None
+            text = self._prefill.cache.open(excerpt.session, excerpt.request, array(TOKEN_TYPE))
+            texts[excerpt.session] = text
+        if (overlap := len(text.tokens) - excerpt.start) < 0:
+            return None
+        cast("array[int]", text.tokens).frombytes(excerpt.tokens[overlap * TOKEN_BYTES :])
+        return text
+
+    def checked(self, cell: int, session: bytes, position: int, tokens: list[int], finished: bool, now: float) -> None:
+        text = self._cells[cell].get(session)
+        if finished:
+            self.forget(cell, session, now)
+        elif text is not None:
+            cast("array[int]", text.tokens).extend(tokens[len(text.tokens) - position :])
+
+    def warm(self, warm: Warm, now: float) -> dict[bytes, tuple[int, int, int]]:
+        """Take the primary's orders. Returns each text's reply length, missing tokens and rank in the queue."""
+        cell, queue = warm.cell, self._queue
+        if warm.poll < self._polls.get(cell, 0):
+            return {}  # from a deposed primary
+        self._heard_at[cell], self._polls[cell], self.cold[cell] = now, warm.poll, warm.cold
+        for session in warm.forget:
+            self.forget(cell, session, now)
+        for excerpt, rank, within_s in warm.orders:
+            if (text := self.extend(cell, excerpt)) is not None:
+                queue.add(text, Rank(rank), now + within_s)
+                if rank == Rank.URGENT:
+                    text.live_until = now + max(within_s, 0) + LIVE_S
+        return {
+            session: (len(text.tokens), text.missing(), text.rank if queue.holds(text) else Rank.NONE)
+            for session, text in self._cells[cell].items()
+        }
+
+    def keep(self, cell: int, text: Text, now: float) -> None:
+        """This server has stopped leading the cell. What it has cached is of use to the next primary."""
+        self._heard_at[cell], self.cold[cell] = now, False
+        tokens = cast("array[int]", text.tokens).tobytes()
+        if (kept := self.extend(cell, Excerpt(text.entry.key, text.request, 0, tokens))) is not None:
+            self._queue.remove(kept)
+            kept.rank = Rank.NEEDED
+
+    def forget(self, cell: int, session: bytes, now: float) -> None:
+        if (text := self._cells[cell].pop(session, None)) is not None:
+            self._prefill.close(text, now)
+
+    def forget_cell(self, cell: int, now: float) -> None:
+        for session in list(self._cells[cell]):
+            self.forget(cell, session, now)
+
+    def live(self, now: float) -> int:
+        """How many of the texts are being checked here."""
+        return sum(now < text.live_until for texts in self._cells.values() for text in texts.values())
+
+    def tick(self, now: float) -> None:
+        if now < self._sweep_at:
+            return
+        self._sweep_at = now + SWEEP_EVERY_S
+        for cell, texts in self._cells.items():
+            if now > self._heard_at.get(cell, -FORGET_AFTER_S) + FORGET_AFTER_S:
+                self._polls.pop(cell, None)
+                for session in [session for session, text in texts.items() if now > text.live_until + FORGET_AFTER_S]:
+                    self.forget(cell, session, now)

@@ -1,0 +1,75 @@
+"""Whether the cache will have room for its sessions as they grow.
+
+Replies grow until `max_tokens`. If all grow at one rate, the cache is fullest just before one of them ends, and the
+server can always make them do so, by giving everyone bare turns. So a session is admitted if that peak fits.
+"""
+
+from math import inf
+
+import numpy as np
+
+from draftcell.engine.prefill.cache import WARM_PART, Cache
+from draftcell.engine.prefill.text import Rank, Text
+from draftcell.models.base import NO_LIMIT
+
+NEW_PART = 0.9  # of the cache; the rest is for sessions that resume, and for replies that grow unevenly
+FULL_PART = 0.97
+CLAIM_KEPT_S = 2.0
+
+
+class CacheBudget:
+    """Owns the forecast of the cache's peak, and the room that neighbours count on if they fail."""
+
+    def __init__(self, cache: Cache) -> None:
+        self.peak = 0  # of the texts that are checked here
+        self.free = 0  # for more text that is only kept warm
+        self.may_grow = NO_LIMIT  # a reply with more tokens than this still to come gets only the turns that are due
+        self._cache = cache
+        self._claims: dict[int, tuple[int, float]] = {}  # by cell: tokens, and until when
+
+    @property
+    def room(self) -> int:
+        """For text that this verifier might inherit."""
+        return max(int(FULL_PART * self._cache.limit) - self.peak, 0)
+
+    def claim(self, cell: int, tokens: int, now: float) -> None:
+        self._claims[cell] = tokens, now + CLAIM_KEPT_S
+
+    def too_long(self, text: Text) -> bool:
+        return self._most(text) > NEW_PART * self._cache.limit
+
+    def admits(self, text: Text, new: bool, heirs_room: float, now: float) -> bool:
+        """`heirs_room` is what the verifiers that would inherit this one's sessions can hold."""
+        limit = FULL_PART * self._cache.limit
+        if new:
+            claimed = max((tokens for tokens, until in self._claims.values() if until > now), default=0)
+            limit = min(NEW_PART * self._cache.limit - claimed, heirs_room)
+        peak = self.peak + self._most(text)
+        if peak > limit:
+            text.live_until, before = inf, text.live_until
+            peak = self._forecast(now)[0]
+            text.live_until = before
+        if peak <= limit:
+            self.peak = peak
+        return peak <= limit
+
+    def refresh(self, now: float) -> None:
+        self.peak, self.may_grow = self._forecast(now)
+        texts = self._cache.texts
+        warm = sum(text.entry.held for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
+        self.free = max(int(WARM_PART * self._cache.limit) - self.peak - warm, 0)
+
+    def _most(self, text: Text) -> int:
+        return text.prompt_tokens + text.longest
+
+    def _forecast(self, now: float) -> tuple[int, int]:
+        live = [text for text in self._cache.texts if now < text.live_until]
+        if not live:
+            return 0, NO_LIMIT
+        shared = sum(part.tokens for part in {part for text in live for part in text.shared})
+        to_come = np.array([text.longest - len(text.tokens) for text in live])
+        order = np.argsort(-to_come)
+        to_come, lengths = to_come[order], np.array([text.entry.tokens + len(text.tokens) for text in live])[order]
+        totals = shared + lengths.cumsum() + to_come * np.arange(1, len(live) + 1)
+        too_full = to_come[totals > FULL_PART * self._cache.limit]
+        return int(totals.max()), int(too_full.min(initial=NO_LIMIT))

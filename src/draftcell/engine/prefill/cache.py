@@ -1,0 +1,173 @@
+"""The server's account of its own verifier's KV cache. The verifier holds just what this says, and no more."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from draftcell.engine.prefill.text import Entry, Rank, Text
+from draftcell.models.base import Job, Verdict, Verifier
+from draftcell.protocol.phone import Request
+
+WARM_PART = 0.93  # of the cache, that text which is not checked here may fill it to
+EVICT_MORE = 0.01  # of the cache, so that a full one is not searched for every job
+UNUSED_KEPT_S = 300.0  # a shared part waits this long for the next request that begins with it
+
+
+@dataclass
+class Space:
+    """What is left of the batch that is being planned."""
+
+    now: float
+    slots: int
+    tokens: int  # sequences, drafted and prefilled together
+    keys: set[bytes] = field(default_factory=set)
+    reserved: int = 0  # of the cache, for what its checks may yield
+
+    def add(self, job: Job) -> bool:
+        """False if the job does not fit, or if the batch has its text already."""
+        tokens = 1 + len(job.draft) + job.prefill
+        if tokens > self.tokens or not self.slots or job.session in self.keys:
+            return False
+        self.keys.add(job.session)
+        self.slots -= 1
+        self.tokens -= tokens
+        return True
+
+
+class Cache:
+    """Owns the entries, and chooses which to drop so that no batch overfills the verifier."""
+
+    def __init__(self, verifier: Verifier) -> None:
+        self.limit = verifier.cache_tokens  # 0 if the verifier has no cache
+        self.held = 0
+        self.texts: dict[Text, None] = {}
+        self._verifier = verifier
+        self._entries: dict[bytes, Entry] = {}
+        self._reserved = 0
+
+    def open(self, session: bytes, request: Request, tokens: Sequence[int]) -> Text:
+        entry = self._entries.get(session)
+        if entry is None:
+            *shared, own = self._verifier.parts(session, request)
+            for part in shared:
+                entry = self._entries.get(part.key) or self._add(part.key, part.tokens, entry)
+            entry = self._add(session, own.tokens, entry)
+        text = Text(entry, request, tokens, self._verifier.context_tokens)
+        entry.texts.append(text)
+        self.texts[text] = None
+        return text
+
+    def close(self, text: Text, now: float) -> None:
+        del self.texts[text]
+        text.entry.texts.remove(text)
+        if not text.entry.texts:
+            self._remove(text.entry)
+            for part in text.shared:
+                part.used_at = now
+
+    def sweep(self, now: float) -> None:
+        """Forget the shared parts that nothing uses."""
+        for entry in reversed(list(self._entries.values())):
+            if not (entry.children or entry.texts) and (not entry.held or now > entry.used_at + UNUSED_KEPT_S):
+                self._remove(entry)
+
+    def check(self, text: Text, job: Job, most_prefill: int, space: Space) -> bool:
+        """Put a check in the batch, with the prefill of whatever its text lacks. False if it does not fit."""
+        entry = text.entry
+        length = entry.tokens + job.position
+        lacking, yields = length - entry.held, len(job.draft) + 1
+        if lacking < 0:
+            lacking = 0
+        if lacking > most_prefill or lacking + yields > space.tokens or not space.slots or entry.key in space.keys:
+            return False
+        if text.shared_missing() or not self._make_room(lacking + yields, text, Rank.URGENT, space):
+            return False
+        job.cached, job.prefill = length - lacking, lacking
+        self.held += length - entry.held
+        self._reserved += yields
+        entry.held, entry.job, text.checked_at = length, job, space.now
+        space.reserved += yields
+        return space.add(job)
+
+    def prefill(self, text: Text, most: int, space: Space) -> list[Job]:
+        """Put up to `most` of the tokens that a text lacks in the batch, in order."""
+        jobs = []
+        for entry in (*text.shared, text.entry):
+            tokens = text.tokens if entry is text.entry else ()
+            lacking = entry.tokens + len(tokens) - entry.held
+            if lacking <= 0:
+                continue
+            count = min(lacking, most, space.tokens - 1)
+            if count <= 0 or not space.slots or entry.key in space.keys:
+                break
+            if not self._make_room(count, text, text.rank, space):
+                break
+            job = Job(entry.key, text.request, tokens, len(tokens), [], cached=entry.held, prefill=count, check=False)
+            jobs.append(job)
+            self.held += count
+            entry.held, entry.job = entry.held + count, None
+            space.add(job)
+            most -= count
+            if count < lacking:
+                break
+        return jobs
+
+    def verified(self, jobs: list[Job], verdicts: list[Verdict], reserved: int) -> None:
+        entries = self._entries
+        self._reserved -= reserved
+        for job, verdict in zip(jobs, verdicts, strict=True):
+            if (entry := entries.get(job.session)) is not None and entry.job is job:
+                entry.held += len(verdict.tokens)
+                entry.job = None
+                self.held += len(verdict.tokens)
+
+    def _add(self, key: bytes, tokens: int, parent: Entry | None) -> Entry:
+        entry = self._entries[key] = Entry(key, tokens, parent)
+        if parent is not None:
+            parent.children += 1
+        return entry
+
+    def _remove(self, entry: Entry) -> None:
+        self._drop(entry)
+        del self._entries[entry.key]
+        if entry.parent is not None:
+            entry.parent.children -= 1
+
+    def _drop(self, entry: Entry) -> None:
+        self._verifier.forget(entry.key)
+        self.held -= entry.held
+        entry.held, entry.job = 0, None
+        for text in entry.texts:
+            text.checked_at = 0.0
+
+    def _make_room(self, tokens: int, text: Text, rank: Rank, space: Space) -> bool:
+        limit = self.limit if rank < Rank.NEEDED else int(WARM_PART * self.limit)
+        most_held = limit - self._reserved - tokens
+        if self.held > most_held:
+            for worth, entry in self._victims(text, rank, space):
+                if self.held <= most_held - (EVICT_MORE * limit if worth else 0):
+                    break
+                self._drop(entry)
+        return self.held <= most_held
+
+    def _victims(self, keep: Text, rank: Rank, space: Space) -> list[tuple[int, Entry]]:
+        """What may be dropped for a text of this rank, the least worth keeping first, and no part before its users.
+
+        A text that is checked here goes only for one whose phone is waiting, and only once it has had a turn.
+        """
+        ranks: dict[Entry, int] = {}
+        pinned = {keep.entry, *keep.shared}
+        for text in self.texts:
+            entry, live = text.entry, space.now < text.live_until
+            if entry.key in space.keys or (live and entry.held and not text.checked_at):
+                pinned.update(text.shared, (entry,))
+            elif entry.held or live:
+                own = Rank.URGENT if live else min(max(text.rank, Rank.NEEDED), Rank.SPARE)
+                for each in (*text.shared, entry):
+                    ranks[each] = min(ranks.get(each, own), own)
+        victims = [
+            (ranks.get(entry, Rank.NONE), entry)
+            for entry in reversed(self._entries.values())
+            if entry.held and entry not in pinned
+        ]
+        victims = [(own, entry) for own, entry in victims if own > max(rank, Rank.NEW) or rank == Rank.URGENT]
+        return sorted(victims, key=lambda pair: (-pair[0], -max((t.checked_at + 1 for t in pair[1].texts), default=0)))

@@ -1,0 +1,43 @@
+"""The parts that together describe one verifier's cache, for those who need them all."""
+
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.prefill.budget import CacheBudget
+from draftcell.engine.prefill.cache import Cache, Space
+from draftcell.engine.prefill.pace import PrefillPace
+from draftcell.engine.prefill.queue import PrefillQueue
+from draftcell.engine.prefill.text import Rank, Text
+from draftcell.models.base import Job, Verifier
+
+REFRESH_EVERY_S = 0.25
+
+
+class Prefill:
+    """Owns this server's cache, its queue of texts, its budget and its pace."""
+
+    def __init__(self, verifier: Verifier, cost: VerifierCost) -> None:
+        self.needed = verifier.cache_tokens > 0  # otherwise any session can be checked at once
+        self.cache = Cache(verifier)
+        self.queue = PrefillQueue(self.cache)
+        self.budget = CacheBudget(self.cache)
+        self.pace = PrefillPace(cost, verifier.max_batch_tokens)
+        self._refresh_at = 0.0
+
+    def check(self, text: Text, job: Job, most_prefill: int, space: Space) -> bool:
+        """Put a check in the batch. False if it does not fit."""
+        return self.cache.check(text, job, most_prefill, space) if self.needed else space.add(job)
+
+    def rushed(self) -> bool:
+        """Phones are waiting for more prefill than can go beside the usual checks."""
+        waiting = self.queue.waiting[Rank.URGENT]
+        return bool(waiting) and self.queue.tokens(Rank.URGENT) > self.pace.tokens(self.pace.batch_s)
+
+    def close(self, text: Text, now: float) -> None:
+        self.queue.remove(text)
+        self.cache.close(text, now)
+
+    def tick(self, now: float) -> None:
+        if now >= self._refresh_at:
+            self._refresh_at = now + REFRESH_EVERY_S
+            self.cache.sweep(now)
+            if self.needed:
+                self.budget.refresh(now)

@@ -1,0 +1,175 @@
+"""One rule ties a cell's sessions to the promise that they resume in time: the text that is cold on the verifiers that
+would inherit them must fit what those can prefill in the time left, with slack.
+
+With lending, every helper inherits a part. Without it, one standby inherits everything.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from math import inf
+
+import numpy as np
+
+from draftcell.engine.lending.helpers import Helper, Helpers
+from draftcell.engine.prefill.text import Rank
+from draftcell.engine.recovery.placement import Placement
+from draftcell.engine.recovery.scatter import Scatter
+from draftcell.engine.recovery.sizes import Sizes
+from draftcell.engine.recovery.warming import Warming
+from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.phone import Request
+
+REVIEW_EVERY_S, HOSTED_REVIEW_EVERY_S = 0.25, 0.1
+COLD_S = 1.5  # of prefill that a recovery is kept to, which leaves time for a second loss
+MOST_COLD_S = 2.5  # no session is admitted past this
+MOVE_COLD_S, MOST_MOVE_COLD_S = 0.25, 0.55  # the same for a planned move, which must fit within the usual 2 s
+MOVE_KEPT_S = 1.0
+MUCH_QUICKER_S = 0.5
+
+
+@dataclass
+class Surroundings:
+    """What a review needs to know of the cell and its server."""
+
+    standbys: list[str]
+    lenders: list[str]  # the servers that may check its sessions, if any
+    at_home: bool
+    cells: int  # that this server leads
+    sessions: int  # in all of them
+
+
+class RecoveryGuard:
+    """Owns the estimate of how long a recovery would take now, and acts to keep it short."""
+
+    def __init__(self, placement: Placement, helpers: Helpers, surroundings: Callable[[], Surroundings]) -> None:
+        self.recovery_s = 0.0  # of prefill, if this server were lost
+        self._placement = placement
+        self._helpers = helpers
+        self._surroundings = surroundings
+        self._warming = Warming(placement.prefill.pace)
+        self._sizes = Sizes({})
+        self._cold: dict[bytes, int] = {}  # of the sessions that await admission
+        self._tokens_s = 1.0
+        self._room = inf
+        self._recovering = False
+        self._review_at = 0.0
+        self._successor, self._move_until, self._move_s = "", 0.0, inf
+
+    def tick(self, now: float, elapsed_s: float) -> None:
+        placement, helpers = self._placement, self._helpers
+        if not placement.prefill.needed:
+            return
+        helpers.tick(elapsed_s)
+        if now >= self._review_at or helpers.changed or (placement.homeless and helpers.heard_all(now)):
+            self._review(now)
+            self._review_at = now + (HOSTED_REVIEW_EVERY_S if placement.hosts else REVIEW_EVERY_S)
+
+    def objection(self, session: bytes, request: Request, now: float) -> str:
+        if not (prefill := self._placement.prefill).needed:
+            return ""
+        text = prefill.cache.open(session, request, ())
+        too_long = prefill.budget.too_long(text)
+        prefill.close(text, now)
+        return "the prompt and max_tokens together are more than this server's cache holds" if too_long else ""
+
+    def has_room(self, session: bytes, request: Request, now: float, new: bool) -> bool:
+        prefill = self._placement.prefill
+        if not prefill.needed or session in self._placement.seats:
+            return True
+        if new and (self._recovering or self._placement.homeless or self.recovery_s > MOST_COLD_S):
+            return False
+        text = prefill.cache.open(session, request, ())
+        fits = prefill.budget.admits(text, new, self._room, now)
+        prefill.close(text, now)
+        return fits
+
+    def admit(self, seat: int) -> bool:
+        """A new session starts once this verifier has its text, and enough of it is warm elsewhere."""
+        placement = self._placement
+        if seat in placement.unadmitted:
+            text = placement.texts[seat]
+            cold = self._cold.get(text.entry.key, text.entry.tokens + self._sizes.private(text.shared))
+            recovery_s = self.recovery_s + cold / self._tokens_s
+            if recovery_s > MOST_COLD_S or not placement.ready(seat):
+                return False
+            self.recovery_s = recovery_s
+            placement.unadmitted.remove(seat)
+        return True
+
+    def ready_for(self, successor: str, now: float) -> bool:
+        """Warm the verifiers for a planned move, and say whether it could be made now. Ask until it is made."""
+        if successor != self._successor or now > self._move_until:
+            self._move_s = inf
+        self._successor, self._move_until = successor, now + MOVE_KEPT_S
+        return not self._placement.texts or self._move_s <= MOST_MOVE_COLD_S
+
+    def _review(self, now: float) -> None:
+        placement, helpers, around = self._placement, self._helpers, self._surroundings()
+        helpers.changed = False
+        sizes = self._sizes = Sizes(placement.texts)
+        lenders = [helper for helper in map(helpers.named, around.lenders) if helper.up]
+        scatter = Scatter(placement, sizes, lenders, around.sessions)
+        if helpers.heard_all(now) or not around.lenders:
+            scatter.rehost()
+        scatter.supply(around.at_home, now)
+        urgent = placement.prefill.queue.tokens(Rank.URGENT) > placement.prefill.pace.with_checks
+        hosted = sum(int(seats.sum()) for seats in placement.hosts.values())
+        self._recovering = urgent or hosted < placement.away - MAX_SEATS // 100
+        self._warming.measure(sizes, now)
+        standbys = [helper for helper in map(helpers.named, around.standbys) if helper.up and not helper.stock.leaving]
+        quickest = self._rank_standbys(standbys, bool(around.lenders))
+        heirs = [helper for helper in lenders if not helper.stock.leaving] if around.lenders else quickest
+        self._assess(heirs, around)
+        if helpers.heard_all(now) and not self._recovering:
+            self._warm(heirs, standbys, around, now)
+        helpers.poll(list(dict.fromkeys(around.standbys + around.lenders)), placement.texts, now)
+
+    def _rank_standbys(self, standbys: list[Helper], lend: bool) -> list[Helper]:
+        """Tell those that would be much slower, so that they let the quickest take over. Returns that one, if any."""
+        peak = self._placement.prefill.budget.peak
+        seconds = {h: self._prefill_s([h]) + MOST_COLD_S * (h.stock.room < peak) for h in standbys}
+        least_s = min(seconds.values(), default=0.0)
+        for helper, prefill_s in seconds.items():
+            helper.cold = prefill_s > least_s + MUCH_QUICKER_S and not (lend and least_s > COLD_S)
+        # The one that is being kept warm stays chosen until another is much quicker.
+        return sorted((helper for helper in standbys if not helper.cold), key=lambda helper: -helper.claim)[:1]
+
+    def _assess(self, heirs: list[Helper], around: Surroundings) -> None:
+        """With no heir to ask, reckon on an empty verifier like this one."""
+        placement, sizes = self._placement, self._sizes
+        cold = np.min([sizes.whole, *map(sizes.cold, heirs)], axis=0)
+        unadmitted = np.isin(sizes.seats, list(placement.unadmitted))
+        self._cold = {
+            placement.texts[seat].entry.key: tokens
+            for seat, tokens in zip(sizes.seats[unadmitted].tolist(), cold[unadmitted].tolist(), strict=True)
+        }
+        self._tokens_s = (sum(h.stock.tokens_s for h in heirs) or placement.prefill.pace.tokens_s(0)) / around.cells
+        self.recovery_s = (cold[~unadmitted].sum() + self._common(heirs)) / self._tokens_s
+        self._room = sum(helper.stock.room for helper in heirs) if heirs else inf
+        for helper in self._helpers.all.values():
+            part = helper.stock.room / max(self._room, 1) if helper in heirs else 0
+            helper.claim = int(part * max(placement.prefill.budget.peak, 1) + 0.999)
+
+    def _warm(self, heirs: list[Helper], standbys: list[Helper], around: Surroundings, now: float) -> None:
+        sizes, cold_s = self._sizes, COLD_S
+        successor = self._helpers.all.get(self._successor) if now < self._move_until else None
+        if successor is not None and successor.up:
+            self._move_s = self._prefill_s(heirs if around.lenders else [successor])
+            if successor.stock.idle or not around.lenders:
+                self._warming.everything(successor, sizes, Rank.NEEDED)
+            else:
+                cold_s = MOVE_COLD_S
+        for helper in standbys:
+            if helper.stock.idle and helper is not successor:
+                self._warming.everything(helper, sizes, Rank.SPARE)
+        if heirs:
+            self._warming.enough(heirs, sizes, cold_s * self._tokens_s - self._common(heirs))
+
+    def _prefill_s(self, heirs: list[Helper]) -> float:
+        cold = np.min([self._sizes.whole, *map(self._sizes.cold, heirs)], axis=0).sum() + self._common(heirs)
+        return float(cold / max(sum(helper.stock.tokens_s for helper in heirs), 1e-9))
+
+    def _common(self, heirs: list[Helper]) -> int:
+        """The prefixes that the heirs lack. One that holds any whole text is taken to have them."""
+        sizes = self._sizes
+        return sizes.common_tokens * sum(not (sizes.cold(helper) < sizes.whole).any() for helper in heirs)

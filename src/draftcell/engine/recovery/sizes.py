@@ -1,0 +1,43 @@
+"""How long each of a cell's texts is now, as arrays with a column for each seat in use."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import Ints
+from draftcell.engine.lending.helpers import Helper
+from draftcell.engine.prefill.text import Entry, Text
+
+
+class Sizes:
+    """Owns one snapshot. A shared part that only one session uses counts as that session's text."""
+
+    def __init__(self, texts: Mapping[int, Text]) -> None:
+        by_parent = {text.entry.parent: text.shared for text in texts.values()}
+        users = Counter[Entry]()
+        for parent, count in Counter(text.entry.parent for text in texts.values()).items():
+            users.update(dict.fromkeys(by_parent[parent], count))
+        self.common = {part for part, count in users.items() if count > 1}
+        self.common_tokens = sum(part.tokens for part in self.common)
+        private = {parent: self.private(shared) for parent, shared in by_parent.items()}
+        rows = [(len(t.tokens), t.entry.tokens + private[t.entry.parent], t.longest) for t in texts.values()]
+        self.seats: Ints = np.array(list(texts), dtype=np.int64)
+        self.reply, prompt, longest = np.array(rows, dtype=np.int64).reshape(-1, 3).T
+        self.whole: Ints = prompt + self.reply
+        self.to_come: Ints = longest - self.reply
+
+    def private(self, shared: list[Entry]) -> int:
+        return sum(part.tokens for part in shared if part not in self.common)
+
+    def cold(self, helper: Helper) -> Ints:
+        """The tokens of each text that the helper's cache lacks."""
+        return self._beyond(helper.warm)
+
+    def unordered(self, helper: Helper) -> Ints:
+        """Those that it will still lack once it has done as it was asked."""
+        return self._beyond(np.maximum(helper.ordered, helper.warm))
+
+    def _beyond(self, lengths: Ints) -> Ints:
+        beyond: Ints = (self.reply - lengths[self.seats]).clip(0, self.whole)
+        return beyond
