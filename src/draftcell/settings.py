@@ -28,7 +28,7 @@ Port = Annotated[int, Meta(ge=1, le=65_535)]
 Milliseconds = Annotated[float, Meta(ge=0, le=60_000)]
 Jitter = Annotated[float, Meta(ge=0, le=10)]  # a batch takes up to this fraction longer
 TokenLimit = Annotated[int, Meta(ge=1, le=2**31)]
-PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "naive", "verifier-only"]
+PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "tetris", "naive", "verifier-only"]
 
 
 class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -53,7 +53,10 @@ class ModelSettings(Table, frozen=True, kw_only=True):
 
 class ControlSettings(Table, frozen=True, kw_only=True):
     policy: PolicyName = "flow"
-    draft_length: Annotated[int, Meta(ge=0, le=MAX_DRAFT_TOKENS)] = 4  # for fifo
+    draft_length: Annotated[int, Meta(ge=0, le=MAX_DRAFT_TOKENS)] = 4  # this and the next two are for fifo and tetris
+    tree_tokens: Annotated[int, Meta(ge=0, le=MAX_DRAFT_TOKENS)] = 0
+    fill_slots: bool = False
+    draft_ahead: bool = False  # for lockstep and loose
     floor_tokens_s: Annotated[float, Meta(ge=0, le=1000)] = 2.0
     equal_shares: bool = False
 

@@ -1,9 +1,10 @@
 """`draftcell compare`"""
 
+import re
 import sys
 from dataclasses import replace
 from pathlib import Path
-from typing import cast, get_args
+from typing import Any, cast, get_args
 
 from draftcell.cli.run_options import DEFAULTS, RunOptions
 from draftcell.errors import UserError
@@ -16,6 +17,10 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.settings import PolicyName
 
 POLICIES = get_args(PolicyName)
+RUN_NAME = re.compile(
+    r"(fifo|tetris)(:(?P<draft_length>[0-9]{1,2})(x(?P<tree_tokens>[0-9]{1,2}))?)?(?P<fill_slots>\+fill)?"
+    r"|(lockstep|loose)(?P<draft_ahead>\+ahead)|" + "|".join(POLICIES)
+)
 
 
 def compare(scenario: str, /, *policies: str, out: Path = Path("compare"), options: RunOptions = DEFAULTS) -> None:
@@ -30,7 +35,8 @@ def compare(scenario: str, /, *policies: str, out: Path = Path("compare"), optio
     scenario
         A scenario file, or the name of a packaged one.
     policies
-        The default is all of them. `fifo:6` is fifo with drafts of 6 tokens.
+        The default is all of them. `fifo:6` is fifo with drafts of 6 tokens, and `tetris:6x20` has trees of 6
+        steps and 20 tokens. Those two may end in `+fill`, and `lockstep` and `loose` in `+ahead`.
     out
         A folder for compare.json, and for each run's own folder.
     """
@@ -48,9 +54,10 @@ def compare(scenario: str, /, *policies: str, out: Path = Path("compare"), optio
 
 
 def _setup(name: str, options: RunOptions) -> Setup:
-    lengths = {f"fifo:{length}": length for length in range(MAX_DRAFT_TOKENS + 1)}
-    if name in lengths:
-        return replace(options, draft_length=lengths[name]).setup("fifo")
-    if name not in POLICIES:
-        raise UserError(f"{name}: a policy must be one of {', '.join(POLICIES)}, or fifo:0 to fifo:{MAX_DRAFT_TOKENS}")
-    return options.setup(cast(PolicyName, name))
+    match = RUN_NAME.fullmatch(name)
+    sizes = {key: int(match[key]) for key in ("draft_length", "tree_tokens") if match[key]} if match else {}
+    if not match or max(sizes.values(), default=0) > MAX_DRAFT_TOKENS:
+        allowed = f"{', '.join(POLICIES)}, or fifo:0 to fifo:{MAX_DRAFT_TOKENS}"
+        raise UserError(f"{name}: a policy must be one of {allowed}; --help lists the other forms")
+    changes: dict[str, Any] = sizes | {key: True for key in ("fill_slots", "draft_ahead") if match[key]}
+    return replace(options, **changes).setup(cast(PolicyName, name.partition(":")[0].partition("+")[0]))

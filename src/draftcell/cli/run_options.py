@@ -1,4 +1,4 @@
-"""The options that `bench` and `compare` share."""
+"""The options that `bench`, `compare` and `simulate` share."""
 
 from dataclasses import dataclass
 from typing import Annotated
@@ -10,22 +10,57 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.settings import ControlSettings, PolicyName
 
 _CONTROL = ControlSettings()
+Length = Annotated[int, Parameter(validator=validators.Number(gte=0, lte=MAX_DRAFT_TOKENS))]
 
 
 @Parameter(name="*", negative=())
 @dataclass(frozen=True, kw_only=True)
-class RunOptions:
+class PolicyOptions:
     """
     Parameters
     ----------
     draft_length
-        The one length that `fifo` uses.
+        The one length that `fifo` and `tetris` use.
+    tree_tokens
+        Under those two, ranked drafters take that many steps best first, and send this many tokens. 0 asks for chains.
+    fill_slots
+        Under those two, slots that would stay empty go to phones whose drafts are not in.
+    draft_ahead
+        Under `lockstep` and `loose`, a phone drafts for the next round while the others are verified.
     floor
         The tokens a second that `flow` tries to give every phone.
     equal_shares
         Split the uplink equally, to see what choosing shares is worth.
     seed
         Use this in place of the scenario's seed.
+    """
+
+    draft_length: Length = _CONTROL.draft_length
+    tree_tokens: Length = 0
+    fill_slots: bool = False
+    draft_ahead: bool = False
+    floor: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=1000))] = _CONTROL.floor_tokens_s
+    equal_shares: bool = False
+    seed: int | None = None
+
+    def control(self, policy: PolicyName) -> ControlSettings:
+        return ControlSettings(
+            policy=policy,
+            draft_length=self.draft_length,
+            tree_tokens=self.tree_tokens,
+            fill_slots=self.fill_slots,
+            draft_ahead=self.draft_ahead,
+            floor_tokens_s=self.floor,
+            equal_shares=self.equal_shares,
+        )
+
+
+@Parameter(name="*", negative=())
+@dataclass(frozen=True, kw_only=True)
+class RunOptions(PolicyOptions):
+    """
+    Parameters
+    ----------
     etcd
         Keep the cell records on three etcd members, not in SQLite.
     secure
@@ -34,21 +69,12 @@ class RunOptions:
         Spread the phones over at most this many processes. Each takes 250 phones or more.
     """
 
-    draft_length: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=MAX_DRAFT_TOKENS))] = (
-        _CONTROL.draft_length
-    )
-    floor: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=1000))] = _CONTROL.floor_tokens_s
-    equal_shares: bool = False
-    seed: int | None = None
     etcd: bool = False
     secure: bool = False
     load_processes: Annotated[int, Parameter(validator=validators.Number(gte=1))] = Setup().load_processes
 
     def setup(self, policy: PolicyName) -> Setup:
-        control = ControlSettings(
-            policy=policy, draft_length=self.draft_length, floor_tokens_s=self.floor, equal_shares=self.equal_shares
-        )
-        return Setup(control, self.etcd, self.secure, self.load_processes)
+        return Setup(self.control(policy), self.etcd, self.secure, self.load_processes)
 
 
 DEFAULTS = RunOptions()

@@ -14,6 +14,8 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Ack, Request, TreeOrder
 from draftcell.protocol.trees import chances, confidence_code
 
+SENT_WORTH = 0.5  # the part of its worth that a sent guess has for drafting ahead
+
 Path = tuple[int, ...]  # guesses that follow one another, from the end of the final text
 
 
@@ -69,8 +71,8 @@ class Tree(Drafting):
         order = self._order = ack.order if isinstance(ack.order, TreeOrder) else TreeOrder(*astuple(ack.order))
         self._send_at, self._sent_at, self._ripe = order.send_at or NEVER, 0, False
         self._rebuild()
-        self._step()
         self._send_if_due(self._acked_at)
+        self._step()
 
     def unsend(self) -> None:
         super().unsend()
@@ -134,8 +136,8 @@ class Tree(Drafting):
         self._answers[path] = guesses
         if path in self._worths:
             self._add(path, self._worths[path])
-        self._step()
         self._send_if_due(now)
+        self._step()
         self._grew()
 
     def _send_if_due(self, now: float) -> None:
@@ -148,10 +150,17 @@ class Tree(Drafting):
             due = order.step and (since >= order.step or last) and sum(map(_worth, self._unsent)) >= order.top_up
         else:
             self._ripe = self._steps >= self._send_at or leaf is None or -leaf[0] < order.ripe
-            due = self._ripe or 0 < order.piece <= since
+            due = self._ripe
         if due:
             self._sent_at = self._steps
             self._send(now)
+            if not order.step:
+                self._look_ahead()
+
+    def _look_ahead(self) -> None:
+        """No more will be sent. The verifier gives the token after each sent guess, so only deeper steps are kept."""
+        worths, sent = self._worths, self._sent
+        self._leaves = sorted((-worths[path] * (SENT_WORTH if path in sent else 1), path) for _, path in self._leaves)
 
     def _send(self, now: float) -> None:
         sent, unsent = self._sent, self._unsent

@@ -7,6 +7,7 @@ from draftcell.control.policy import Policy
 from draftcell.control.rivals.cohorts import Cohorts
 from draftcell.control.rivals.fifo import Fifo
 from draftcell.control.rivals.rounds import Lockstep, Loose, Naive
+from draftcell.control.rivals.tetris import Tetris
 from draftcell.control.rivals.verifier_only import VerifierOnly
 from draftcell.errors import UserError
 from draftcell.settings import CellSettings, ControlSettings
@@ -15,6 +16,7 @@ POLICIES: dict[str, type[Policy]] = {
     "flow": Flow,
     "cohorts": Cohorts,
     "fifo": Fifo,
+    "tetris": Tetris,
     "lockstep": Lockstep,
     "loose": Loose,
     "naive": Naive,

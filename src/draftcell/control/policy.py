@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
+from itertools import chain
 
 import numpy as np
 
@@ -105,10 +106,10 @@ class Policy(ABC):
         seats, lengths = self._call(now, room) if room.due else self._choose(now, room)
         self.waiting = waiting
         self.waiting[seats] = False
-        lengths = np.minimum(lengths, max(room.drafted_tokens, 0))
-        while lengths.sum() > max(room.drafted_tokens, 0):
-            lengths = np.minimum(lengths, lengths.max() - 1)
-        return list(zip(seats.tolist(), lengths.tolist(), strict=True))
+        if not len(seats):
+            return []
+        counts = self._count_tokens(seats, lengths, max(room.drafted_tokens, 0))
+        return list(zip(seats.tolist(), counts.tolist(), strict=True))
 
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
         for outcome in outcomes:
@@ -153,6 +154,25 @@ class Policy(ABC):
     @abstractmethod
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         """`resumed` is for a session that has been kept waiting."""
+
+    def _count_tokens(self, seats: Ints, lengths: Ints, most: int) -> Ints:
+        """How many of each draft's best tokens to check, and `most` in all. The longest drafts are cut first."""
+        lengths = np.minimum(lengths, most)
+        while lengths.sum() > most:
+            lengths = np.minimum(lengths, lengths.max() - 1)
+        return lengths
+
+    def _rank_tokens(self, seats: Ints, lengths: Ints) -> tuple[Floats, Ints]:
+        """The worths of these seats' tokens, highest first, and for each its seat's place. Chains end at `lengths`."""
+        drafts, agreements = self.drafts, self.estimates.crowd.agreement[seats].tolist()
+        worths = [
+            drafts[seat].worths or [agreement**depth for depth in range(1, length + 1)]
+            for seat, length, agreement in zip(seats.tolist(), lengths.tolist(), agreements, strict=True)
+        ]
+        sizes = list(map(len, worths))
+        flat = np.fromiter(chain.from_iterable(worths), float, sum(sizes))
+        order = (-flat).argsort()
+        return flat[order], np.repeat(np.arange(len(sizes)), sizes)[order]
 
     def _tick(self, now: float) -> None:
         """Shares are equal unless a policy plans its own."""

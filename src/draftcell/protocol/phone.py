@@ -75,7 +75,6 @@ class TreeOrder(Order, frozen=True, gc=False):
 
     least: float = 1.0  # keep a runner-up only if it is worth more
     ripe: float = 0.0  # send before `send_at` once every token with no children is worth less
-    piece: int = 0  # until then, send after each this many steps; 0 for not at all
     top_up: float = 0.0  # afterwards, send only when the unsent tokens are worth this much together
     power: Annotated[float, Meta(ge=0, le=10)] = 1.0  # a confidence c stands for the chance scale * c ** power
     scale: Annotated[float, Meta(ge=0, le=10)] = 1.0

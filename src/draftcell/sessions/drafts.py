@@ -1,6 +1,7 @@
 """The drafted tokens that a primary holds for one session."""
 
 from collections.abc import Sequence
+from operator import sub
 
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Draft
@@ -63,6 +64,8 @@ class HeldDraft:
         tokens, backs, worths = self._tokens, self._backs, self.worths
         if not worths:
             return tokens[: min(count, deepest, self.steps)], CHAIN
+        if len(worths) <= count and self.steps <= deepest and DEAD not in worths:
+            return tokens.copy(), list(map(sub, range(len(backs)), backs))
         places, depths = {-1: -1}, {-1: 0}
         draft: list[int] = []
         parents: list[int] = []
@@ -98,13 +101,13 @@ class HeldDraft:
     def _descend(self) -> bool:
         """Follow the committed tokens to a leaf, whose children may be on their way. False if they leave the tree."""
         tokens, backs, codes, trials = self._tokens, self._backs, self._codes, self.trials
-        root, depth = -1, 0
+        parents, root, depth = list(map(sub, range(len(backs)), backs)), -1, 0
         for token in self._ahead:
-            children = [index for index in range(root + 1, len(backs)) if index - backs[index] == root]
-            if not children:
+            if not (children := parents.count(root)):
                 break
-            found = -1
-            for index in children:
+            found = index = -1
+            for _ in range(children):
+                index = parents.index(root, index + 1)
                 if found < 0 and tokens[index] == token:
                     found = index
                     trials.append(codes[index] + CODES)

@@ -35,6 +35,7 @@ class Estimates:
         self.timed = np.zeros(MAX_SEATS, dtype=bool)  # whether a draft has come from the seat
         self.least_channel = np.zeros(MAX_SEATS)  # what a recent message proves, whatever its round trip; 0 if none
         self.tree_steps = [0] * MAX_SEATS  # of the draft that is being checked, if it has a shape
+        self.token_price = 0.001  # at which trees are cut
         self._uplink = uplink
         self._airtime = Airtime()
         self._prior = PRIOR_AGREEMENT
@@ -49,7 +50,7 @@ class Estimates:
         self._refreshed_at = 0.0
 
     def reset(self, seat: int) -> None:
-        self.timed[seat] = False
+        self.timed[seat], self.tree_steps[seat] = False, 0
         self._sample_at[seat] = -np.inf
         self._matches[seat] = self._trials[seat] = self._link[:, seat] = self.least_channel[seat] = 0
         self.crowd.agreement[seat] = self._prior
@@ -77,19 +78,21 @@ class Estimates:
     def checked(self, outcomes: list[Outcome]) -> None:
         """Only matches and the first mismatch are trials. A reply's last turn may be cut short, so it is left out."""
         for outcome in outcomes:
-            if outcome.checked and outcome.remaining:
+            if (outcome.checked or self.tree_steps[outcome.seat]) and outcome.remaining:
                 self._turns += outcome.seat, outcome.checked, outcome.gained, self.tree_steps[outcome.seat]
 
     def refresh(self, now: float, seated: Ints) -> None:
         seats, checked, gained, steps = np.array(self._turns, np.int64).reshape(-1, 4).T
         self._turns.clear()
-        # A tree counts with the agreement at which a chain of as many steps would have gained as much.
-        ended = np.where(steps > 0, 1 - self.crowd.agreement[seats] ** steps, gained <= checked)
-        tried = np.bincount(seats, gained - 1 + ended, MAX_SEATS)
-        keep = np.exp(-max(now - self._refreshed_at, 0.0) / MEMORY_S - tried / MEMORY_TRIALS)
+        # A tree counts with the agreement at which a chain of as many steps, cut at the same price, would earn as much.
+        agreement, price = self.crowd.agreement[seats], self.token_price
+        length = np.minimum(steps, np.maximum(np.log(price) / np.log(agreement), 1))
+        matched = np.where(steps > 0, gained - price * (checked - length), gained) - 1
+        tried = np.bincount(seats, matched + np.where(steps > 0, 1 - agreement**length, gained <= checked), MAX_SEATS)
+        keep = np.exp(-max(now - self._refreshed_at, 0.0) / MEMORY_S - tried.clip(0) / MEMORY_TRIALS)
         self._refreshed_at = now
-        self._matches = self._matches * keep + np.bincount(seats, gained - 1, MAX_SEATS)
-        self._trials = self._trials * keep + tried
+        self._matches = np.maximum(self._matches * keep + np.bincount(seats, matched, MAX_SEATS), 0)
+        self._trials = np.maximum(self._trials * keep + tried, self._matches)
         matches, trials = self._matches[seated], self._trials[seated]
         weight = 1 / (trials + PRIOR_TRIALS)
         self._prior = float((matches @ weight + PRIOR_AGREEMENT) / (trials @ weight + 1))

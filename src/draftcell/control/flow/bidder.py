@@ -4,13 +4,15 @@ from draftcell.control.estimates.crowd import expected_tokens
 from draftcell.control.flow.auction import Auction
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.plans import Plan
-from draftcell.protocol.phone import NO_DRAFT, Order
+from draftcell.protocol.phone import NO_DRAFT, Order, TreeOrder
+from draftcell.sessions.drafts import HeldDraft
 
 CREDIT_S = DEBT_S = 2.0  # the floor is a mean over about this long
 DEEP_DEBT_S = 0.4  # a phone this far behind the floor catches up before it is given another slow upload
 LATE_S = 0.15  # a draft is waited for this long past its time, even by a phone that is due
 SPARE_BATCHES, SPARE_FADE = 1.5, 0.7  # a filler that is passed over about this often goes back to drafting
 IDLE_GROWTH = 0.3  # the part of its profit by which the bid of a phone that is not drafting grows
+TREE_GROWTH = 0.1  # the same for a whole tree, whose further steps earn less and less
 TIE_BREAK = 0.01  # so that phones with no profit take turns
 PROBE_S = 0.3  # long enough for a slow phone to draft one token
 
@@ -19,8 +21,10 @@ class Bidder:
     __slots__ = (
         "_auction",
         "_batch",
+        "_draft",
         "_market",
         "_paid_until",
+        "_remaining",
         "_seat",
         "_spare",
         "filler",
@@ -30,7 +34,7 @@ class Bidder:
         "wanted",
     )
 
-    def __init__(self, seat: int, now: float, market: Market, auction: Auction) -> None:
+    def __init__(self, seat: int, now: float, market: Market, auction: Auction, draft: HeldDraft) -> None:
         self.plan = Plan()
         self.order = NO_DRAFT
         self.ordered_at = now
@@ -38,6 +42,8 @@ class Bidder:
         self.filler = False  # it takes the slots that are left over, as often as it can
         self._paid_until = now  # each token pays for a stretch of the floor rate
         self._seat = seat
+        self._draft = draft
+        self._remaining = 0
         self._batch = 0  # the last one picked before its ack
         self._spare = 0.0  # how often it has lately been passed over
         self._market = market
@@ -72,11 +78,13 @@ class Bidder:
         if not may_draft or (plan.slow and self._paid_until < now - DEEP_DEBT_S):
             order = NO_DRAFT
         wanted = plan.length if order.send_at else 0
-        if remaining <= order.draft_max:
+        if isinstance(order, TreeOrder):
+            wanted = order.send_at if remaining > 1 else 0
+        elif remaining <= order.draft_max:
             most = remaining - 1
             order = Order(min(order.send_at, most), order.step, min(order.send_max, most), most)
             wanted = min(wanted, most)
-        self.order, self.ordered_at, self.wanted = order, now, wanted
+        self.order, self.ordered_at, self.wanted, self._remaining = order, now, wanted, remaining
         if remaining == 1 and plan.profit:
             # The last token needs no draft, and until it comes the phone cannot start on its next reply.
             self._auction.bid(self._seat, now, self._whole_bid(now, 0, 0.0), plan.profit, self._paid_until)
@@ -95,6 +103,9 @@ class Bidder:
             # It has no draft to lose. The longer it is left, the more it needs the ack that sets it drafting again.
             self._auction.bid(self._seat, now, 1 - profit * market.turn_s, IDLE_GROWTH * profit + TIE_BREAK, due_at)
             return
+        if isinstance(self.order, TreeOrder) and self._draft.worths:
+            self._bid_for_tree(now, self.order, due_at)
+            return
         if held > plan.useful:
             held = plan.useful
         survives = plan.agreement ** (held + 1)
@@ -108,6 +119,24 @@ class Bidder:
         tokens -= (profit - kept) * spent_s + kept * min((held + 1) * plan.token_s, spent_s)
         expected_at = self.ordered_at + plan.arrives_s + LATE_S
         self._auction.bid(self._seat, now, tokens, kept - profit, max(due_at, expected_at))
+
+    def _bid_for_tree(self, now: float, order: TreeOrder, due_at: float) -> None:
+        """A tree is whole once its next step would earn less than the phone earns by starting again."""
+        market, plan, draft = self._market, self.plan, self._draft
+        whole = draft.frontier < order.ripe or draft.steps >= min(order.send_at, self._remaining - 1)
+        if not plan.profit:
+            # Deep guesses are seldom put to the test, so a tree may promise only so much more than its phone has given.
+            price = market.token_price
+            tokens = min(1 + sum(worth - price for worth in draft.worths if worth > price), 2 * plan.tokens - 1)
+            slope = 0.0
+        elif whole:
+            tokens, slope = market.slot_price + plan.profit * market.beat_s, TREE_GROWTH * plan.profit
+        else:
+            slope = -draft.frontier * plan.agreement / plan.pace_s  # what it drafts and has not sent would be lost
+            tokens = market.slot_price + slope * plan.pace_s
+        if not whole:
+            due_at = max(due_at, self.ordered_at + plan.arrives_s + LATE_S)
+        self._auction.bid(self._seat, now, tokens, slope, due_at)
 
     def _whole_bid(self, now: float, held: int, survives: float) -> float:
         """Missing the next batch would cost a beat's profit, and gain the tokens that arrive during that beat."""

@@ -29,7 +29,8 @@ class Market:
     def __init__(self, cost: VerifierCost, floor_tokens_s: float, padded: bool) -> None:
         self.slot_price = 1.0  # in tokens: the lowest bid that gets into a batch
         self.least_price = 0.0  # for a slot in a batch that has room, which it still makes longer
-        self.token_price = LEAST_TOKEN_PRICE  # for checking a drafted token
+        self.check_price = LEAST_TOKEN_PRICE  # for the time that a drafted token takes to check
+        self.token_price = LEAST_TOKEN_PRICE  # that, or else the least worth that gets into a full batch
         self.message_price = 0.0  # for the primary's own work on a draft, when that is what holds the verifier back
         self.uplink_price = 100.0  # tokens a second for the whole uplink
         self.turn_s = cost.predict(cost.max_batch, 0)  # from being picked to the verdict
@@ -40,6 +41,7 @@ class Market:
         self.lending = False
         self.floor_tokens_s = self._wanted_floor = floor_tokens_s
         self._cost = cost
+        self._token_cutoff = 0.0
         self._size = float(cost.max_batch)
         self._wait_s = LONGEST_WAIT_S
         self._padded = padded
@@ -78,6 +80,10 @@ class Market:
             self._home_batches += 1
             self._home_slots += slots
 
+    def rationed(self, worth: float) -> None:
+        """The best token that a batch had no room for was worth this much."""
+        self._token_cutoff += 0.05 * (worth - self._token_cutoff)
+
     def turned(self, seconds: float) -> None:
         self.turn_s += 0.1 * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
 
@@ -96,7 +102,8 @@ class Market:
         self._size += SMOOTHING * (self._slots / self._batches - self._size)
         # A second of the verifier is worth the slots that it could have held, and the phones' time.
         second_price = (self.slot_price * self._size + self._hurry * self.turn_s) / cost.predict(round(self._size), 0)
-        self.token_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
+        self.check_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
+        self.token_price = max(self.check_price, self._token_cutoff)
         self.least_price = min(second_price * cost.per_sequence_s, self.slot_price)
         self._price_messages(elapsed_s)
         self._cutoffs = 0.0

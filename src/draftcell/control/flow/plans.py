@@ -32,6 +32,7 @@ class Plan(Struct, gc=False):
     arrives_s: float = 0.0  # from the ack until the planned length is in hand
     slow: bool = False  # a stale upload would hold up the next
     probe: bool = False  # its draft is waited for, so that it can be timed
+    tokens: float = 1.0  # from a turn
 
 
 def make_plans(
@@ -69,7 +70,7 @@ def make_plans(
     starts_s = crowd.round_trip_s / 2 + send_at * pace_s
     columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, starts_s, arrives_s, slow, probe
     both = map(_order, *orders.tolist()), map(_order, *filler_orders.tolist())
-    return list(map(Plan, *both, *(column.tolist() for column in columns)))
+    return list(map(Plan, *both, *(column.tolist() for column in (*columns, choice.tokens))))
 
 
 def _whole(tokens: Floats | Ints) -> Ints:

@@ -6,6 +6,7 @@ for a turn now, and be no worse off than with its best later turn. The lowest bi
 """
 
 from collections.abc import Iterator
+from itertools import compress
 
 import numpy as np
 
@@ -18,6 +19,7 @@ from draftcell.control.flow.idle_shares import IdleShares
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.options import Options
 from draftcell.control.flow.plans import make_plans
+from draftcell.control.flow.trees import plan_trees
 from draftcell.control.policy import Policy
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
 from draftcell.protocol.phone import Draft, Order
@@ -49,7 +51,7 @@ class Flow(Policy):
 
     def seat(self, seat: int, phone: str, now: float) -> None:
         super().seat(seat, phone, now)
-        self.bidders[seat] = Bidder(seat, now, self.market, self._auction)
+        self.bidders[seat] = Bidder(seat, now, self.market, self._auction, self.drafts[seat])
         self._idle_shares.sends_at[seat] = -np.inf
 
     def stop(self, seat: int, now: float) -> None:
@@ -122,6 +124,20 @@ class Flow(Policy):
         self._verifier[seats] = room.verifier
         return seats, np.minimum(self.held[seats], self._useful[seats])
 
+    def _count_tokens(self, seats: Ints, lengths: Ints, most: int) -> Ints:
+        """The batch's most valuable tokens, as far as they pay for their time and there is room."""
+        market = self.market
+        trees = seats[self.trust.ranked[seats]].tolist()
+        if not trees and lengths.sum() <= most:
+            market.rationed(0.0)
+            return lengths
+        for seat in trees:
+            self.estimates.tree_steps[seat] = self.drafts[seat].steps
+        worths, owners = self._rank_tokens(seats, lengths)
+        paying = int(np.count_nonzero(worths > market.check_price))
+        market.rationed(float(worths[most]) if paying > most else 0.0)
+        return np.bincount(owners[: min(paying, most)], minlength=len(seats))
+
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         self._auction.latest_at[seat] = self.served_at[seat] + (0 if resumed else self.market.patience_s)
         self._verifier[seat] = NO_VERIFIER
@@ -159,6 +175,7 @@ class Flow(Policy):
         """One step at each tick, since a fast verifier would run dry during all of them together."""
         market = self.market
         market.settle()
+        self.estimates.token_price = market.token_price
         if not len(seats := self._refresh(now)):
             return
         # A seat that changes hands meanwhile has a new bidder, which this plan does not reach.
@@ -182,6 +199,11 @@ class Flow(Policy):
         market.planned(choice, self.active[seats], np.array([bidder.filler for bidder in bidders]))
         yield
         plans = make_plans(crowd, timed, self.uplink, shares, choice, market)
+        # Where each token takes long to upload, a phone keeps to a chain, and its confidences only decide the checks.
+        if not self.uplink.padded and (trees := self.trust.ranked[seats] & timed).any():
+            yield
+            trusts = [self.trust.trusts[seat] for seat in seats[trees].tolist()]
+            plan_trees(list(compress(plans, trees)), crowd[trees], trusts, self.uplink, shares[trees], market)
         for bidder, plan in zip(bidders, plans, strict=True):
             bidder.plan = plan
         self._useful[seats] = [plan.useful for plan in plans]

@@ -9,7 +9,7 @@ from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.estimates.crowd import Ints
 from draftcell.control.policy import Policy
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.protocol.phone import Draft, Order
+from draftcell.protocol.phone import Draft, Order, TreeOrder
 from draftcell.settings import CellSettings, ControlSettings
 
 
@@ -26,37 +26,58 @@ class Fifo(Policy):
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         self.held[seat] = held
-        self._offer(seat)
+        self.trust.ranked[seat] |= bool(draft.shape)
+        self._offer(seat, whole=held > 0 and bool(draft.shape))
 
     def returned(self, seats: list[int], now: float) -> None:
         super().returned(seats, now)
         self._queue = dict.fromkeys(seat for seat in seats if self.waiting[seat]) | self._queue
 
     def ready(self, now: float) -> int:
-        return len(self._queue)
+        if not self.settings.fill_slots:
+            return len(self._queue)
+        # A batch that is short of drafts is not queued early, so that the running one's phones can fill it.
+        return max(len(self._queue), min(int(np.count_nonzero(self.waiting)), self.cost.max_batch - 1))
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         first = list(islice(self._queue if room.seats is None else filter(room.seats.item, self._queue), room.slots))
         for seat in first:
             del self._queue[seat]
         seats = np.array(first, dtype=np.int64)
-        return seats, np.minimum(self.held[seats], self._length)
+        if self.settings.fill_slots and len(seats) < room.slots:
+            others = np.setdiff1d(np.flatnonzero(self.waiting), seats)
+            least_to_lose = np.argsort(-self.served_at[others], kind="stable")[: room.slots - len(seats)]
+            seats = np.concatenate([seats, others[least_to_lose]])
+        return seats, self._lengths(seats)
 
     def _call(self, now: float, room: Room) -> tuple[Ints, Ints]:
-        seats, lengths = super()._call(now, room)
+        seats = super()._call(now, room)[0]
         for seat in seats.tolist():
             self._queue.pop(seat, None)
-        return seats, np.minimum(lengths, self._length)
+        return seats, self._lengths(seats)
+
+    def _lengths(self, seats: Ints) -> Ints:
+        lengths = np.minimum(self.held[seats], self._length)
+        if self.settings.tree_tokens:
+            lengths = np.maximum(lengths, [len(self.drafts[seat].worths) for seat in seats.tolist()]).astype(np.int64)
+        return lengths
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         self._offer(outcome.seat)
-        return self._order
+        return self._order_for(outcome.seat)
 
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         self._queue.pop(seat, None)
         self._offer(seat)
-        return self._order
+        return self._order_for(seat)
 
-    def _offer(self, seat: int) -> None:
-        if self.waiting[seat] and self.held[seat] >= min(self._length, self.remaining[seat] - 1):
+    def _order_for(self, seat: int) -> Order:
+        order, tokens = self._order, self.settings.tree_tokens
+        if not (tokens and self.trust.ranked[seat]):
+            return order
+        power, scale = self.trust.trusts[seat]
+        return TreeOrder(order.send_at, 0, tokens, order.draft_max, least=0.0, power=power, scale=scale)
+
+    def _offer(self, seat: int, whole: bool = False) -> None:
+        if self.waiting[seat] and (whole or self.held[seat] >= min(self._length, self.remaining[seat] - 1)):
             self._queue[seat] = None

@@ -7,9 +7,9 @@ import numpy as np
 
 from draftcell.control.base import Outcome, Room
 from draftcell.control.estimates.cost import VerifierCost
-from draftcell.control.estimates.crowd import FLOOR, Ints
+from draftcell.control.estimates.crowd import FLOOR, Floats, Ints
 from draftcell.control.policy import Policy
-from draftcell.control.rivals.windows import Round, RoundPlan, one_length, own_lengths
+from draftcell.control.rivals.windows import LONGEST_DRAFT, Round, RoundPlan, one_length, own_lengths
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.phone import NO_DRAFT, Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
@@ -17,6 +17,7 @@ from draftcell.settings import CellSettings, ControlSettings
 LONGEST_ROUND_S = 1.35
 GRACE_S = 0.01  # past the planned window, before the deadline
 NAIVE_LENGTH = 4
+DRAFT_AHEAD = Order(draft_max=LONGEST_DRAFT)
 TRIAL_WINDOW_S = 0.2
 SEARCH_EVERY = 128  # rounds between searches of all windows
 ALL_WINDOWS_S = np.geomspace(0.02, LONGEST_ROUND_S, 16)
@@ -94,7 +95,7 @@ class Rounds(Policy):
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         self._owed[outcome.seat] = False
-        return NO_DRAFT
+        return DRAFT_AHEAD if self.settings.draft_ahead else NO_DRAFT
 
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         """A session that starts while a round is drafting joins it, with what it can draft in the time left."""
@@ -114,7 +115,7 @@ class Rounds(Policy):
         if length <= 0:
             return NO_DRAFT
         self._awaited.add(seat)
-        return Order(length, 0, length, length)
+        return Order(length, 0, length, LONGEST_DRAFT if self.settings.draft_ahead else length)
 
     def _verify_s(self, count: int) -> float:
         return ceil(count / self.cost.max_batch) * self.cost.fixed_s + count * self.cost.per_sequence_s
@@ -127,7 +128,15 @@ class Rounds(Policy):
         crowd = self.estimates.crowd[seats]
         per_token_s = self.cost.per_token_s * self._stretch
         largest_share = 1 / len(seats) if self.settings.equal_shares else 1.0
-        return Round(crowd, self.uplink, verify_s, per_token_s, longest_s, self.settings.floor_tokens_s, largest_share)
+        floor, ahead_s = self.settings.floor_tokens_s, self._ahead_s(now, seats)
+        return Round(crowd, self.uplink, verify_s, per_token_s, longest_s, floor, largest_share, ahead_s)
+
+    def _ahead_s(self, now: float, seats: Ints) -> Floats | float:
+        """A round is planned as its forerunner's last batch starts, and each phone has drafted since its own turn."""
+        if not self.settings.draft_ahead:
+            return 0.0
+        since_s = now + self.cost.predict(self.cost.max_batch, 0) - self.served_at[seats]
+        return np.where(self._owed[seats] | ~self.active[seats], 0.0, since_s.clip(0, LONGEST_ROUND_S))
 
 
 class Naive(Rounds):

@@ -31,10 +31,11 @@ class Round:
     longest_s: float  # for the window and the verifying together
     floor_tokens_s: float = 0.0
     largest_share: float = 1.0
+    ahead_s: Floats | float = 0.0  # for how long each phone has been drafting when the window opens
 
     def needed(self, lengths: Ints, window_s: float) -> Floats:
         """The share with which each draft arrives just as the window ends."""
-        left_s = window_s - self.crowd.round_trip_s - lengths * self.crowd.pace_s
+        left_s = window_s - self.crowd.round_trip_s - np.maximum(lengths * self.crowd.pace_s - self.ahead_s, 0)
         share = self.uplink.draft_airtime_s(lengths) / (self.crowd.channel * np.maximum(left_s, 1e-9))
         return np.where(share > self.largest_share, OUT_OF_REACH, np.maximum(share, FLOOR))
 
@@ -86,7 +87,7 @@ def within(problem: Round, window_s: float, tokens_s: float) -> RoundPlan:
 
     The uplink gets a price, raised until the shares fit. What is then left over buys the best upgrades that remain.
     """
-    reach = int(np.clip(window_s / problem.crowd.pace_s.min(), 1, LONGEST_DRAFT))
+    reach = int(np.clip(np.max((window_s + problem.ahead_s) / problem.crowd.pace_s), 1, LONGEST_DRAFT))
     lengths = LENGTHS[: reach + 1]
     needed = problem.needed(lengths, window_s)
     worth = problem.crowd.tokens(lengths) - tokens_s * problem.per_token_s * lengths

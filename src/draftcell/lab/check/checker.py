@@ -15,7 +15,7 @@ from draftcell.lab.check.waits import RESUME_WITHIN_S, Waits
 from draftcell.lab.report.tally import Tally
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw_phones
 
-BASELINES = ("fifo", "naive", "verifier-only")
+BASELINES = ("fifo", "tetris", "naive", "verifier-only")
 ASKS_WITHIN_S = 5.0  # a phone that has been in the cell this long must appear in the history
 
 
