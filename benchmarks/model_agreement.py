@@ -1,82 +1,46 @@
-"""How often a real drafter agrees with its target, how well its confidence predicts that, and how far batching moves
-the target's logits.
+"""How often a real drafter's guesses hold the target's token, and how well its confidence predicts that.
 
-    python benchmarks/model_agreement.py [--temperature 0.8]
+python benchmarks/model_agreement.py [--temperature 0.8]
 """
 
 from itertools import pairwise
-from pathlib import Path
 
 import cyclopts
 import numpy as np
-from draftcell.models.real.context import CHUNK_TOKENS, Context
-from scipy.special import softmax
+from model_prompts import QUESTIONS, REPLY_TOKENS, TARGET, guesses_along
 
 from draftcell.models.base import Job
 from draftcell.models.load import load_model
-from draftcell.models.real.batches import Batches
-from draftcell.models.real.choice import TIE_MARGIN, scores
+from draftcell.models.real.batches import run_batch
+from draftcell.models.real.cache import KvCache
+from draftcell.models.real.prompts import split_prompt
 from draftcell.models.text import ChatMessage
 from draftcell.protocol.phone import Request
 
-QUESTIONS = Path(__file__).with_name("questions.txt").read_text().splitlines()
 
-
-def write_replies(batches: Batches, requests: list[Request]) -> list[list[int]]:
-    replies: list[list[int]] = [[] for _ in requests]
-    going = list(range(len(requests)))
+def write_replies(model, requests: list[Request]) -> list[list[int]]:
+    replies, cache = [[] for _ in requests], KvCache()
+    going = {n: split_prompt(model.text, request) for n, request in enumerate(requests)}
     while going:
-        verdicts = batches.verify([Job(bytes([n]), requests[n], replies[n], len(replies[n]), []) for n in going])
-        for n, verdict in zip(going, verdicts, strict=True):
+        jobs = [(Job(bytes([n]), requests[n], replies[n], len(replies[n]), []), prompt) for n, prompt in going.items()]
+        for n, verdict in zip(list(going), run_batch(model, cache, jobs), strict=True):
             replies[n] += verdict.tokens
-        going = [n for n, verdict in zip(going, verdicts, strict=True) if not verdict.finish]
+            if verdict.finish:
+                del going[n]
     return replies
 
 
-def logits_in_one_pass(model, request: Request, reply: list[int]) -> np.ndarray:
-    return model.run([Context(model.text.encode(request.prompt)).rest(reply[:-1])])[0]
-
-
-def drift(model, request: Request, reply: list[int]) -> float:
-    """The most that a logit differs between one long pass, token-by-token decoding and the fixed computation."""
-    prompt = model.text.encode(request.prompt)
-    whole, context, worst = logits_in_one_pass(model, request, reply), Context(prompt), 0.0
-    for row, token in zip(whole, reply, strict=True):
-        worst = max(worst, abs(model.run([context.rest()])[0][0] - row).max())
-        context.extend([token])
-    fixed = Context(prompt + reply[:-1])
-    while fixed.unread > CHUNK_TOKENS:
-        model.run([fixed.next_chunk()])
-    return max(worst, abs(model.run([fixed.rest()])[0][0] - whole[-1]).max())
-
-
-def main(
-    target: str = "HuggingFaceTB/SmolLM2-360M-Instruct",
-    drafter: str = "HuggingFaceTB/SmolLM2-135M-Instruct",
-    temperature: float = 0.0,
-    reply_tokens: int = 128,
-    threads: int = 4,
-) -> None:
-    big = load_model(target, threads, exact=True)
-    prompts = [big.text.chat_prompt([ChatMessage("user", question)]) for question in QUESTIONS]
-    requests = [Request(prompt, seed, reply_tokens, temperature) for seed, prompt in enumerate(prompts)]
-    batches = big.call(lambda: Batches(big, 1024, 2**30))
-    replies = big.call(lambda: write_replies(batches, requests))
-    print(f"{sum(map(len, replies))} positions, {batches.ties} near ties within {TIE_MARGIN}")
-    worst = big.call(lambda: max(drift(big, *pair) for pair in zip(requests[:6], replies, strict=False)))
-    print(f"batching moved a logit by at most {worst:.1e} in the first 6 replies")
-
-    for exact in (True, False):
-        small, matched, confidence = load_model(drafter, threads, exact=exact), [], []
-        for request, reply in zip(requests, replies, strict=True):
-            logits = small.thread.submit(logits_in_one_pass, small, request, reply).result()
-            for position, (row, token) in enumerate(zip(logits, reply, strict=True)):
-                scored = scores(row, request, position)
-                matched.append(scored.argmax() == token)
-                confidence.append(softmax(scored).max())
-        print(f"agreement with {'fp32' if exact else 'the shipped'} drafter weights: {np.mean(matched):.1%}")
+def main(*, temperature: float = 0.0) -> None:
+    target = load_model(TARGET, 8, exact=True)
+    prompts = [target.text.chat_prompt([ChatMessage("user", question)]) for question in QUESTIONS]
+    requests = [Request(prompt, seed, REPLY_TOKENS, temperature) for seed, prompt in enumerate(prompts)]
+    replies = target.call(lambda: write_replies(target, requests))
+    guesses = np.concatenate(list(map(guesses_along, requests, replies)))
+    matched, confidence = guesses[:, :, 0] == np.concatenate(replies)[:, None], guesses[:, 0, 1]
+    among = ", ".join(f"{share:.1%}" for share in matched.mean(0).cumsum())
+    print(f"{len(matched)} positions; the token is among the first 1, 2, 3 and 4 guesses: {among}")
     for low, high in pairwise((0, 0.2, 0.4, 0.6, 0.8, 0.95, 1)):
-        inside = np.array(matched)[(np.array(confidence) > low) & (np.array(confidence) <= high)]
+        inside = matched[(confidence > low) & (confidence <= high), 0]
         print(f"  confidence {low} to {high}: {len(inside) / len(matched):.0%} of tokens, {inside.mean():.0%} agree")
 
 

@@ -87,7 +87,7 @@ def main(
 ) -> None:
     """Each `--option` goes to the server, after those that set an fp32 cache."""
     recorded, allowed = recordings(system_tokens), sorted(os.sched_getaffinity(0))
-    pinned = "taskset", "-c", ",".join(map(str, allowed[:cores]))
+    os.sched_setaffinity(0, allowed[cores:] or allowed)
     extra = [word for each in option for word in each.split("=")]
 
     async def run(count: int, folder: Path) -> str:
@@ -95,7 +95,8 @@ def main(
             port = next(ports)
             sizes = "-t", cores, "-np", count, "-c", count * (system_tokens + ROOM_TOKENS), "--threads-http", count + 2
             cache = "-ctk", "f32", "-ctv", "f32", "--cache-ram", 0, "--slot-save-path", folder
-            child = children.start("llama", *pinned, server, "-m", gguf, "--port", port, *sizes, *cache, *extra)
+            command = server, "-m", gguf, "--port", port, *sizes, *cache, *extra
+            child = children.start("llama", *command, cores=allowed[:cores])
             await child.listening((LOOPBACK, port))
             return await measure(port, recorded, count, warmup_s, seconds)
 

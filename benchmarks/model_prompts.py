@@ -1,12 +1,16 @@
-"""What the real-model benchmarks ask, and the library's own replies to it."""
+"""What the real-model benchmarks ask, the library's own replies to it, and the drafter's guesses."""
 
 import random
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
-from draftcell.models.load import load_text
+from draftcell.models.base import Guesses
+from draftcell.models.chats import chat_blocks
+from draftcell.models.load import load_model, load_text
 from draftcell.models.text import ChatMessage
+from draftcell.protocol.phone import Request
 
 TARGET, DRAFTER = "HuggingFaceTB/SmolLM2-360M-Instruct", "HuggingFaceTB/SmolLM2-135M-Instruct"
 QUESTIONS = Path(__file__).with_name("questions.txt").read_text().splitlines()
@@ -19,6 +23,7 @@ class Recording(msgspec.Struct):
     prefix: str
     prompt: str
     reply: list[int]
+    guesses: list[list[tuple[int, float]]]  # the drafter's, after each beginning of the reply
 
 
 def system_prompt(tokens: int) -> str:
@@ -39,15 +44,30 @@ def recordings(system_tokens: int) -> list[Recording]:
     return msgspec.json.decode(path.read_bytes(), type=list[Recording])
 
 
+def guesses_along(request: Request, reply: list[int]) -> list[Guesses]:
+    from draftcell.models.real.cache import NO_IDS, KvCache
+    from draftcell.models.real.drafter import ranked_guesses
+
+    model, cache, spans = load_model(DRAFTER, 8, exact=False), KvCache(), []
+    *opening, last = model.text.encode(request.text)
+    context = cache.hold(b"prompt", np.array(opening, np.int32), NO_IDS, spans)
+    spans.append(cache.branch(context, [last, *reply[:-1]], range(-1, len(reply) - 1)))
+    [logits] = model.call(lambda: model.run(cache, spans))
+    return [ranked_guesses(row, request, position) for position, row in enumerate(logits)]
+
+
 def _record(system: str) -> list[Recording]:
     import torch
     from transformers import AutoModelForCausalLM
 
-    text, recorded = load_text(TARGET), []
+    text, asked = load_text(TARGET), []
     network = AutoModelForCausalLM.from_pretrained(TARGET, dtype="float32")
     for question in QUESTIONS:
-        whole = text.chat_prompt([ChatMessage("system", system), ChatMessage("user", question)])
-        ids, cut = text.encode(whole), whole.rindex("<|im_start|>user")
+        prefix, prompt = chat_blocks(text, [ChatMessage("system", system), ChatMessage("user", question)])
+        request = Request(prompt, 0, REPLY_TOKENS, prefix=prefix)
+        ids = text.encode(request.text)
         reply = network.generate(torch.tensor([ids]), max_new_tokens=REPLY_TOKENS, do_sample=False)[0, len(ids) :]
-        recorded.append(Recording(whole[:cut], whole[cut:], reply.tolist()))
-    return recorded
+        asked.append((request, reply.tolist()))
+    return [
+        Recording(*request.prefix, request.prompt, reply, guesses_along(request, reply)) for request, reply in asked
+    ]

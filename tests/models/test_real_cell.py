@@ -63,6 +63,8 @@ def test_replies_stay_exact_through_a_failover_and_strangers_are_refused(runner,
 
     async def check(up):
         primary, pid = (await printed(up, r"(\w+ +primary .* pid \d+)")).split()[::4]
+        cores = os.sched_getaffinity(0)
+        assert len(os.sched_getaffinity(int(pid))) == (len(cores) // 3 or len(cores))
         options = "--fleet", fleet_file, "--port", 0, "--drafter", tiny.name, "--phones", len(cases)
         async with running("gateway", *options) as gateway:
             url, shown = await printed(gateway, r"(http://\S+/v1)"), [[] for _ in cases]

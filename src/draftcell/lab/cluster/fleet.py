@@ -14,9 +14,10 @@ from draftcell.errors import UserError
 from draftcell.lab.cluster.certificates import local_tls, write_secret
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.lab.cluster.leads import Lead, find_leads
-from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, MODULE, Child, Children, Ports
+from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, MODULE, Child, Children, Ports, own_cores
 from draftcell.lab.faults.relay import Route, Wiring
 from draftcell.lab.scenario.spec import Scenario, fleet_for
+from draftcell.models.load import STAND_IN
 from draftcell.net.admin_client import AdminClient
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import ControlSettings, Fleet, RecordSettings, load_fleet, save_fleet
@@ -45,6 +46,9 @@ class Cluster:
         self.relay: Child | None = None
         self.etcd: LocalEtcd | None = None
         self.paused: set[str] = set()
+        # Real verifiers that share cores slow each other, just when a failover needs them most.
+        real, names = self.fleet.model.name != STAND_IN, [server.name for server in self.fleet.servers]
+        self.cores = dict(zip(names, own_cores(len(names)), strict=True)) if real else {}
         self._ports = ports
         self._histories = histories
         self._routes: list[Route] = []
@@ -115,7 +119,8 @@ class Cluster:
 
     def _start(self, name: str, *command: object) -> Child:
         history = ("--history", self._histories / f"{name}.jsonl") if self._histories else ()
-        return self.children.start(name, *command, "--fleet", self.folder / FLEET_FILE, *history)
+        fleet = "--fleet", self.folder / FLEET_FILE
+        return self.children.start(name, *command, *fleet, *history, cores=self.cores.get(name, ()))
 
 
 @asynccontextmanager

@@ -34,6 +34,13 @@ def interruptible() -> None:
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
 
 
+def own_cores(processes: int) -> list[list[int]]:
+    """This process's cores in equal parts. The parts are empty if there are too few, or the system cannot pin."""
+    cores = sorted(os.sched_getaffinity(0)) if hasattr(os, "sched_setaffinity") else []
+    each = len(cores) // processes
+    return [cores[part * each :][:each] for part in range(processes)]
+
+
 @asynccontextmanager
 async def running(*arguments: object) -> AsyncIterator[asyncio.subprocess.Process]:
     """A draftcell command whose output the caller reads. It is ended on the way out."""
@@ -81,12 +88,13 @@ class Ports:
 class Child:
     """One named program, which can be started again after it has ended. Its output is added to its log."""
 
-    def __init__(self, name: str, command: Sequence[object], log: Path, group: int) -> None:
+    def __init__(self, name: str, command: Sequence[object], log: Path, group: int, cores: Sequence[int]) -> None:
         self.name = name
         self.command = [str(word) for word in command]
         self.log = log
         self.wanted = False  # whether it is meant to be running
         self._group = group
+        self._cores = cores  # any, if there are none
         self.start()
 
     def start(self) -> None:
@@ -102,6 +110,8 @@ class Child:
                 bufsize=0,
                 env=env,
             )
+        if self._cores:
+            os.sched_setaffinity(self.process.pid, self._cores)
         self.wanted = True
 
     @property
@@ -159,8 +169,8 @@ class Children:
         self._warden = subprocess.Popen(["/bin/sh", "-c", WARDEN], stdin=subprocess.PIPE, process_group=0)
         self.group = self._warden.pid
 
-    def start(self, name: str, *command: object) -> Child:
-        self.all.append(Child(name, command, self._logs / f"{name}.log", self.group))
+    def start(self, name: str, *command: object, cores: Sequence[int] = ()) -> Child:
+        self.all.append(Child(name, command, self._logs / f"{name}.log", self.group, cores))
         return self.all[-1]
 
     def close(self) -> None:
