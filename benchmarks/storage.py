@@ -1,133 +1,84 @@
-"""Time from a batch's write to its callback, while the loop thread is busy: python benchmarks/storage.py"""
+"""What saving costs a standby: `python benchmarks/storage.py`
+
+800 running sessions gain two tokens at a turn, 64 sessions a write and 33 writes to a second of the cell's clock.
+Each write follows the last at once. The first retention time fills the folder, and the next 300 s are measured.
+"""
 
 import asyncio
-import itertools
-import multiprocessing
-import os
 import random
 import statistics
 import sys
-import tempfile
 import time
-from collections import deque
+from contextlib import closing
+from itertools import count
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import psutil
 import uvloop
 
-from draftcell.storage import entries
+from draftcell.net.clock import RealClock
+from draftcell.ports import Stored
+from draftcell.protocol.peer import Head, Member, Piece, Record
+from draftcell.protocol.phone import Finish, Request
+from draftcell.replication.session_log import SessionLog
 from draftcell.storage.folder import DataFolder
 
-WRITES = 600
-EVERY_S = 0.005
-BATCH, LIVE_SESSIONS, KEPT_SESSIONS = 64, 800, 30_000
+RUNNING, BATCH, WRITES_A_SECOND, TOKENS_A_TURN = 800, 64, 33, 2
+RETENTION_S, MEASURED_S = 900, 300
+CASES = {"rush hour": (165, (16, 360)), "short replies": (165, (4, 16)), "long prompts": (4000, (16, 360))}
 
 
-def with_parameters(file, values):
-    file._db.execute("BEGIN")
-    file._db.executemany("INSERT INTO entries (cell, crc, body) VALUES (0, 0, ?)", [(bytes(1500),) for _ in values])
-    file._db.execute("COMMIT")
+def writes(prompt_bytes, reply_tokens):
+    """Each second's writes, as a primary sends them: a new session's request comes again with its first tokens."""
+    rng, running = random.Random(1), [None] * RUNNING
+
+    def turn(slot, second):
+        if running[slot] is None:
+            head = Head(str(slot), Request(rng.randbytes(prompt_bytes // 2).hex(), rng.getrandbits(60), 1000))
+            running[slot] = [rng.randbytes(12), head, 0, rng.randint(*reply_tokens)]
+            yield Piece(running[slot][0], second, 0, b"", Finish.NOT_YET, head)
+        name, head, start, length = running[slot]
+        running[slot][2] += TOKENS_A_TURN
+        finish = Finish.LENGTH if start + TOKENS_A_TURN >= length else Finish.NOT_YET
+        yield Piece(name, second, start, rng.randbytes(4 * TOKENS_A_TURN), finish, None if start else head)
+        if finish:
+            running[slot] = None
+
+    for second in count():
+        batches = (rng.sample(range(RUNNING), BATCH) for _ in range(WRITES_A_SECOND))
+        yield second, [[piece for slot in batch for piece in turn(slot, second)] for batch in batches]
 
 
-def row_for_each_session(file, values):
-    rows = (random.randrange(LIVE_SESSIONS) * 37 for _ in range(BATCH * len(values)))
-    chosen = ",".join(map(str, rows))
-    file._db.executescript(f"UPDATE sessions SET tokens = randomblob(500) WHERE id IN ({chosen})")
-
-
-def row_for_each_session_clustered(file, values):
-    chosen = ",".join(str(random.randrange(LIVE_SESSIONS * 2)) for _ in range(BATCH * len(values)))
-    file._db.executescript(f"UPDATE sessions SET tokens = randomblob(500) WHERE id IN ({chosen})")
-
-
-def plain_file(file, values):
-    if not hasattr(file, "fd"):
-        file.fd = os.open(file._path.with_name("log"), os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
-    os.write(file.fd, bytes(1500 * len(values)))
-
-
-LAYOUTS = {
-    "log, one script": entries.EntryFile.write,
-    "log, parameters": with_parameters,
-    "session rows, by id": row_for_each_session,
-    "session rows, by age": row_for_each_session_clustered,
-    "plain file": plain_file,
-    "log, in a process": None,
-}
-
-
-def with_sessions(path):
-    folder = DataFolder(path)
-    folder._file._db.executescript(
-        "CREATE TABLE sessions (id INTEGER PRIMARY KEY, tokens BLOB);"
-        f"WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < {KEPT_SESSIONS})"
-        "INSERT INTO sessions SELECT i, randomblob(500) FROM n; PRAGMA wal_checkpoint(RESTART)"
-    )
-    return folder
-
-
-class WriterProcess:
-    """The same log, written by a process, which shares no GIL with the loop."""
-
-    def __init__(self, path):
-        self._pipe, theirs = multiprocessing.Pipe()
-        self._waiting = deque()
-        self.writer = multiprocessing.get_context("spawn").Process(target=self.write_for_ever, args=(path, theirs))
-        self.writer.start()
-        self._pipe.recv()
-        asyncio.get_running_loop().add_reader(self._pipe.fileno(), self._finish)
-
-    @staticmethod
-    def write_for_ever(path, pipe):
-        file, ids = entries.EntryFile(path / "log"), itertools.count(1)
-        pipe.send(file.start())
-        while group := [pipe.recv_bytes()]:
-            while pipe.poll():
-                group.append(pipe.recv_bytes())
-            file.write([entries.Entry(next(ids), 0, body).sql() for body in group])
-            pipe.send(len(group))
-
-    def append(self, cell, entry, done):
-        self._waiting.append(done)
-        self._pipe.send_bytes(entry)
-
-    def close(self):
-        asyncio.get_running_loop().remove_reader(self._pipe.fileno())
-        self.writer.kill()
-
-    def _finish(self):
-        for _ in range(self._pipe.recv()):
-            self._waiting.popleft()()
-
-
-async def measure(path: Path, busy: float, make) -> str:
-    folder, waits_ms = make(path), []
-    writer = psutil.Process(folder.writer.pid if make is WriterProcess else None)
-    written, begun = writer.io_counters().write_chars, time.monotonic()
-    for number in range(WRITES):
-        at = time.monotonic()
-        folder.append(0, os.urandom(1500), lambda at=at: waits_ms.append((time.monotonic() - at) * 1000))
-        while time.monotonic() < at + busy * EVERY_S:  # messages of 0.2 ms each, between which the loop polls
-            until = time.monotonic() + 0.0002
-            while time.monotonic() < until:
-                pass
-            await asyncio.sleep(0)
-        await asyncio.sleep(max(0, begun + (number + 1) * EVERY_S - time.monotonic()))
-    while len(waits_ms) < WRITES:
-        await asyncio.sleep(0.01)
-    written_kb = (writer.io_counters().write_chars - written) / WRITES / 1000
-    folder.close()
-    cuts = statistics.quantiles(waits_ms, n=100)
-    return f"median {cuts[49]:5.1f} ms, p99 {cuts[98]:5.1f} ms, {written_kb:4.0f} kB a write"
+async def measure(path, prompt_bytes, reply_tokens):
+    with closing(DataFolder(path, RETENTION_S, sys.exit)) as folder:
+        copy, synced = SessionLog(0, folder, RealClock(), Stored([]), RETENTION_S), asyncio.Event()
+        copy.record, copy.on_synced = Record(1, 1, Member("a", 1), ()), synced.set
+        table, process, waits_ms, loop_s, all_s, written = copy.table, psutil.Process(), [], 0.0, 0.0, 0
+        for second, batches in writes(prompt_bytes, reply_tokens):
+            if second == RETENTION_S:
+                waits_ms, loop_s, all_s, written = [], 0.0, 0.0, process.io_counters().write_chars
+            if second == RETENTION_S + MEASURED_S:
+                break
+            loop_s, all_s = loop_s - time.thread_time(), all_s - time.process_time()
+            for pieces in batches:
+                began, table.clock = time.monotonic(), second
+                table.expire((second - RETENTION_S) // 60 * 60)
+                write = copy.save([piece for piece in pieces if table.merge(piece)])
+                while copy.synced < write:
+                    synced.clear()
+                    await synced.wait()
+                waits_ms.append((time.monotonic() - began) * 1000)
+            loop_s, all_s = loop_s + time.thread_time(), all_s + time.process_time()
+        us_a_token = 1e6 / (len(waits_ms) * BATCH * TOKENS_A_TURN)
+        written_kb = (process.io_counters().write_chars - written) / len(waits_ms) / 1000
+        cuts = statistics.quantiles(waits_ms, n=1000)
+        return loop_s * us_a_token, all_s * us_a_token, cuts[499], cuts[998], max(waits_ms), written_kb
 
 
 if __name__ == "__main__":
-    for busy, switch_s in [(0, 0.005), (0.9, 0.005), (0.9, 0.0005)]:
-        sys.setswitchinterval(switch_s)
-        print(f"loop {busy:.0%} busy, GIL switch interval {switch_s * 1000} ms")
-        for name, write in LAYOUTS.items():
-            entries.EntryFile.write = write
-            with tempfile.TemporaryDirectory() as scratch:
-                print(
-                    f"  {name:22}", uvloop.run(measure(Path(scratch), busy, with_sessions if write else WriterProcess))
-                )
+    heads = "loop us/token", "all us/token", "median ms", "p99.9 ms", "worst ms", "kB a write"
+    print(f"{'':14}" + "".join(f"{head:>14}" for head in heads))
+    for name, case in CASES.items():
+        with TemporaryDirectory(dir=".") as scratch:
+            print(f"{name:14}" + "".join(f"{figure:14.2f}" for figure in uvloop.run(measure(Path(scratch), *case))))

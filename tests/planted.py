@@ -84,7 +84,7 @@ BUGS = {
     "a restarted server that counts at once": [
         (Quorum.admit_stand_ins, "self._least(others) >= follower.in_step_seq", "True")
     ],
-    "a fold that leaves out running sessions": [(SessionLog._fold, "self._entry(hot)", "self._entry([])")],
+    "a new log that leaves out running sessions": [(SessionLog._compact, "[*rewritten, *pieces]", "[]")],
 }
 
 

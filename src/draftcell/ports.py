@@ -4,7 +4,9 @@ Everything runs on one thread. No port calls back from inside the call that was 
 """
 
 from collections.abc import Callable
-from typing import Protocol
+from typing import NamedTuple, Protocol
+
+from draftcell.protocol.peer import Head, Piece
 
 
 class Timer(Protocol):
@@ -46,23 +48,62 @@ class Network(Protocol):
     def dial(self, url: str, receiver: Receiver) -> Link: ...
 
 
+class ArchiveChange(NamedTuple):
+    removed: list[tuple[bytes, Head]]  # first, these sessions go
+    added: list[Piece]  # whole sessions
+    mark: int  # those that were last touched before this go too
+    span_s: int  # sessions that were touched within one such span may be deleted together, with the last of them
+
+
+class Compaction(NamedTuple):
+    """All of this is done in one step."""
+
+    archive: ArchiveChange
+    rotate: bool  # a new log begins with this entry
+    entry: bytes
+    trim: bool  # the cell's older logs are deleted
+    scrub: bool  # nothing that has been deleted so far may leave a trace in any file
+
+
+class ArchiveReader(Protocol):
+    """One cell's archived sessions, each as one whole piece. It may not show a change until that is `done`."""
+
+    def find(self, session: bytes) -> Piece | None: ...
+
+    def listing(self, second: int) -> dict[bytes, int]:
+        """The length of each session that was last touched in that second."""
+
+    def touched_in(self, second: int) -> list[Piece]: ...
+
+    def owned_by(self, owner: bytes, /) -> list[Piece]:
+        """All the sessions of the phone that has this `sessions.table.owner`, and perhaps a few others."""
+
+    def latest(self, since: int, most: int) -> list[Piece]:
+        """The last session of each phone that was served since that second, for the most recent phones."""
+
+
+class Stored(NamedTuple):
+    entries: list[bytes]  # oldest first
+    intact: bool = True  # False if writes that had been synced were lost from the end
+
+
 class Disk(Protocol):
-    """A server's data folder: for each cell, a list of opaque entries.
+    """A server's data folder. Each cell has a log of opaque entries, and an archive of the sessions at rest.
 
     Writes finish in the order made, and `done` means synced. A write that fails is retried, so it only looks slow.
     """
 
-    def load(self) -> dict[int, list[bytes]]:
-        """Each cell's entries, oldest first. A folder that fails its checksums loads as empty."""
+    def load(self) -> dict[int, Stored]:
+        """Each cell's log. A folder that fails its checksums loads as empty."""
+
+    def archive(self, cell: int) -> ArchiveReader: ...
 
     def append(self, cell: int, entry: bytes, done: Callable[[], object]) -> None: ...
 
-    def fold(self, cell: int, cold: bytes, hot: bytes, clock: int, mark: int, done: Callable[[], object]) -> None:
-        """In one step, delete all of the cell's entries but the cold ones folded at a clock of `mark` or later,
-        then add `cold` (unless it is empty) and `hot`. If the mark has risen, no file keeps a trace of what went."""
+    def compact(self, cell: int, compaction: Compaction, done: Callable[[], object]) -> None: ...
 
     def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
-        """Delete the files that were set aside as corrupt at least that long ago."""
+        """Finish the scrubs of the writes that are done, and delete files that were set aside that long ago."""
 
 
 class Records(Protocol):

@@ -19,7 +19,7 @@ STEP_S = 0.01
 
 
 def sessions_of(trial, cell):
-    return trial.primary(cell).node.cells[cell].context.copy.table.sessions
+    return {s.id: s for s in trial.primary(cell).node.cells[cell].context.copy.table.touched_since(0)}
 
 
 def true_tokens(rogue, length):

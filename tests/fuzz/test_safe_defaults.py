@@ -15,7 +15,7 @@ from real_fleet import real_fleet, until
 
 from draftcell.net.credentials import Credentials
 from draftcell.protocol.phone import DENIED, Admit, Ask, Error, Request, Resume
-from draftcell.storage.folder import FILE_NAME
+from draftcell.storage.entries import FILE_NAME
 
 pytestmark = pytest.mark.cluster
 PROMPT = "Meet me at the marmalade kiosk"

@@ -1,19 +1,13 @@
-"""Seeded properties of the merge and of the log on disk."""
+"""Seeded properties of the merge."""
 
 import random
 from array import array
 
-import msgspec
 import pytest
-from msgspec.structs import replace
 
 from draftcell.errors import BrokenPromiseError
-from draftcell.lab.sim.disk import Folder
-from draftcell.lab.sim.world import World
-from draftcell.protocol.peer import Head, Member, Piece, Record
+from draftcell.protocol.peer import Head, Piece
 from draftcell.protocol.phone import Finish, Request
-from draftcell.replication import session_log as copies
-from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.table import Table
 
 LENGTH = 20
@@ -88,75 +82,3 @@ def test_the_mark_expires_what_was_touched_before_it_and_never_falls():
     table.expire(3)
     table.expire(1)
     assert (table.mark, [session.touched for session in table.sessions.values()]) == (3, [3, 4])
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_a_copy_reads_back_as_it_was_synced_through_folds_and_expiry(seed, monkeypatch):
-    monkeypatch.setattr(copies, "FOLD_EVERY_ENTRIES", 7)
-    monkeypatch.setattr(copies, "FOLD_AT_BYTES", 400)
-    rng, world = random.Random(seed), World(seed)
-    folder = Folder(world, 0.001)
-    copy, opened = SessionLog(0, folder, world, []), set()
-    for step in range(200):
-        table, number = copy.table, step // 10 + rng.randrange(8)
-        table.clock += rng.random() < 0.3
-        table.expire(table.clock - 10)
-        copy.record, copy.whole = Record(step // 50, step, Member("a", 1), ()), step > 20
-        session = table.sessions.get(piece(number, 0, 0, 0).session)
-        if session is None and number in opened:
-            continue  # it has expired
-        opened.add(number)
-        start = len(session.tokens) if session else 0
-        table.merge(news := piece(number, start, min(start + rng.randrange(5), LENGTH), table.clock))
-        written = copy.save([news])
-        assert copy.synced < written
-        world.run_to(world.now + 1)
-        assert copy.synced == written
-        loaded = SessionLog(0, folder, world, folder.load()[0])
-        assert (vars(loaded.table), loaded.record, loaded.whole) == (vars(table), copy.record, copy.whole)
-        copy = rng.choice([loaded, copy, copy])
-
-
-def test_a_discarded_copy_keeps_its_epoch_and_is_no_longer_whole():
-    world = World(1)
-    folder = Folder(world, 0.001)
-    copy = SessionLog(0, folder, world, [])
-    copy.record, copy.whole = Record(7, 9, Member("a", 1), ()), True
-    copy.table.merge(news := piece(0, 0, 5, 0))
-    copy.save([news])
-    copy.discard()
-    world.run_to(world.now + 1)
-    loaded = SessionLog(0, folder, world, folder.load()[0])
-    assert (loaded.table.sessions, loaded.whole, loaded.record.epoch) == ({}, False, 7)
-
-
-def test_a_busy_sessions_prompt_is_not_written_again_at_every_fold(monkeypatch):
-    monkeypatch.setattr(copies, "FOLD_EVERY_ENTRIES", 2)
-    world, written = World(1), []
-    folder = Folder(world, 0.001)
-    fold = folder.fold
-    folder.fold = lambda cell, cold, hot, *rest: (written.append(cold + hot), fold(cell, cold, hot, *rest))
-    copy = SessionLog(0, folder, world, [])
-    copy.record = Record(1, 1, Member("a", 1), ())
-    for start in range(8):
-        copy.table.merge(news := piece(0, start, start + 1, 0))
-        copy.save([news])
-    world.run_to(world.now + 1)
-    head = msgspec.msgpack.encode(piece(0, 0, 1, 0).head)
-    assert [head in entry for entry in written] == [True, False, False, False]
-    assert vars(SessionLog(0, folder, world, folder.load()[0]).table) == vars(copy.table)
-
-
-def test_long_prompts_are_folded_a_little_at_a_time():
-    world, sizes = World(1), []
-    folder = Folder(world, 0.001)
-    fold = folder.fold
-    folder.fold = lambda cell, cold, hot, *rest: (sizes.append(len(cold + hot)), fold(cell, cold, hot, *rest))
-    copy = SessionLog(0, folder, world, [])
-    copy.record = Record(1, 1, Member("a", 1), ())
-    for number in range(copies.FOLD_EVERY_ENTRIES):
-        news = piece(number, 0, 1, 0)
-        news.head = replace(news.head, request=replace(news.head.request, prompt="x" * 16_000))
-        copy.table.merge(news)
-        copy.save([news])
-    assert sizes and max(sizes) < 1.1 * copies.FOLD_AT_BYTES

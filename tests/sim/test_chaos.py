@@ -37,7 +37,7 @@ def test_most_seeds_judge_every_wait_and_some_seat_hundreds(monkeypatch):
         ("a confirmation before the standby has synced", "synced"),
         ("no epoch check at all", "went from epoch"),
         ("a takeover by a standby that was unlisted", "lacks tokens"),
-        ("a fold that leaves out running sessions", "synced"),
+        ("a new log that leaves out running sessions", "synced"),
     ],
 )
 def test_random_faults_catch_a_planted_bug(bug, complaint):

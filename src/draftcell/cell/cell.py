@@ -108,7 +108,7 @@ class Cell:
             standbys=standbys,
             waiting_for=waiting_for,
             phones=len(service.scheduler.seats) if service else 0,
-            sessions=len(self.context.copy.table.sessions),
+            sessions=len(self.context.copy.table),
             goodput_tokens_s=service.goodput_tokens_s() if service else 0.0,
         )
 

@@ -53,7 +53,7 @@ class Node:
         self.cells: dict[int, Cell] = {}
         self._clock = clock
         self._records = records
-        self.copies = Copies(disk, clock)
+        self.copies = Copies(disk, clock, fleet.retention_s)
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
         self._listener = PhoneListener(clock, tokens, verifier.tokenizer, self.cells.get)
@@ -113,7 +113,7 @@ class Node:
         return not hosting and all(cell.replica.spare for cell in self.cells.values())
 
     def discard(self) -> None:
-        """Delete every session of a drained server. They have left the disk once `copies` has settled."""
+        """Delete every session of a drained server."""
         if not (self.resources.draining and self.drained()):
             raise UserError(f"{self.me.name} is not drained, so its sessions were kept")
         for cell in self.cells.values():
@@ -156,7 +156,7 @@ class Node:
         cell = self.cells.get(cell_id)
         if cell is None or not cell.serving:
             return None
-        return [StoredSession(s.id.hex(), s.tokens.tolist()) for s in cell.context.copy.table.sessions.values()]
+        return [StoredSession(s.id.hex(), s.tokens.tolist()) for s in cell.context.copy.table.touched_since(0)]
 
     def _hold(self, settings: CellSettings) -> Cell:
         fleet = self.resources.fleet

@@ -2,7 +2,7 @@
 
 from collections.abc import Container
 
-from draftcell.ports import Clock, Disk
+from draftcell.ports import Clock, Disk, Stored
 from draftcell.replication.session_log import SessionLog
 
 SWEEP_EVERY_S = 5.0
@@ -11,45 +11,52 @@ SWEEP_EVERY_S = 5.0
 class Copies:
     """Owns the copies in one data folder, and sees that text which no cell expires still leaves it."""
 
-    def __init__(self, disk: Disk, clock: Clock) -> None:
+    def __init__(self, disk: Disk, clock: Clock, retention_s: int) -> None:
         self._disk = disk
         self._clock = clock
-        self._copies = {cell: SessionLog(cell, disk, clock, entries) for cell, entries in disk.load().items()}
+        self._retention_s = retention_s
+        self._copies = {cell: SessionLog(cell, disk, clock, log, retention_s) for cell, log in disk.load().items()}
         self._unheld_s: dict[int, float] = {}
         self._sweep_at = 0.0
-        self._sweeps = 0  # under way
+        self._sweeping = False
+        self._purges_asked = self.purges_done = 0
 
     def __contains__(self, cell: int) -> bool:
         return cell in self._copies
 
-    @property
-    def settled(self) -> bool:
-        """The disk has done all that it was asked to."""
-        return not self._sweeps and all(copy.synced == copy.written for copy in self._copies.values())
-
     def of(self, cell: int) -> SessionLog:
         if cell not in self._copies:
-            self._copies[cell] = SessionLog(cell, self._disk, self._clock, [])
+            self._copies[cell] = SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s)
         return self._copies[cell]
 
     def tick(self, now: float, elapsed_s: float, held: Container[int], retention_s: int) -> None:
+        self._retention_s = retention_s
         self._unheld_s = {cell: self._unheld_s.get(cell, 0.0) + elapsed_s for cell in self._copies if cell not in held}
-        for cell, unheld_s in self._unheld_s.items():
-            if unheld_s > retention_s and len(self._copies[cell].table):
-                self._copies[cell].discard()
-        if now >= self._sweep_at and not self._sweeps:
+        for cell, copy in self._copies.items():
+            copy.retention_s = retention_s
+            if self._unheld_s.get(cell, 0.0) > retention_s and copy.table:
+                copy.discard()
+        if self._sweeping:
+            return
+        if self._purges_asked > self.purges_done and not any(copy.purging for copy in self._copies.values()):
+            self._sweep(0, self._purges_asked)
+        elif now >= self._sweep_at:
             self._sweep_at = now + SWEEP_EVERY_S
-            self._sweep(retention_s)
+            self._sweep(retention_s, self.purges_done)
 
     def discard_unheld(self, held: Container[int]) -> None:
         for cell, copy in self._copies.items():
             if cell not in held:
                 copy.discard()
-        self._sweep(0)
 
-    def _sweep(self, older_than_s: float) -> None:
-        self._sweeps += 1
-        self._disk.sweep(older_than_s, self._swept)
+    def purge(self) -> int:
+        """No file has a trace of what was erased or discarded so far, once `purges_done` reaches the result."""
+        self._purges_asked += 1
+        return self._purges_asked
 
-    def _swept(self) -> None:
-        self._sweeps -= 1
+    def _sweep(self, older_than_s: float, purges: int) -> None:
+        def swept() -> None:
+            self._sweeping, self.purges_done = False, purges
+
+        self._sweeping = True
+        self._disk.sweep(older_than_s, swept)

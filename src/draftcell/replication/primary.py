@@ -19,6 +19,7 @@ from draftcell.replication.membership import Membership
 from draftcell.replication.quorum import Quorum
 from draftcell.replication.streams import Streams
 from draftcell.replication.survey import Survey
+from draftcell.sessions.archive import span_s
 
 HEARTBEAT_S = 0.1
 FRESH_S = 1.5  # a confirmation this old no longer shows that the cell is ours
@@ -26,7 +27,6 @@ DEAF_S = 0.5
 REST_S = 0.5  # before an evicted standby is called again
 MOST_HELD_HEARTBEATS = 100
 LONGEST_TICK_S = 0.5  # a longer one is a pause or a jump of the clock, and counts for nothing
-EXPIRY_STEPS = 15  # in one retention time
 
 
 class Held(NamedTuple):
@@ -224,8 +224,8 @@ class Primary:
             self._next_second_at = max(self._next_second_at, now - 0.1) + 1
             self._second_seq = self._streams.seq + 1
             table.clock += 1
-            if table.clock - retention_s >= table.mark + retention_s // EXPIRY_STEPS:
-                self._expire(table.clock - retention_s)
+            expired = table.clock - retention_s
+            self._expire(expired - expired % span_s(retention_s))
 
     def _expire(self, mark: int) -> None:
         if mark > self._copy.table.mark:

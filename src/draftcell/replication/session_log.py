@@ -1,40 +1,41 @@
-"""A server's copy of one cell: the table in memory, and the same on disk as a log that is folded now and then."""
+"""A server's copy of one cell. Changes go to a log, and sessions that come to rest move on to the archive.
+
+A start reads only the log, so the log is kept short. When it has grown, a new one is begun, the running sessions are
+written into it again, and the old one is deleted. That is also how expired and erased text leaves the log. The work is
+done in small compactions, one at a time, so that no ack waits long behind one.
+"""
 
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 
-import msgspec
-from msgspec import Struct
 from msgspec.structs import replace
 
-from draftcell.ports import Clock, Disk
+from draftcell.ports import Clock, Compaction, Disk, Stored
+from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.peer import Piece, Record, encode
-from draftcell.sessions.table import Table
+from draftcell.replication.log_format import Checkpoint, Entry, entries
+from draftcell.sessions import texts
+from draftcell.sessions.archive import EVERYTHING, Totals, Version
+from draftcell.sessions.table import TOKEN_BYTES, Erasures, Session, Table
 
-FOLD_EVERY_ENTRIES = 250
-FOLD_AT_BYTES = 500_000  # so that a fold is a small write, however long the prompts are
-HOT_S = 3
-
-
-class Entry(Struct, array_like=True, gc=False):
-    """The stored format. Entries are merged in order, and the last one gives the copy's standing."""
-
-    record: Record | None
-    whole: bool
-    clock: int
-    mark: int
-    pieces: list[Piece]
-
-
-_entries = msgspec.msgpack.Decoder(Entry)
+COMPACT_EVERY_ENTRIES = 250
+COMPACT_AT_BYTES = 500_000  # and about as much is moved by one compaction
+SHORTEST_LOG_BYTES = 1_000_000
+LOG_GROWTH = 2  # a log is replaced at this many times the size of the sessions that it began with
+AT_REST_S = SEAT_KEPT_S + 2  # for an unfinished session
+SESSION_OVERHEAD_BYTES = 100
 
 
 class SessionLog:
-    def __init__(self, cell: int, disk: Disk, clock: Clock, stored: list[bytes]) -> None:
-        self.table = Table()
+    """Owns one cell's table on this server, and keeps the disk in step with it."""
+
+    def __init__(self, cell: int, disk: Disk, clock: Clock, stored: Stored, retention_s: int) -> None:
+        self.table = Table(disk.archive(cell))
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence
         self.whole = False  # it once completed a catch-up
         self.discarded = False  # by this process, which a record may still list
+        self.retention_s = retention_s
         self.written = 0
         self.synced = 0
         self.on_synced: Callable[[], object] = lambda: None
@@ -42,78 +43,179 @@ class SessionLog:
         self._disk = disk
         self._clock = clock
         self._unsynced_since: deque[float] = deque()
-        self._unfolded: dict[bytes, None] = {}  # sessions that are not yet whole in a cold entry
-        self._headed: dict[bytes, int] = {}  # of those: a time that the cold entry with its request outlasts
-        self._entries_since_fold = self._bytes_since_fold = 0
-        mark = 0
-        for entry in map(_entries.decode, stored):
-            self.record, self.whole, self.table.clock, mark = entry.record, entry.whole, entry.clock, entry.mark
-            for piece in entry.pieces:
-                self.table.merge(piece)
-                if entry.record is None:  # as in a cold entry
-                    self._headed[piece.session] = piece.touched
-                else:
-                    self._unfolded[piece.session] = None
-        self.table.expire(mark)
-        self._standing = self._entry([])
+        self._logged: dict[bytes, None] = {}  # sessions that the logs hold from their heads on
+        self._to_rewrite: dict[bytes, None] | None = None  # of those: the ones that an older log is still needed for
+        self._logged_texts: set[str] = set()
+        self._erased: list[bytes] | None = None  # by erasures that are yet to be written
+        self._purge = False  # the log holds text that has to go
+        self._scrub = False  # the older logs do
+        self._scrub_write = 0  # the last that deleted such logs
+        self._compactions = 0  # under way
+        self._entries_since = self._bytes_since = self._rewritten_bytes = 0
+        self._log_bytes = sum(map(len, stored.entries))
+        self._replay(stored.entries)
+        self._standing, self._purged_mark = self._standing_now(), self.table.mark
+        if not stored.intact:
+            self.whole = False
+            self.save([])
+
+    @property
+    def purging(self) -> bool:
+        """Text that has been dropped from the table may still be in a log."""
+        return self._purge or self._scrub or self.synced < self._scrub_write
 
     def save(self, pieces: list[Piece]) -> int:
         """Write pieces that the table already holds. They are on disk once `synced` reaches the number returned."""
-        standing = self._entry([])
-        if not pieces and standing == self._standing:
-            return self.written
-        expired, self._standing = standing.mark > self._standing.mark, standing
-        self._unfolded.update({piece.session: None for piece in pieces})
-        entry = encode(self._entry(pieces))
-        self._entries_since_fold += 1
-        self._bytes_since_fold += len(entry)
-        self._begin_write()
-        if expired or self._entries_since_fold >= FOLD_EVERY_ENTRIES or self._bytes_since_fold >= FOLD_AT_BYTES:
-            self._fold()
-        else:
+        if self.table.mark > self._purged_mark:
+            self._purge, self._purged_mark = True, self.table.mark
+        if self._erased is not None or (not self._compactions and self._compaction_due()):
+            self._compact(pieces)
+        elif pieces or self._standing_now() != self._standing:
+            entry = self._encode(pieces, None)
+            self._entries_since += 1
+            self._bytes_since += len(entry)
+            self._begin_write()
             self._disk.append(self._cell, entry, self._finish_write)
         return self.written
 
+    def erase(self, erasures: Erasures) -> list[Session]:
+        """Take erasures, to be written with the next save. Returns the sessions that they removed."""
+        before = self.table.erasures
+        gone = self.table.erase(erasures)
+        if self.table.erasures != before:
+            self._erased, self._purge = [*(self._erased or []), *(session.id for session in gone)], True
+        return gone
+
     def discard(self) -> None:
         """Drop the sessions of a cell that has long been held by others. The epoch stays."""
-        self.table.sessions.clear()
-        self.whole, self.discarded = False, True
-        self._standing = self._entry([])
-        self._unfolded.clear()
-        self._headed.clear()
-        self._begin_write()
-        self._disk.fold(self._cell, b"", encode(self._standing), 0, self.table.clock + 1, self._finish_write)
+        self.table.clear()
+        self.table.archive.clearings += 1
+        self.whole, self.discarded, self._purge, self._to_rewrite = False, True, True, None
+        self._compact([], clear=True)
 
     def stalled_s(self, now: float) -> float:
         """How long the oldest write has been waiting for the disk."""
         return now - self._unsynced_since[0] if self._unsynced_since else 0.0
 
-    def _entry(self, pieces: list[Piece]) -> Entry:
-        return Entry(self.record, self.whole, self.table.clock, self.table.mark, pieces)
+    def _replay(self, stored: list[bytes]) -> None:
+        table, mark = self.table, 0
+        known_texts: dict[str, str] = {}
+        totals: Totals = {}
+        erasures: Erasures = {}
+        for entry in map(entries.decode, stored):
+            self.record, self.whole, table.clock, mark = entry.record, entry.whole, entry.clock, entry.mark
+            known_texts |= entry.texts
+            if (checkpoint := entry.checkpoint) is not None:
+                totals |= checkpoint.totals
+                erasures, self._purge = checkpoint.erasures, checkpoint.rewriting
+                for session_id in checkpoint.gone:
+                    table.sessions.pop(session_id, None)
+            for piece in entry.pieces:
+                if piece.head is not None:
+                    piece.head = texts.joined(piece.head, known_texts.__getitem__)
+                table.merge(piece)
+        table.archive.restore(totals)
+        table.erasures = erasures
+        table.expire(mark)
+        self._logged = dict.fromkeys(table.sessions)
+        if reader := table.archive.reader:
+            for session in table.sessions.values():
+                if (older := reader.find(session.id)) is not None:
+                    session.archived = older.touched, len(older.tokens) // TOKEN_BYTES
 
-    def _fold(self) -> None:
-        """Replace the log. A session that has come to rest is written whole, for the last time.
+    def _standing_now(self) -> tuple[Record | None, bool, int, int]:
+        return self.record, self.whole, self.table.clock, self.table.mark
 
-        A busy one has its tokens written at every fold, but its request only once, among those at rest.
-        """
+    def _encode(self, pieces: list[Piece], checkpoint: Checkpoint | None) -> bytes:
+        logged = self._logged
+        new_texts: dict[str, str] = {}
+        kept = [
+            each
+            for piece in pieces
+            if (each := piece if not piece.head and piece.session in logged else self._for_log(piece, new_texts))
+        ]
+        self._standing = self._standing_now()
+        entry = encode(Entry(*self._standing, kept, new_texts, checkpoint))
+        self._log_bytes += len(entry)
+        return entry
+
+    def _for_log(self, piece: Piece, new_texts: dict[str, str]) -> Piece | None:
+        """A request is logged once, with the first change to its session that the archive lacks."""
+        if piece.session in self._logged:
+            return replace(piece, head=None)
+        session = self.table.hold(piece.session)
+        if session is None or session.archived == session.version:
+            return None
+        self._logged[session.id] = None
+        whole = session.piece(0)
+        whole.head, blocks = texts.split(session.head)
+        new_texts |= {name: text for name, text in blocks.items() if name not in self._logged_texts}
+        self._logged_texts.update(blocks)
+        return whole
+
+    def _compaction_due(self) -> bool:
+        return self._purge or self._entries_since >= COMPACT_EVERY_ENTRIES or self._bytes_since >= COMPACT_AT_BYTES
+
+    def _compact(self, pieces: list[Piece], clear: bool = False) -> None:
         table = self.table
-        hot: list[Piece] = []
-        cold: list[Piece] = []
-        before, self._headed = self._headed, {}
-        for session in filter(None, map(table.sessions.get, self._unfolded)):
-            piece = session.piece(0)
-            if session.finish or session.touched < table.clock - HOT_S:
-                cold.append(piece)
-                continue
-            if (headed := before.get(session.id, -1)) < table.mark:
-                cold.append(replace(piece, tokens=b""))
-                headed = session.touched
-            self._headed[session.id], piece.head = headed, None
-            hot.append(piece)
-        self._unfolded = dict.fromkeys(self._headed)
-        self._entries_since_fold = self._bytes_since_fold = 0
-        cold_entry = encode(Entry(None, False, 0, 0, cold)) if cold else b""
-        self._disk.fold(self._cell, cold_entry, encode(self._entry(hot)), table.clock, table.mark, self._finish_write)
+        room_bytes, self._entries_since, self._bytes_since = COMPACT_AT_BYTES + self._bytes_since, 0, 0
+        long = self._log_bytes > max(SHORTEST_LOG_BYTES, LOG_GROWTH * self._rewritten_bytes)
+        if rotate := (long or self._purge) and self._to_rewrite is None:
+            self._logged = {session_id: None for session_id in self._logged if session_id in table.sessions}
+            self._to_rewrite, self._logged_texts = dict(self._logged), set()
+            self._scrub, self._purge = self._purge, False
+            self._log_bytes = self._rewritten_bytes = 0
+        resting, room_bytes = self._archive_resting(room_bytes)
+        gone, self._erased = [*(self._erased or []), *(session.id for session in resting)], None
+        for session_id in gone:
+            self._logged.pop(session_id, None)
+        rewritten = self._rewrite(min(room_bytes, COMPACT_AT_BYTES))
+        trim = self._to_rewrite == {}
+        scrub = trim and self._scrub
+        if trim:
+            self._to_rewrite, self._scrub = None, False
+        rewriting = self._purge or self._to_rewrite is not None
+        change, totals = table.archive.take_change(EVERYTHING if clear else table.mark, self.retention_s)
+        checkpoint = Checkpoint(gone, table.archive.totals | totals if rotate else totals, table.erasures, rewriting)
+        compaction = Compaction(change, rotate, self._encode([*rewritten, *pieces], checkpoint), trim, scrub)
+        self._compactions += 1
+        self._begin_write()
+        if scrub:
+            self._scrub_write = self.written
+        more, written = rewriting or room_bytes <= 0, [(session, session.version) for session in resting]
+        self._disk.compact(self._cell, compaction, partial(self._compacted, written, clear, more))
+
+    def _archive_resting(self, room_bytes: int) -> tuple[list[Session], int]:
+        """A session from before the mark stays out: a catch-up has brought it, and news of it may be on its way."""
+        table, resting = self.table, []
+        for session in table.sessions.values():
+            if (session.finish or session.touched < table.clock - AT_REST_S) and session.touched >= table.mark:
+                resting.append(session)
+                if session.archived != session.version:
+                    table.put_in_archive(session)
+                    if (room_bytes := room_bytes - _size_bytes(session)) <= 0:
+                        break
+        return resting, room_bytes
+
+    def _rewrite(self, room_bytes: int) -> list[Piece]:
+        pieces = []
+        while self._to_rewrite and room_bytes > 0:
+            session_id, _ = self._to_rewrite.popitem()
+            if session_id in self._logged and (session := self.table.sessions.get(session_id)) is not None:
+                del self._logged[session_id]
+                pieces.append(session.piece(0))
+                room_bytes -= _size_bytes(session)
+                self._rewritten_bytes += _size_bytes(session)
+        return pieces
+
+    def _compacted(self, written: list[tuple[Session, Version]], cleared: bool, more: bool) -> None:
+        self._compactions -= 1
+        self.table.archive.clearings -= cleared
+        for session, version in written:
+            self.table.release(session, version)
+        if not self._compactions and (more or self._compaction_due()):
+            self._compact([])
+        self._finish_write()
 
     def _begin_write(self) -> None:
         self.written += 1
@@ -123,3 +225,7 @@ class SessionLog:
         self.synced += 1
         self._unsynced_since.popleft()
         self.on_synced()
+
+
+def _size_bytes(session: Session) -> int:
+    return len(session.head.request.prompt) + len(session.tokens) * TOKEN_BYTES + SESSION_OVERHEAD_BYTES

@@ -30,7 +30,7 @@ CELL = r"/cells/{cell:[0-9]{1,10}}"
 IDLE_S = 11.0  # a scraper that calls every ten seconds keeps its connection
 CALLERS_FAULTS = (HttpProcessingError, ConnectionError)
 SESSIONS_A_STEP = 200  # between these, the batch loop runs
-SETTLED_POLL_S = 0.02
+PURGE_POLL_S = 0.02
 PAGE = {
     "/": ("index.html", "text/html"),
     "/page.css": ("page.css", "text/css"),
@@ -69,9 +69,14 @@ class Admin:
 
     async def discard(self, request: web.Request) -> web.Response:
         self._node.discard()
-        while not self._node.copies.settled:
-            await asyncio.sleep(SETTLED_POLL_S)
+        await self._purge()
         return await self.status(request)
+
+    async def _purge(self) -> None:
+        copies = self._node.copies
+        purge = copies.purge()
+        while copies.purges_done < purge:
+            await asyncio.sleep(PURGE_POLL_S)
 
     async def status(self, request: web.Request) -> web.Response:
         return _json(self._node.status())
@@ -97,13 +102,13 @@ class Admin:
         cell = self._node.cells.get(_cell(request))
         if cell is None or not cell.serving:
             raise UserError("this server is not the serving primary of that cell")
-        sessions = list(cell.context.copy.table.sessions.values())
         response = web.StreamResponse(headers={"Content-Type": "application/jsonl"})
         await response.prepare(request)
-        for first in range(0, len(sessions), SESSIONS_A_STEP):
-            step = [StoredSession(s.id.hex(), s.tokens.tolist()) for s in sessions[first : first + SESSIONS_A_STEP]]
-            await response.write(_encoder.encode_lines(step))
-            await asyncio.sleep(0)
+        for sessions in cell.context.copy.table.walk():
+            for first in range(0, max(len(sessions), 1), SESSIONS_A_STEP):
+                step = [StoredSession(s.id.hex(), s.tokens.tolist()) for s in sessions[first : first + SESSIONS_A_STEP]]
+                await response.write(_encoder.encode_lines(step))
+                await asyncio.sleep(0)
         return response
 
 

@@ -105,7 +105,7 @@ async def _build_node(
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
     await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
-    disk = DataFolder(launch.data)
+    disk = DataFolder(launch.data, fleet.retention_s, _start_again)
     stack.callback(disk.close)
     headers = partial(security.credentials.headers, "peer", launch.name)
     detours = {fleet.peer_url(s): fleet.url(launch.via[s.name]) for s in fleet.servers if s.name in launch.via}
@@ -141,6 +141,11 @@ def _record_batch(
     if (event := batch_event(verifier, fleet.prefixes, jobs, verified)) is not None:
         history.add(verified.start, "batch", server=server, end=verified.end, **event)
         history.flush()
+
+
+def _start_again() -> None:
+    """Become a new process start, as a supervisor would make after a crash."""
+    os.execv(sys.executable, sys.orig_argv)
 
 
 def _tune_interpreter() -> None:

@@ -13,9 +13,12 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.table import Session
 from draftcell.settings import ModelSettings
-from draftcell.storage.folder import FILE_NAME, DataFolder
+from draftcell.storage.contents import session_files
+from draftcell.storage.entries import FILE_NAME, CorruptError
+from draftcell.storage.folder import DataFolder
 from draftcell.storage.registry import SWITCH
 
+ANY_RETENTION_S = 900
 TRIAL_FOLDER = "corrupt-trial"  # erased with the sessions, should a crash leave it behind
 
 
@@ -38,10 +41,14 @@ def _unfinished(folder: Path) -> list[Session]:
     trial = folder / TRIAL_FOLDER
     shutil.rmtree(trial, ignore_errors=True)
     try:
-        shutil.copytree(folder, trial, ignore=lambda _, names: [n for n in names if not n.startswith(FILE_NAME)])
-        with closing(DataFolder(trial)) as disk:
-            tables = [SessionLog(cell, disk, RealClock(), entries).table for cell, entries in disk.load().items()]
-            return [session for table in tables for session in table.touched_since(0) if not session.finish]
+        trial.mkdir(0o700)
+        for path in session_files(folder):
+            shutil.copy(path, trial)
+        with closing(DataFolder(trial, ANY_RETENTION_S, lambda: None)) as disk:
+            copies = [SessionLog(cell, disk, RealClock(), log, ANY_RETENTION_S) for cell, log in disk.load().items()]
+            return [session for copy in copies for step in copy.table.walk() for session in step if not session.finish]
+    except CorruptError:
+        return []  # the server sets the folder aside, once it finds the same
     finally:
         shutil.rmtree(trial, ignore_errors=True)
 

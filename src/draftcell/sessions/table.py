@@ -1,28 +1,50 @@
 """One copy of a cell's sessions, and the merge that serves replication, catch-up, takeover and recovery.
 
-Everything here only grows: a reply by tokens, and `touched`, `clock` and `mark` by seconds. Merging takes the larger
-of each, so copies can meet in any order. The clock counts the seconds that the cell has been served. A session has
-expired once the mark has passed the time it was last touched, which holds for every older copy of it too.
+Everything here only grows: a reply by tokens, and `touched`, `clock`, `mark` and each erasure by seconds. Merging takes
+the larger of each, so copies can meet in any order. The clock counts the seconds that the cell has been served. A
+session has expired once the mark has passed the time it was last touched, which holds for every older copy of it too.
+An erasure is a mark for one phone's sessions.
 """
 
+import hashlib
 from array import array
+from collections.abc import Iterable, Iterator
+from math import inf
+from weakref import WeakValueDictionary
 
 from msgspec import Struct
 
 from draftcell.errors import BrokenPromiseError
+from draftcell.ports import ArchiveReader
+from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Head, Piece
 from draftcell.protocol.phone import Finish
+from draftcell.sessions.archive import SUM_MODULUS, Archive, Version, checksum
 
 TOKEN_TYPE = "I"
 TOKEN_BYTES = 4
+OWNER_BYTES = 12
+LAST_STEP_S = 2  # a walk takes these last seconds in one step, since running sessions move between them
+
+Erasures = dict[bytes, int]  # by owner: the sessions that were last touched before this second are erased
 
 
-class Session(Struct, gc=False):
+def owner(phone: str) -> bytes:
+    """Stands for a phone where its name should not be kept."""
+    return hashlib.sha256(phone.encode()).digest()[:OWNER_BYTES]
+
+
+class Session(Struct, weakref=True):
     id: bytes
     head: Head
     tokens: "array[int]"
     finish: Finish
     touched: int
+    archived: Version | None = None  # what the archive holds of it
+
+    @property
+    def version(self) -> Version:
+        return self.touched, len(self.tokens)
 
     def piece(self, start: int) -> Piece:
         """What a copy that has `start` tokens is missing."""
@@ -31,39 +53,61 @@ class Session(Struct, gc=False):
 
 
 class Table:
-    def __init__(self) -> None:
-        self.sessions: dict[bytes, Session] = {}
+    """Owns a cell's sessions: those in memory, and through its archive the rest.
+
+    A session has one object for as long as anything refers to it. So a seat may keep one that has gone to the archive,
+    and change it later.
+    """
+
+    def __init__(self, reader: ArchiveReader | None = None) -> None:
+        self.sessions: dict[bytes, Session] = {}  # only those that have changed lately
+        self.archive = Archive(reader)
         self.clock = 0
         self.mark = 0
+        self.erasures: Erasures = {}
+        self._lent: WeakValueDictionary[bytes, Session] = WeakValueDictionary()  # archived, and still referred to
 
     def __len__(self) -> int:
-        return len(self.sessions)
+        return self.archive.count + sum(not self._counted(session) for session in self.sessions.values())
+
+    def __bool__(self) -> bool:
+        return bool(self.sessions or self.archive.count)
 
     def get(self, session_id: bytes) -> Session | None:
-        """For reading. A session is changed only through `merge`, or after `open` or `hold`."""
-        return self.sessions.get(session_id)
-
-    def hold(self, session: Session) -> Session:
-        """Keep a session that `get` gave in memory, so that it can be served."""
-        return self.sessions.setdefault(session.id, session)
-
-    def listing(self, second: int) -> dict[bytes, int]:
-        """The length of each session that was last touched in that second."""
-        return {session.id: len(session.tokens) for session in self.sessions.values() if session.touched == second}
-
-    def touched_since(self, second: int) -> list[Session]:
-        return [session for session in self.sessions.values() if session.touched >= second]
+        session = self.sessions.get(session_id) or self._lent.get(session_id)
+        if session is None and (piece := self.archive.find(session_id, self.mark)) is not None:
+            session = next(self._read([piece]), None)
+        return session
 
     def open(self, session_id: bytes, head: Head) -> Session:
         session = self.sessions[session_id] = Session(session_id, head, array(TOKEN_TYPE), Finish.NOT_YET, 0)
         return session
 
+    def hold(self, session_id: bytes) -> Session | None:
+        """Keep the session in memory, until it is released."""
+        if (session := self.get(session_id)) is not None:
+            self.sessions[session_id] = session
+        return session
+
+    def put_in_archive(self, session: Session) -> None:
+        if session.archived is not None:
+            self.archive.remove(session.id, session.head, session.archived)
+        session.archived = session.version
+        self.archive.add(session.piece(0), session.archived)
+
+    def release(self, session: Session, version: Version) -> None:
+        """The archive on disk has this version, so memory need not, unless the session has changed since."""
+        if session.version == version and self.sessions.get(session.id) is session:
+            self._lent[session.id] = self.sessions.pop(session.id)
+
     def merge(self, piece: Piece) -> bool:
         """Take what is new in the piece. False if it starts beyond this copy's end, and so cannot be joined on."""
-        session = self.sessions.get(piece.session)
+        session = self.sessions.get(piece.session) or self.hold(piece.session)
         if session is None:
             if piece.head is None:
                 return False
+            if self.erased(piece.head.phone, piece.touched):
+                return True
             session = self.open(piece.session, piece.head)
         overlap = len(session.tokens) - piece.start
         if overlap < 0:
@@ -84,17 +128,95 @@ class Table:
     def expire(self, mark: int) -> None:
         if mark > self.mark:
             self.mark = mark
-            for session_id in [session.id for session in self.sessions.values() if session.touched < mark]:
-                del self.sessions[session_id]
+            self.archive.expire(mark)
+            self.erasures = {name: before for name, before in self.erasures.items() if before > mark}
+            self._drop(session for session in (*self.sessions.values(), *self._lent.values()) if session.touched < mark)
+
+    def erased(self, phone: str, touched: int) -> bool:
+        return bool(self.erasures) and touched < self.erasures.get(owner(phone), 0)
+
+    def erase(self, erasures: Erasures) -> list[Session]:
+        """Take the erasures that are new, and return the sessions that they remove."""
+        new = {name: before for name, before in erasures.items() if before > self.erasures.get(name, self.mark)}
+        if not new:
+            return []
+        reader = self.archive.reader
+        suspects = self._with_memory([piece for name in new for piece in reader.owned_by(name)] if reader else [])
+        self.erasures = self.erasures | new
+        gone = [session for session in suspects if self.erased(session.head.phone, session.touched)]
+        self._drop(gone)
+        return gone
+
+    def clear(self) -> None:
+        self.sessions.clear()
+        self._lent.clear()
+        self.archive.restore({})
 
     def sums(self) -> dict[int, int]:
         """A checksum of ids and lengths for each second in which sessions were last touched.
 
         Two copies agree on every second but the last few, so they compare these and list only the rest.
         """
-        sums: dict[int, int] = {}
-        for session in self.sessions.values():
-            sums[session.touched] = sums.get(session.touched, 0) + int.from_bytes(session.id) * (
-                len(session.tokens) + 1
-            )
-        return {second: total % (2**61 - 1) for second, total in sums.items()}
+        sums = {second: total for second, (_, total) in self.archive.totals.items()}
+        for session in self.in_memory():
+            sums[session.touched] = sums.get(session.touched, 0) + checksum(session.id, len(session.tokens))
+            if session.archived is not None and self._counted(session):
+                sums[session.archived[0]] -= checksum(session.id, session.archived[1])
+        return {second: total % SUM_MODULUS for second, total in sums.items() if total % SUM_MODULUS}
+
+    def listing(self, second: int) -> dict[bytes, int]:
+        """The length of each session that was last touched in that second."""
+        listing = {session.id: len(session.tokens) for session in self.in_memory() if session.touched == second}
+        if second in self.archive.totals and (reader := self.archive.reader):
+            listing |= {name: length for name, length in reader.listing(second).items() if name not in self.sessions}
+        return listing
+
+    def touched_since(self, since: int, until: float = inf) -> list[Session]:
+        reader, seconds = self.archive.reader, [second for second in self.archive.totals if since <= second < until]
+        pieces = [piece for second in seconds for piece in reader.touched_in(second)] if reader else []
+        return [session for session in self._with_memory(pieces) if since <= session.touched < until]
+
+    def recent(self, since: int) -> list[Session]:
+        """Of the sessions that were touched since that second: all in memory, and the last one of each phone."""
+        reader = self.archive.reader
+        return [s for s in self._with_memory(reader.latest(since, MAX_SEATS) if reader else []) if s.touched >= since]
+
+    def walk(self) -> Iterator[list[Session]]:
+        """Every session, a second at a time. The table may change between steps, and a session may then come twice."""
+        second = min(self.sums(), default=self.clock)
+        while second < self.clock - LAST_STEP_S:
+            yield self.touched_since(second, second + 1)
+            second += 1
+        yield self.touched_since(second)
+
+    def in_memory(self) -> list[Session]:
+        """Every session that differs from its archived version is among these."""
+        for session in list(self._lent.values()):
+            if session.archived != session.version:
+                self.sessions[session.id] = session
+        return list(self.sessions.values())
+
+    def _with_memory(self, pieces: list[Piece]) -> list[Session]:
+        return self.in_memory() + list(self._read(piece for piece in pieces if piece.session not in self.sessions))
+
+    def _read(self, pieces: Iterable[Piece]) -> Iterator[Session]:
+        """The disk may still show sessions that have expired or been erased."""
+        for piece in pieces:
+            session = self.sessions.get(piece.session) or self._lent.get(piece.session)
+            head, touched = piece.head, piece.touched
+            if session is None and head is not None and touched >= self.mark and not self.erased(head.phone, touched):
+                session = Session(piece.session, head, array(TOKEN_TYPE, piece.tokens), piece.finish, touched)
+                session.archived, self._lent[session.id] = session.version, session
+            if session is not None:
+                yield session
+
+    def _counted(self, session: Session) -> bool:
+        """The archive's totals include a version of it."""
+        return session.archived is not None and session.archived[0] >= self.mark
+
+    def _drop(self, sessions: Iterable[Session]) -> None:
+        for session in sessions:
+            self.sessions.pop(session.id, None)
+            self._lent.pop(session.id, None)
+            if session.archived is not None and self._counted(session):
+                self.archive.remove(session.id, session.head, session.archived)

@@ -1,109 +1,144 @@
-"""The SQLite file in a data folder: checksummed entries, in the order written."""
+"""The SQLite file of a data folder, and the cells' logs in it.
+
+Each log is a table that only grows and is dropped whole. Deleting rows would let SQLite move the others about, and a
+move can leave stray copies of their text.
+"""
 
 import os
+import re
 import sqlite3
 import struct
 import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import NamedTuple
 
 from draftcell.errors import UserError
 
-FORMAT = 1
-HEAD = struct.Struct("<qq?q")
+FILE_NAME = "entries.sqlite"
+FORMAT = 2
+PLACE = struct.Struct("<qqq")  # of an entry: its cell, its log and its number
 WAL_KEPT_BYTES = 16 << 20
-
-# The trigger does a fold's deleting, so that any group of writes is a single statement.
-SCHEMA = [
-    "CREATE TABLE entries (id INTEGER PRIMARY KEY, cell INTEGER, clock INTEGER, mark INTEGER, crc INTEGER, body BLOB)",
-    "CREATE TRIGGER fold AFTER INSERT ON entries WHEN new.mark IS NOT NULL BEGIN "
-    "DELETE FROM entries WHERE cell = new.cell AND id < new.id AND (clock IS NULL OR clock < new.mark); END",
-]
+READERS_WITHIN_S = 0.02  # that emptying SQLite's log waits for a read
+LOG_NAME = re.compile(r"log_(\d+)_(\d+)")
+CORRUPT_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_READONLY)
 
 
 class CorruptError(Exception):
-    """The file does not hold what was written to it."""
+    """A file does not hold what was written to it."""
 
 
-class Entry(NamedTuple):
-    id: int
-    cell: int
-    body: bytes
-    clock: int | None = None  # only a cold entry has one
-    mark: int | None = None  # only the first entry of a fold has one
+@contextmanager
+def checking() -> Iterator[None]:
+    """Turn the errors that damaged bytes cause into `CorruptError`."""
+    try:
+        yield
+    except (UnicodeError, struct.error, TypeError, OverflowError) as error:
+        raise CorruptError("a row is garbled") from error
+    except sqlite3.DatabaseError as error:
+        if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF in CORRUPT_CODES:
+            raise CorruptError(str(error)) from error
+        raise
 
-    def checksum(self) -> int:
-        return zlib.crc32(self.body, zlib.crc32(HEAD.pack(self.id, self.cell, self.clock is None, self.clock or 0)))
 
-    def sql(self) -> str:
-        clock, mark = ("NULL" if number is None else f"{number:d}" for number in (self.clock, self.mark))
-        return f"({self.id:d},{self.cell:d},{clock},{mark},{self.checksum():d},x'{self.body.hex()}')"
+def connect(path: Path, timeout_s: float = 5.0) -> sqlite3.Connection:
+    db = sqlite3.connect(path, isolation_level=None, check_same_thread=False, timeout=timeout_s)
+    db.execute("PRAGMA temp_store = MEMORY")
+    return db
+
+
+def check_structure(db: sqlite3.Connection) -> None:
+    (verdict,) = db.execute("PRAGMA quick_check(1)").fetchone()
+    if verdict != "ok":
+        raise CorruptError(" ".join(verdict.split()))
 
 
 class EntryFile:
+    """Owns the one connection that writes."""
+
     def __init__(self, path: Path) -> None:
         # SQLite gives its log the mode of the main file.
         os.close(os.open(path, os.O_CREAT | os.O_RDWR, 0o600))
         self._path = path
-        self._db = sqlite3.connect(path, isolation_level=None, check_same_thread=False, timeout=0)
+        self.db = connect(path, READERS_WITHIN_S)
 
-    def start(self) -> list[Entry]:
-        """Check the whole file, make it ready for writing and return what it holds."""
-        try:
-            self._prepare()
-            entries = self._read()
-        except (UnicodeError, struct.error, TypeError) as error:
-            raise CorruptError("an entry is garbled") from error
-        except sqlite3.DatabaseError as error:
-            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
-            if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_READONLY):
-                raise CorruptError(str(error)) from error
-            raise
-        # The last process may have died between a write and its sync. Copying the log out makes all of it durable.
-        self.scrub()
-        return entries
-
-    def write(self, values: list[str]) -> None:
-        """Commit and sync. Call it again after an error: that rewrites the same pages, where a second fsync would not.
-
-        A script lets go of the GIL once, and a statement with parameters several times. Each time costs a wait
-        for the busy loop thread.
-        """
-        self._db.executescript(f"INSERT OR REPLACE INTO entries VALUES {','.join(values)}")
-
-    def scrub(self) -> None:
-        """Deleted pages are zeroed, but SQLite's own log keeps older versions of them until it is emptied."""
-        self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-
-    def close(self) -> None:
-        self._db.close()
-
-    def _prepare(self) -> None:
-        self._db.execute("PRAGMA locking_mode = EXCLUSIVE")
-        (version,) = self._db.execute("PRAGMA user_version").fetchone()
+    def format(self) -> int:
+        """0 if the file is new."""
+        version: int = self.db.execute("PRAGMA user_version").fetchone()[0]
         if version > FORMAT:
             raise UserError(
                 f"{self._path.parent}: the data folder has format {version}, and this draftcell reads up to {FORMAT}: "
                 "upgrade draftcell, or start with an empty folder"
             )
-        self._db.executescript(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
-            f"PRAGMA secure_delete = ON; PRAGMA journal_size_limit = {WAL_KEPT_BYTES};"
-        )
-        if version < FORMAT:
-            self._db.executescript(f"BEGIN; {';'.join(SCHEMA)}; PRAGMA user_version = {FORMAT}; COMMIT")
-        self._db.execute("DELETE FROM entries WHERE 0")  # a damaged header can let SQLite read but not write
+        return version
 
-    def _read(self) -> list[Entry]:
-        (verdict,) = self._db.execute("PRAGMA quick_check(1)").fetchone()
-        if verdict != "ok":
-            raise CorruptError(" ".join(verdict.split()))
-        if [sql for (sql,) in self._db.execute("SELECT sql FROM sqlite_master")] != SCHEMA:
+    def start(self, schema: list[str]) -> None:
+        """Make the file ready for writing. It must have these tables, besides the logs."""
+        new = not self.format()
+        self.db.executescript(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;"
+            f"PRAGMA recursive_triggers = ON; PRAGMA journal_size_limit = {WAL_KEPT_BYTES};"
+        )
+        if new:
+            self.write([*schema, f"PRAGMA user_version = {FORMAT}"])
+        self.db.execute("DELETE FROM holes WHERE 0")  # a damaged header can let SQLite read but not write
+        found = dict(self.db.execute("SELECT name, sql FROM sqlite_master"))
+        if set(found.values()) != {*schema, *(_create(name) for name in found if LOG_NAME.fullmatch(name))}:
             raise CorruptError("its schema has changed")
-        entries = []
-        for crc, *fields in self._db.execute("SELECT crc, id, cell, body, clock FROM entries ORDER BY id"):
-            entry = Entry(*fields)
-            if entry.checksum() != crc:
-                raise CorruptError(f"entry {entry.id} fails its checksum")
-            entries.append(entry)
-        return entries
+
+    def write(self, statements: list[str]) -> None:
+        """Commit and sync. Call it again after an error: that rewrites the same pages, where a second fsync would not.
+
+        A script lets go of the GIL once, and a statement with parameters several times. Each time costs a wait
+        for the busy loop thread. The statements hold only numbers and hex, so no user's text becomes SQL.
+        """
+        try:
+            self.db.executescript(f"BEGIN;{';'.join(statements)};COMMIT")
+        except sqlite3.Error:
+            self.db.rollback()
+            raise
+
+    def checkpoint(self) -> bool:
+        """Copy SQLite's own log out, and empty it of the old versions of pages. False if a read was in the way."""
+        busy, _, _ = self.db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
+        return not busy
+
+
+class Logs:
+    """Owns the numbering of each cell's logs and entries, and makes the statements that change them."""
+
+    def __init__(self) -> None:
+        self._logs: dict[int, list[int]] = {}
+        self._entries: dict[int, int] = {}  # in the cell's newest log
+
+    def read(self, db: sqlite3.Connection) -> dict[int, list[bytes]]:
+        names = (LOG_NAME.fullmatch(name) for (name,) in db.execute("SELECT name FROM sqlite_master").fetchall())
+        bodies: dict[int, list[bytes]] = {}
+        for cell, log in sorted((int(name[1]), int(name[2])) for name in names if name):
+            rows = db.execute(f"SELECT crc, body FROM log_{cell}_{log} ORDER BY id").fetchall()
+            for number, (crc, body) in enumerate(rows, 1):
+                if crc != _checksum(cell, log, number, body):
+                    raise CorruptError(f"entry {number} of cell {cell} fails its checksum")
+                bodies.setdefault(cell, []).append(body)
+            self._logs.setdefault(cell, []).append(log)
+            self._entries[cell] = len(rows)
+        return bodies
+
+    def append(self, cell: int, body: bytes, rotate: bool = False, trim: bool = False) -> str:
+        logs, before = self._logs.setdefault(cell, []), ""
+        if rotate or not logs:
+            logs.append(logs[-1] + 1 if logs else 0)
+            before, self._entries[cell] = _create(f"log_{cell:d}_{logs[-1]}") + ";", 0
+        while trim and len(logs) > 1:
+            before += f"DROP TABLE log_{cell:d}_{logs.pop(0)};"
+        number = self._entries[cell] = self._entries[cell] + 1
+        crc = _checksum(cell, logs[-1], number, body)
+        return f"{before}INSERT INTO log_{cell:d}_{logs[-1]} VALUES ({number},{crc},x'{body.hex()}')"
+
+
+def _create(name: str) -> str:
+    return f"CREATE TABLE {name} (id INTEGER PRIMARY KEY, crc INTEGER, body BLOB)"
+
+
+def _checksum(cell: int, log: int, number: int, body: bytes) -> int:
+    return zlib.crc32(body, zlib.crc32(PLACE.pack(cell, log, number)))

@@ -1,8 +1,7 @@
-"""A server's data folder. One thread commits whatever is queued, so the loop never waits for the disk."""
+"""A server's data folder. One thread commits whatever is queued, so the loop never waits for a sync."""
 
 import asyncio
 import fcntl
-import itertools
 import logging
 import os
 import sqlite3
@@ -10,147 +9,222 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import NamedTuple
 
 from draftcell.errors import BrokenPromiseError, UserError
+from draftcell.ports import ArchiveReader, Compaction, Stored
+from draftcell.storage import format1
+from draftcell.storage.contents import Change, Contents, session_files
 from draftcell.storage.damaged import delete_set_aside, set_aside
-from draftcell.storage.entries import CorruptError, Entry, EntryFile
+from draftcell.storage.entries import CorruptError
 
 log = logging.getLogger(__name__)
 
-FILE_NAME = "entries.sqlite"
 RETRY_EVERY_S = 0.25
 CLOSE_WITHIN_S = 5.0
 SLOW_S, WARN_EVERY_S = 0.3, 10.0
 MOST_QUEUED_BYTES = 256 << 20
 WRITE_OVERHEAD_BYTES = 256
+CHECK_AFTER_S = 5.0  # phones resume first
+CHECK_STEP_BYTES = 1 << 20
+CHECK_REST = 20  # the checking thread rests for this many times as long as it worked
 
 
 class Write(NamedTuple):
-    values: str
+    change: Change
     size_bytes: int
     done: Callable[[], object]
-    scrub: bool
 
 
 class DataFolder:
-    def __init__(self, path: Path) -> None:
+    """Fills `Disk`. It owns the folder's lock, and the threads that write, check and delete its files.
+
+    Damage that is found after the start leaves a hole in a copy that others count on. The files are then set aside,
+    and `restart` is called, which must end this life of the server.
+    """
+
+    def __init__(self, path: Path, retention_s: int, restart: Callable[[], object]) -> None:
         self.path = path
         self.problem = ""  # why writes fail, while they do
+        self.damage = ""  # what the start found
+        self._restart = restart
         self._loop = asyncio.get_running_loop()
         self._lock = lock(path)
         try:
-            self._file, self._loaded = self._open()
+            self._contents, self._loaded = self._open(retention_s)
         except (OSError, sqlite3.Error, UserError) as error:
             os.close(self._lock)
             raise error if isinstance(error, UserError) else _unusable(path, error) from None
-        self._ids = itertools.count(self._loaded[-1].id + 1 if self._loaded else 1)
         self._queue: SimpleQueue[Write | None] = SimpleQueue()
         self._queued_bytes = 0
         self._warn_at = 0.0
-        self._marks: dict[int, int] = {}
-        self._sweeper = ThreadPoolExecutor(1, "data folder sweeper")
+        self._scrubbed = threading.Event()
+        self._scrubbed.set()
         self._closing = threading.Event()
-        self._writer = threading.Thread(target=self._run, name="data folder", daemon=True)
+        self._sweeper = ThreadPoolExecutor(1, "data folder sweeper")
+        self._checker = threading.Thread(target=self._check, name="data folder checker", daemon=True)
+        self._writer = threading.Thread(target=self._write, name="data folder", daemon=True)
+        self._checker.start()
         self._writer.start()
 
-    def load(self) -> dict[int, list[bytes]]:
-        """What the folder held when it was opened. It is handed over once, so as not to be kept in memory twice."""
-        cells: dict[int, list[bytes]] = {}
-        for entry in self._loaded:
-            cells.setdefault(entry.cell, []).append(entry.body)
-        self._loaded = []
-        return cells
+    def load(self) -> dict[int, Stored]:
+        """What the logs held when they were opened. It is handed over once, so as not to be kept in memory twice."""
+        loaded, self._loaded = self._loaded, {}
+        return loaded
+
+    def archive(self, cell: int) -> ArchiveReader:
+        return self._contents.reader(cell, self._damaged)
 
     def append(self, cell: int, entry: bytes, done: Callable[[], object]) -> None:
-        self._submit([Entry(next(self._ids), cell, entry)], done)
+        self._submit(self._contents.appending(cell, entry), len(entry), done)
 
-    def fold(self, cell: int, cold: bytes, hot: bytes, clock: int, mark: int, done: Callable[[], object]) -> None:
-        entries = [Entry(next(self._ids), cell, cold, clock, mark)] if cold else []
-        entries.append(Entry(next(self._ids), cell, hot, None, None if cold else mark))
-        self._submit(entries, done, scrub=not cold or mark != self._marks.get(cell))
-        self._marks[cell] = mark
+    def compact(self, cell: int, compaction: Compaction, done: Callable[[], object]) -> None:
+        self._submit(self._contents.compacting(cell, compaction), len(compaction.entry), done)
 
     def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
-        sweeping = self._loop.run_in_executor(self._sweeper, delete_set_aside, self.path, older_than_s)
-        sweeping.add_done_callback(lambda _: done())
+        if not self._closing.is_set():
+            self._sweeper.submit(self._sweep, older_than_s, done)
 
     def close(self) -> None:
         """Finish the queued writes if the disk allows. No more callbacks are made."""
-        if self._closing.is_set():
-            return
         self._closing.set()
         self._sweeper.shutdown(wait=False)
         self._queue.put(None)
         self._writer.join(CLOSE_WITHIN_S)
 
-    def _open(self) -> tuple[EntryFile, list[Entry]]:
-        file = EntryFile(self.path / FILE_NAME)
+    def _open(self, retention_s: int) -> tuple[Contents, dict[int, Stored]]:
+        contents = Contents(self.path, self._lock)
         try:
-            entries = file.start()
+            if contents.open() == 1:
+                log.info("%s: upgrading the data folder to format 2", self.path)
+                contents.close()
+                format1.upgrade(self.path, self._lock, retention_s)
+                return self._open(retention_s)
+            loaded = contents.start()
         except CorruptError as error:
-            # Moved before closing, since closing would play the log into the evidence.
-            aside = set_aside(self.path, sorted(self.path.glob(FILE_NAME + "*"), reverse=True))
-            file.close()
-            log.error("the data folder is corrupt (%s): moved its files to %s and starting empty", error, aside)
-            file = EntryFile(self.path / FILE_NAME)
-            entries = file.start()
+            self._set_aside(error)  # before closing, since closing would play SQLite's log into the evidence
+            contents.close()
+            contents = Contents(self.path, self._lock)
+            contents.open()
+            loaded = contents.start()
         except BaseException:
-            file.close()
+            contents.close()
             raise
+        if contents.lost:
+            self.damage = contents.lost
+            log.error("%s. The server takes them from the other copies. Check its disk.", contents.lost)
         os.fsync(self._lock)
-        return file, entries
+        return contents, loaded
 
-    def _submit(self, entries: list[Entry], done: Callable[[], object], scrub: bool = False) -> None:
-        size_bytes = sum(len(entry.body) for entry in entries) + WRITE_OVERHEAD_BYTES
+    def _set_aside(self, error: CorruptError) -> None:
+        aside = set_aside(self.path, session_files(self.path))
+        self.damage = f"the data folder is corrupt ({error})"
+        log.error("%s: moved its files to %s and starting empty", self.damage, aside)
+
+    def _damaged(self, error: CorruptError) -> None:
+        if not self._closing.is_set():
+            self._set_aside(error)
+            self._closing.set()
+            self._queue.put(None)
+            self._restart()
+
+    def _submit(self, change: Change, size_bytes: int, done: Callable[[], object]) -> None:
+        size_bytes += WRITE_OVERHEAD_BYTES
         self._queued_bytes += size_bytes
         if self._queued_bytes > MOST_QUEUED_BYTES:
             raise BrokenPromiseError(f"{self.path}: over {MOST_QUEUED_BYTES >> 20} MiB are waiting for the disk")
-        self._queue.put(Write(",".join(entry.sql() for entry in entries), size_bytes, done, scrub))
+        self._queue.put(Write(change, size_bytes, done))
 
-    def _run(self) -> None:
-        last = False
-        while not last:
-            taken = [self._queue.get()]
-            taken += [self._queue.get() for _ in range(self._queue.qsize())]
-            last = None in taken
-            group = [write for write in taken if write is not None]
-            if not group or not self._commit(group):
-                break
-            if not self._closing.is_set():
-                self._loop.call_soon_threadsafe(self._finish, group)
-        self._file.close()
-        os.close(self._lock)
-
-    def _commit(self, group: list[Write]) -> bool:
-        while True:
-            began = time.monotonic()
-            try:
-                self._file.write([write.values for write in group])
-                if any(write.scrub for write in group):
-                    self._file.scrub()
-            except sqlite3.Error as error:
-                if not self.problem:
-                    log.error("cannot write to %s (%s): nothing more is saved here until it works", self.path, error)
-                self.problem = f"cannot write to the data folder: {error}"
-                if self._closing.wait(RETRY_EVERY_S):
-                    return False
-            else:
-                if (took_s := time.monotonic() - began) > SLOW_S and began >= self._warn_at:
-                    self._warn_at = began + WARN_EVERY_S
-                    log.warning("a write to %s took %.2f s", self.path, took_s)
-                if self.problem:
-                    log.warning("writing to %s works again", self.path)
-                    self.problem = ""
-                return True
+    def _call_back(self, callback: Callable[..., object], *arguments: object) -> None:
+        if not self._closing.is_set():
+            self._loop.call_soon_threadsafe(callback, *arguments)
 
     def _finish(self, group: list[Write]) -> None:
         for write in group:
             self._queued_bytes -= write.size_bytes
             if not self._closing.is_set():
                 write.done()
+
+    # The writing thread.
+
+    def _write(self) -> None:
+        last = False
+        while not last:
+            group, last = self._take()
+            if group and not self._commit(group):
+                break
+            if not self._scrubbed.is_set():
+                with suppress(OSError, sqlite3.Error):  # it is tried again, and the next write reports the error
+                    if self._contents.scrub():
+                        self._scrubbed.set()
+        self._closing.wait()
+        self._checker.join()
+        self._contents.close()
+        os.close(self._lock)
+
+    def _take(self) -> tuple[list[Write], bool]:
+        """What is queued, as far as the first compaction, and whether the folder has closed."""
+        group: list[Write] = []
+        with suppress(Empty):
+            while not group or group[-1].change.compaction is None:
+                write = self._queue.get(not group, None if self._scrubbed.is_set() else RETRY_EVERY_S)
+                if write is None:
+                    return group, True
+                group.append(write)
+        return group, False
+
+    def _commit(self, group: list[Write]) -> bool:
+        while True:
+            began = time.monotonic()
+            try:
+                self._contents.commit([write.change for write in group])
+                break
+            except (OSError, sqlite3.Error) as error:
+                if getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_CORRUPT:
+                    self._call_back(self._damaged, CorruptError(str(error)))
+                elif not self.problem:
+                    log.error("cannot write to %s (%s): nothing more is saved here until it works", self.path, error)
+                self.problem = f"cannot write to the data folder: {error}"
+                if self._closing.wait(RETRY_EVERY_S):
+                    return False
+        if (took_s := time.monotonic() - began) > SLOW_S and began >= self._warn_at:
+            self._warn_at = began + WARN_EVERY_S
+            log.warning("a write to %s took %.2f s", self.path, took_s)
+        if self.problem:
+            log.warning("writing to %s works again", self.path)
+            self.problem = ""
+        if (compaction := group[-1].change.compaction) is not None and compaction.scrub:
+            self._scrubbed.clear()
+        self._call_back(self._finish, group)
+        return True
+
+    # The checking thread, and the sweeping one.
+
+    def _check(self) -> None:
+        rest_s, more = CHECK_AFTER_S, True
+        try:
+            while more and not self._closing.wait(rest_s):
+                began = time.thread_time()
+                more = self._contents.check(CHECK_STEP_BYTES)
+                rest_s = (time.thread_time() - began) * CHECK_REST
+        except (CorruptError, sqlite3.Error) as error:
+            self._call_back(self._damaged, CorruptError(str(error)))
+
+    def _sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
+        while not self._closing.is_set():
+            if self._scrubbed.wait(RETRY_EVERY_S):
+                try:
+                    self._contents.delete_files()
+                    delete_set_aside(self.path, older_than_s)
+                except OSError as error:
+                    log.warning("cannot delete expired files from %s: %s", self.path, error)
+                    self._closing.wait(WARN_EVERY_S)
+                else:
+                    self._call_back(done)
+                    return
 
 
 def lock(path: Path) -> int:

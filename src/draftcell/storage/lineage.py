@@ -10,11 +10,12 @@ import msgspec
 from msgspec import Struct
 
 from draftcell.errors import UserError
+from draftcell.storage import damaged
+from draftcell.storage.contents import session_files
 
 log = logging.getLogger(__name__)
 
 FILE_NAME = "lineage.json"
-SESSION_FILES = ("entries.sqlite*", "corrupt-*")
 
 T = TypeVar("T")
 
@@ -62,7 +63,7 @@ def write_stamp(folder: Path, stamp: Stamp) -> None:
 
 
 def erase_sessions(folder: Path) -> None:
-    found = sorted(path for pattern in SESSION_FILES for path in folder.glob(pattern))
+    found = [*session_files(folder), *folder.glob(f"{damaged.PREFIX}*")]
     for path in found:
         (shutil.rmtree if path.is_dir() else Path.unlink)(path)
     if found:

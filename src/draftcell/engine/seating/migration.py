@@ -20,7 +20,7 @@ ANSWER_WITHIN_S = 1.0
 
 
 def answer(fetch: Fetch, table: Table, final: bool) -> Fetched:
-    session = table.sessions.get(fetch.session)
+    session = table.get(fetch.session)
     piece = session.piece(0) if session is not None and session.head.phone == fetch.phone else None
     return Fetched(fetch.for_cell, fetch.session, fetch.phone, piece, final, fetch.migration)
 

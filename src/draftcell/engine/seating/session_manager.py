@@ -161,7 +161,7 @@ class SessionManager:
         self._inherited = True
         clock, seats = self._table.clock, self._seats
         # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
-        recent = self._table.touched_since(clock - int(SEAT_KEPT_S))
+        recent = self._table.recent(clock - int(SEAT_KEPT_S))
         for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
             # Most of those phones have given up their seats, and a thin uplink has no shares to spare for them.
             long_over = session.finish and session.touched < clock - TOUCHED_WITHIN_S

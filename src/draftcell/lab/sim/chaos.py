@@ -42,12 +42,13 @@ ONE_AT_A_TIME = (
     *("wipe", "rollback", "kill", "power_loss", "power_cut", "blackout", "drain", "pause", "partition", "mute"),
     *("deafen", "full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "etcd_down"),
 )
-# So that a cell of a dozen phones folds its log and catches up in chunks, as a full one does.
+# So that a cell of a dozen phones compacts its log and catches up in chunks, as a full one does.
 SMALL_LIMITS = (
     (catch_up, "CHUNK_SESSIONS", 6),
     (catch_up, "PAGE_SESSIONS", 8),
-    (copy, "FOLD_EVERY_ENTRIES", 12),
-    (copy, "FOLD_AT_BYTES", 1000),
+    (copy, "COMPACT_EVERY_ENTRIES", 12),
+    (copy, "COMPACT_AT_BYTES", 1000),
+    (copy, "SHORTEST_LOG_BYTES", 3000),
 )
 POLICIES: tuple[PolicyName, ...] = get_args(PolicyName) + ("flow",) * 5
 PROMISING = tuple(policy for policy in POLICIES if policy not in BASELINES)

@@ -2,23 +2,62 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from draftcell.lab.sim.world import Callback, Process, World
+from draftcell.ports import ArchiveChange, Compaction, Stored
+from draftcell.protocol.peer import Piece, encode
+from draftcell.sessions.table import TOKEN_BYTES, owner
 
 
-class Entry(NamedTuple):
-    body: bytes
-    folded_at: int | None  # set if the entry is cold
+class CellContents:
+    """Owns one cell's logs and archive, and fills `ArchiveReader`."""
+
+    def __init__(self) -> None:
+        self.logs: list[list[bytes]] = [[]]
+        self.archived: dict[bytes, Piece] = {}
+
+    @property
+    def entries(self) -> list[bytes]:
+        return [entry for log in self.logs for entry in log]
+
+    def copy(self) -> Self:
+        other = type(self)()
+        other.logs, other.archived = [list(log) for log in self.logs], dict(self.archived)
+        return other
+
+    def change(self, change: ArchiveChange) -> None:
+        for session, _ in change.removed:
+            self.archived.pop(session, None)
+        kept_since = change.mark - change.mark % change.span_s
+        self.archived = {session: piece for session, piece in self.archived.items() if piece.touched >= kept_since}
+        self.archived |= {piece.session: piece for piece in change.added}
+
+    def find(self, session: bytes) -> Piece | None:
+        return self.archived.get(session)
+
+    def listing(self, second: int) -> dict[bytes, int]:
+        return {piece.session: len(piece.tokens) // TOKEN_BYTES for piece in self.touched_in(second)}
+
+    def touched_in(self, second: int) -> list[Piece]:
+        return [piece for piece in self.archived.values() if piece.touched == second]
+
+    def owned_by(self, name: bytes, /) -> list[Piece]:
+        return [piece for piece in self.archived.values() if piece.head and owner(piece.head.phone) == name]
+
+    def latest(self, since: int, most: int) -> list[Piece]:
+        recent = sorted((p for p in self.archived.values() if p.touched >= since), key=lambda piece: piece.touched)
+        last = {piece.head.phone: piece for piece in recent if piece.head}
+        return sorted(last.values(), key=lambda piece: -piece.touched)[:most]
 
 
-Contents = dict[int, list[Entry]]
+Contents = dict[int, CellContents]
 
 
 class Write(NamedTuple):
     cell: int
-    entries: list[Entry]
-    mark: int | None  # set for a fold
+    entry: bytes
+    compaction: Compaction | None
     done: Callback
 
 
@@ -28,7 +67,7 @@ class Folder:
     def __init__(self, world: World, sync_s: float) -> None:
         self.contents: Contents = {}
         self.sync_s = sync_s
-        self.on_synced: Callable[[int, bytes], object] | None = None
+        self.on_synced: Callable[[int, bytes, list[Piece]], object] | None = None  # an entry, and what it archived
         self._world = world
         self._process = Process(world)
         self._stuck = 0
@@ -37,10 +76,13 @@ class Folder:
 
     @property
     def size_bytes(self) -> int:
-        return sum(len(entry.body) for entries in self.contents.values() for entry in entries)
+        return len(self.dump())
+
+    def dump(self) -> bytes:
+        return encode([(cell.logs, list(cell.archived.values())) for cell in self.contents.values()])
 
     def copy(self) -> Contents:
-        return {cell: list(entries) for cell, entries in self.contents.items()}
+        return {cell: contents.copy() for cell, contents in self.contents.items()}
 
     def mount(self, process: Process) -> None:
         self._process = process
@@ -59,15 +101,18 @@ class Folder:
         self._stuck -= 1
         self._start()
 
-    def load(self) -> dict[int, list[bytes]]:
-        return {cell: [entry.body for entry in entries] for cell, entries in self.contents.items()}
+    def load(self) -> dict[int, Stored]:
+        return {cell: Stored(contents.entries) for cell, contents in self.contents.items() if contents.entries}
+
+    def archive(self, cell: int) -> CellContents:
+        return self.contents.setdefault(cell, CellContents())
 
     def append(self, cell: int, entry: bytes, done: Callback) -> None:
-        self._queued.append(Write(cell, [Entry(entry, None)], None, done))
+        self._queued.append(Write(cell, entry, None, done))
         self._start()
 
-    def fold(self, cell: int, cold: bytes, hot: bytes, clock: int, mark: int, done: Callback) -> None:
-        self._queued.append(Write(cell, [*([Entry(cold, clock)] if cold else []), Entry(hot, None)], mark, done))
+    def compact(self, cell: int, compaction: Compaction, done: Callback) -> None:
+        self._queued.append(Write(cell, compaction.entry, compaction, done))
         self._start()
 
     def sweep(self, older_than_s: float, done: Callback) -> None:
@@ -90,10 +135,13 @@ class Folder:
             process.run(self, write.done)
 
     def _land(self, write: Write) -> None:
-        entries = self.contents.setdefault(write.cell, [])
-        if write.mark is not None:
-            entries[:] = [entry for entry in entries if entry.folded_at is not None and entry.folded_at >= write.mark]
-        entries += write.entries
+        contents, compaction = self.contents.get(write.cell) or self.archive(write.cell), write.compaction
+        if compaction is not None:
+            contents.change(compaction.archive)
+            if compaction.rotate:
+                contents.logs.append([])
+            if compaction.trim:
+                del contents.logs[:-1]
+        contents.logs[-1].append(write.entry)
         if self.on_synced is not None:
-            for entry in write.entries:
-                self.on_synced(write.cell, entry.body)
+            self.on_synced(write.cell, write.entry, compaction.archive.added if compaction else [])

@@ -100,7 +100,7 @@ class Faults:
 
     def rollback(self, machine: Machine) -> Repair:
         old = self._backups[0].get(machine.name, {})
-        return self.restore(machine, {cell: list(entries) for cell, entries in old.items()})
+        return self.restore(machine, {cell: held.copy() for cell, held in old.items()})
 
     def restore(self, machine: Machine, contents: Contents) -> Repair:
         repair = self.kill(machine)

@@ -16,16 +16,15 @@ import msgspec
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.world import BIRTH_S, Process, ViolationError
-from draftcell.protocol.peer import Member, Record
+from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.protocol.phone import Ack, Admit, Hello, Status, ToPhone, from_phone, to_phone
-from draftcell.replication.session_log import Entry
+from draftcell.replication.log_format import entries
 from draftcell.sessions.table import TOKEN_BYTES
 
 LEAST_COPIES = 2
 EXPIRY_MARGIN_S = 3.0  # the cell's clock counts whole seconds, and a token is shown a little after it is touched
 
 Lengths = dict[bytes, int]  # by session; a session that is absent counts as -1
-_entries = msgspec.msgpack.Decoder(Entry)
 
 
 class Watch:
@@ -47,14 +46,14 @@ class Watch:
         machine.on_send = self._sent
         machine.folder.on_synced = partial(self._synced, machine)
 
-    def _synced(self, machine: Machine, cell: int, body: bytes) -> None:
+    def _synced(self, machine: Machine, cell: int, body: bytes, archived: list[Piece]) -> None:
         on_disk = self._disk(machine, cell)
-        _extend(on_disk, [body])
+        _extend(on_disk, archived, [body])
         ever = self._ever_synced[cell, machine.name]
-        entry, age_s = _entries.decode(body), self._cluster.world.now - BIRTH_S
+        entry, age_s = entries.decode(body), self._cluster.world.now - BIRTH_S
         if entry.clock > age_s * (1 + self._cluster.hardware.clock_error):
             self._fail(f"the clock of cell {cell} on {machine} read {entry.clock} s in a fleet {age_s:.0f} s old")
-        for piece in entry.pieces:
+        for piece in (*archived, *entry.pieces):
             ever[piece.session] = max(ever.get(piece.session, -1), on_disk.get(piece.session, -1))
 
     def _disk(self, machine: Machine, cell: int) -> Lengths:
@@ -132,13 +131,14 @@ class Watch:
 
 def lengths_on_disk(machine: Machine, cell: int) -> Lengths:
     lengths: Lengths = {}
-    _extend(lengths, (entry.body for entry in machine.folder.contents.get(cell, [])))
+    if (contents := machine.folder.contents.get(cell)) is not None:
+        _extend(lengths, contents.archived.values(), contents.entries)
     return lengths
 
 
-def _extend(lengths: Lengths, bodies: Iterable[bytes]) -> None:
-    for body in bodies:
-        for piece in _entries.decode(body).pieces:
+def _extend(lengths: Lengths, archived: Iterable[Piece], bodies: Iterable[bytes]) -> None:
+    for pieces in (archived, *(entries.decode(body).pieces for body in bodies)):
+        for piece in pieces:
             held = lengths.get(piece.session, -1)
             if piece.head is not None or 0 <= piece.start <= held:
                 lengths[piece.session] = max(held, piece.start + len(piece.tokens) // TOKEN_BYTES)

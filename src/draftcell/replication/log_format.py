@@ -1,0 +1,30 @@
+"""The entries of a cell's log. They are merged in order, and the last one gives the copy's standing."""
+
+import msgspec
+from msgspec import Struct
+
+from draftcell.protocol.peer import Piece, Record
+from draftcell.sessions.archive import Totals
+from draftcell.sessions.table import Erasures
+
+
+class Checkpoint(Struct, array_like=True, gc=False):
+    """What a compaction changed besides the log."""
+
+    gone: list[bytes]  # sessions whose earlier entries no longer count, as they were archived or erased
+    totals: Totals  # those that changed; all of them at the start of a log
+    erasures: Erasures
+    rewriting: bool  # older logs are still needed
+
+
+class Entry(Struct, array_like=True, omit_defaults=True, gc=False):
+    record: Record | None
+    whole: bool
+    clock: int
+    mark: int
+    pieces: list[Piece]  # a session's first one in a log is whole, and names its prefix by digests
+    texts: dict[str, str] = {}  # by digest: those that this log does not hold yet
+    checkpoint: Checkpoint | None = None
+
+
+entries = msgspec.msgpack.Decoder(Entry)

@@ -1,0 +1,84 @@
+"""A cell's sessions at rest. They are on disk, and memory holds only a count and a checksum for each second."""
+
+import numpy as np
+
+from draftcell.ports import ArchiveChange, ArchiveReader
+from draftcell.protocol.peer import Head, Piece
+
+SUM_MODULUS = 2**61 - 1
+SPANS_A_RETENTION = 15
+FILTER_SLOTS = 1 << 18
+EVERYTHING = 2**62  # a mark that every session is before
+
+Version = tuple[int, int]  # of a session: when it was last touched, and its length
+Totals = dict[int, tuple[int, int]]  # by second: how many sessions were last touched in it, and their checksum
+
+
+def span_s(retention_s: int) -> int:
+    """Sessions expire one span of the cell's clock at a time, and each span has a file to delete."""
+    return max(1, retention_s // SPANS_A_RETENTION)
+
+
+def checksum(session_id: bytes, length: int) -> int:
+    return int.from_bytes(session_id) * (length + 1) % SUM_MODULUS
+
+
+class Archive:
+    """Owns the totals, and the changes that are yet to be written. The totals count a change as soon as it is made."""
+
+    def __init__(self, reader: ArchiveReader | None) -> None:
+        self.totals: Totals = {}
+        self.count = 0
+        self.clearings = 0  # that the disk has yet to finish
+        self._reader = reader
+        self._removed: list[tuple[bytes, Head]] = []
+        self._added: list[Piece] = []
+        self._changed: Totals = {}
+        # A new session must be shown not to be here. For each slot that ids hash to, this holds the mark by which all
+        # that this process has archived there will have expired. That spares most new sessions a read.
+        self._slots_until = np.zeros(FILTER_SLOTS, np.uint32).data
+        self._restored_until = 0  # the same, for what an earlier process archived
+
+    @property
+    def reader(self) -> ArchiveReader | None:
+        """None while there is nothing to read."""
+        return self._reader if self.count and not self.clearings else None
+
+    def restore(self, totals: Totals) -> None:
+        self.totals = {second: total for second, total in totals.items() if total[0]}
+        self.count = sum(count for count, _ in self.totals.values())
+        self._restored_until = max(self.totals, default=-1) + 1
+
+    def find(self, session_id: bytes, mark: int) -> Piece | None:
+        if self._restored_until <= mark and self._slots_until[hash(session_id) % FILTER_SLOTS] <= mark:
+            return None
+        return reader.find(session_id) if (reader := self.reader) else None
+
+    def add(self, piece: Piece, version: Version) -> None:
+        self._added.append(piece)
+        slot = hash(piece.session) % FILTER_SLOTS
+        self._slots_until[slot] = max(self._slots_until[slot], piece.touched + 1)
+        self._tally(piece.session, version, 1)
+
+    def remove(self, session_id: bytes, head: Head, version: Version) -> None:
+        self._removed.append((session_id, head))
+        if version[0] in self.totals:  # or else that version has expired
+            self._tally(session_id, version, -1)
+
+    def expire(self, mark: int) -> None:
+        for second in [second for second in self.totals if second < mark]:
+            self.count -= self.totals.pop(second)[0]
+
+    def take_change(self, mark: int, retention_s: int) -> tuple[ArchiveChange, Totals]:
+        """What to write, and the totals that it changes."""
+        taken = ArchiveChange(self._removed, self._added, mark, span_s(retention_s)), self._changed
+        self._removed, self._added, self._changed = [], [], {}
+        return taken
+
+    def _tally(self, session_id: bytes, version: Version, sign: int) -> None:
+        second, length = version
+        count, total = self.totals.pop(second, (0, 0))
+        self._changed[second] = count + sign, (total + sign * checksum(session_id, length)) % SUM_MODULUS
+        if count + sign:
+            self.totals[second] = self._changed[second]
+        self.count += sign

@@ -1,0 +1,97 @@
+"""Reads of the archive. They have a connection of their own, so none waits for a write or a sync."""
+
+import sqlite3
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import cache
+
+from draftcell.protocol.peer import Piece
+from draftcell.sessions import texts
+from draftcell.storage.entries import CorruptError, checking
+from draftcell.storage.segments import Row, Segment, Segments, owner_key
+
+ROWS = "FROM segments CROSS JOIN sessions ON segment = segments.id WHERE cell = ?"
+IN_SECOND = "AND since <= ?2 AND ?2 < until AND touched = ?2"
+CHECKED_A_STEP = 100
+SESSION_COST_BYTES = 2000  # checking one takes as long as checking this much more text
+
+
+class SegmentReader:
+    """Fills `ArchiveReader` for one cell. It reports damage before it raises, since the copy now has a hole in it."""
+
+    def __init__(
+        self, db: sqlite3.Connection, segments: Segments, cell: int, damaged: Callable[[CorruptError], object]
+    ) -> None:
+        self._db = db
+        self._segments = segments
+        self._cell = cell
+        self._damaged = damaged
+
+    def find(self, session: bytes) -> Piece | None:
+        found = self._pieces(f"SELECT sessions.* {ROWS} AND sessions.id = ?", session)
+        return max(found, key=lambda piece: piece.touched, default=None)
+
+    def listing(self, second: int) -> dict[bytes, int]:
+        with self._reporting():
+            return dict(self._db.execute(f"SELECT sessions.id, length {ROWS} {IN_SECOND}", (self._cell, second)))
+
+    def touched_in(self, second: int) -> list[Piece]:
+        return self._pieces(f"SELECT sessions.* {ROWS} {IN_SECOND}", second)
+
+    def owned_by(self, owner: bytes) -> list[Piece]:
+        return self._pieces(f"SELECT sessions.* {ROWS} AND owner = ?", owner_key(owner))
+
+    def latest(self, since: int, most: int) -> list[Piece]:
+        columns = "segment, sessions.id, max(touched), length, owner, place, sessions.size"
+        recent = "AND until > ?2 AND touched >= ?2 GROUP BY owner ORDER BY 3 DESC LIMIT ?3"
+        return self._pieces(f"SELECT {columns} {ROWS} {recent}", since, most)
+
+    def _pieces(self, query: str, *values: object) -> list[Piece]:
+        with self._reporting():
+            rows = self._db.execute(query, (self._cell, *values)).fetchall()
+            return _read(self._db, self._segments, rows) if rows else []
+
+    @contextmanager
+    def _reporting(self) -> Iterator[None]:
+        try:
+            with checking():
+                yield
+        except CorruptError as error:
+            self._damaged(error)
+            raise
+
+
+def check_sessions(db: sqlite3.Connection, segments: Segments) -> Iterator[int]:
+    """Read every archived session, the newest segment first. Yields what each step cost, in bytes."""
+    query = f"SELECT * FROM sessions WHERE segment = ? AND id > ? ORDER BY id LIMIT {CHECKED_A_STEP}"
+    for number in sorted(segments.open, reverse=True):
+        after = b""
+        while rows := db.execute(query, (number, after)).fetchall():
+            _read(db, segments, rows)
+            after = rows[-1][1]
+            yield sum(row[-1] + SESSION_COST_BYTES for row in rows)
+
+
+def _read(db: sqlite3.Connection, segments: Segments, rows: list[Row]) -> list[Piece]:
+    @cache
+    def text(segment: Segment, digest: str) -> str:
+        query = "SELECT place, size FROM texts WHERE segment = ? AND digest = ?"
+        where = db.execute(query, (segment.span.segment, bytes.fromhex(digest))).fetchone()
+        if where is None or texts.digest(found := segment.read(*where).decode(errors="replace")) != digest:
+            raise CorruptError(f"a prefix in {segment.span.file_name} fails its checksum")
+        return found
+
+    def piece(row: Row, segment: Segment) -> Piece:
+        head, finish, tokens = segment.unpacked(row)
+        return Piece(row.id, row.touched, 0, tokens, finish, texts.joined(head, lambda name: text(segment, name)))
+
+    pieces = []
+    for row in map(Row._make, rows):
+        try:
+            if (segment := segments.open.get(row.segment)) is not None:
+                pieces.append(piece(row, segment))
+        except (CorruptError, OSError) as error:
+            # The writer may have deleted it since the query.
+            if row in db.execute("SELECT * FROM sessions WHERE segment = ? AND id = ?", row[:2]).fetchall():
+                raise CorruptError(str(error)) from error
+    return pieces

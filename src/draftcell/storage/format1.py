@@ -1,0 +1,96 @@
+"""Rewrites a data folder of format 1, in which one table held every entry of every cell."""
+
+import os
+import shutil
+import struct
+import zlib
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import closing
+from pathlib import Path
+
+from draftcell.net.clock import RealClock
+from draftcell.ports import ArchiveReader, Compaction, Stored
+from draftcell.replication.log_format import Entry, entries
+from draftcell.replication.session_log import SessionLog
+from draftcell.storage import segments
+from draftcell.storage.contents import Contents
+from draftcell.storage.entries import FILE_NAME, CorruptError, check_structure, checking, connect
+
+DRAFT_FOLDER = "corrupt-upgrade"  # deleted like any set aside, should a crash leave it behind
+HEAD = struct.Struct("<qq?q")
+
+
+def upgrade(folder: Path, folder_file: int, retention_s: int) -> None:
+    """The new files are made beside the old one, which stays whole until the last step replaces it."""
+    draft = folder / DRAFT_FOLDER
+    shutil.rmtree(draft, ignore_errors=True)
+    draft.mkdir(0o700)
+    try:
+        with closing(Contents(draft, folder_file)) as contents:
+            contents.open()
+            contents.start()
+            _convert(folder / FILE_NAME, _WaitingDisk(contents), retention_s)
+        for path in draft.glob(segments.PATTERN):
+            path.replace(folder / path.name)
+        os.fsync(folder_file)
+        (draft / FILE_NAME).replace(folder / FILE_NAME)
+        os.fsync(folder_file)
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
+
+
+def _convert(old: Path, disk: "_WaitingDisk", retention_s: int) -> None:
+    """Each entry is taken as a standby takes a write, so the sessions never have to be in memory together."""
+    copies: dict[int, SessionLog] = {}
+    marks: dict[int, int] = {}
+    for cell, entry in _read(old):
+        if cell not in copies:
+            copies[cell] = SessionLog(cell, disk, RealClock(), Stored([]), retention_s)
+        copy, table = copies[cell], copies[cell].table
+        copy.record, copy.whole, marks[cell] = entry.record, entry.whole, entry.mark
+        table.clock = max([table.clock, entry.clock, *(piece.touched for piece in entry.pieces)])
+        copy.save([piece for piece in entry.pieces if table.merge(piece)])
+        disk.finish()
+    for cell, copy in copies.items():
+        copy.table.expire(marks[cell])
+        copy.save([])
+        disk.finish()
+
+
+def _read(old: Path) -> Iterator[tuple[int, Entry]]:
+    with checking(), closing(connect(old)) as db:
+        check_structure(db)
+        for number, cell, clock, crc, body in db.execute("SELECT id, cell, clock, crc, body FROM entries ORDER BY id"):
+            if crc != zlib.crc32(body, zlib.crc32(HEAD.pack(number, cell, clock is None, clock or 0))):
+                raise CorruptError(f"entry {number} fails its checksum")
+            yield cell, entries.decode(body)
+
+
+class _WaitingDisk:
+    """Fills `Disk` with no thread: a write is made at once, and its callback at the next `finish`."""
+
+    def __init__(self, contents: Contents) -> None:
+        self._contents = contents
+        self._callbacks: deque[Callable[[], object]] = deque()
+
+    def load(self) -> dict[int, Stored]:
+        return {}
+
+    def archive(self, cell: int) -> ArchiveReader:
+        return self._contents.reader(cell, lambda _: None)
+
+    def append(self, cell: int, entry: bytes, done: Callable[[], object]) -> None:
+        self._contents.commit([self._contents.appending(cell, entry)])
+        self._callbacks.append(done)
+
+    def compact(self, cell: int, compaction: Compaction, done: Callable[[], object]) -> None:
+        self._contents.commit([self._contents.compacting(cell, compaction)])
+        self._callbacks.append(done)
+
+    def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
+        self._callbacks.append(done)
+
+    def finish(self) -> None:
+        while self._callbacks:
+            self._callbacks.popleft()()
