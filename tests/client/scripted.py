@@ -21,7 +21,7 @@ def to_message(named):
         if key in BINARY_FIELDS and isinstance(value, str):
             fields[key] = bytes.fromhex(value)
         elif key == "order":
-            fields[key] = wire.Order(**value)
+            fields[key] = (wire.TreeOrder if "least" in value else wire.Order)(**value)
         elif key == "request":
             fields[key] = wire.Request(**value | {"seed": int(value["seed"]), "stop": tuple(value["stop"])})
     return kind(**fields)
@@ -92,6 +92,16 @@ class Drafter:
         self.limit = position
 
 
+class RankedDrafter:
+    tokenizer = 0
+
+    def guess(self, request, tokens, path, done):
+        self.step = [*tokens, *path], done
+
+    def abandon(self):
+        self.step = None
+
+
 class World(Listener):
     def __init__(self, servers=SERVERS, name="ada"):
         self.clock, self.drafter = Clock(), Drafter()
@@ -120,6 +130,15 @@ class World(Listener):
     def ask(self, request):
         self.outcome = "running"
         self.session = self.phone.ask(wire.Request(**request), self)
+
+    def rank(self):
+        self.drafter = RankedDrafter()
+        self.phone = Phone(self.clock, self, self.drafter, SERVERS, 0, "ada")
+
+    def guess(self, after, guesses):
+        (text, done), self.drafter.step = self.drafter.step, None
+        assert text == after
+        done(guesses)
 
     def cancel(self):
         self.phone.cancel()

@@ -1,7 +1,12 @@
 // One reply's final tokens, the drafted chain that continues them, and the order that says when to send it.
 // Every limit is kept as a position in the reply, so it stays true while tokens become final.
 
-const MOST_IN_A_DRAFT = 64;
+export const MOST_IN_A_DRAFT = 64;
+
+/** What lets the primary time a message: the latest ack's stamp, and how long ago that came. */
+export function timingOf(order) {
+  return { stamp: order?.stamp ?? null, held_ms: order ? Math.round(performance.now() - order.arrivedAt) : 0 };
+}
 
 export class Chain {
   final = [];
@@ -51,10 +56,16 @@ export class Chain {
     };
   }
 
-  /** What lets the primary time a message: the latest ack's stamp, and how long ago that came. */
   get timing() {
-    const order = this.#order;
-    return { stamp: order?.stamp ?? null, held_ms: order ? Math.round(performance.now() - order.arrivedAt) : 0 };
+    return timingOf(this.#order);
+  }
+
+  add(token) {
+    this.draft.push(token);
+  }
+
+  clear() {
+    this.draft = [];
   }
 
   /** The draft that the order wants now, or null. It then counts as sent. */

@@ -1,10 +1,17 @@
-// Runs the app's drafter one token at a time. A model has one cache, so a new run starts only once the last has
+// Runs the app's drafter one step at a time. A model has one cache, so a new run starts only once the last has
 // ended, even if that was for another reply.
 import { PhoneError } from "./error.js";
 import { isCount } from "./wire.js";
 
 const PACE_WEIGHT = 0.2;
 const SLOWEST_PACE_US = 60e6;
+
+function checkGuesses(guesses) {
+  const fits = (guess) => isCount(guess?.[0]) && guess[1] >= 0 && guess[1] <= 1;
+  if (!Array.isArray(guesses) || guesses.length === 0 || !guesses.every(fits)) {
+    throw new TypeError("a step must give one or more pairs of a token id and a confidence from 0 to 1");
+  }
+}
 
 export class Drafting {
   #drafter;
@@ -16,6 +23,10 @@ export class Drafting {
 
   constructor(drafter) {
     this.#drafter = drafter;
+  }
+
+  get ranked() {
+    return Boolean(this.#drafter?.guess);
   }
 
   get paceUs() {
@@ -53,13 +64,21 @@ export class Drafting {
     await guesses.return?.();
   }
 
+  #start({ request, chain }, signal) {
+    if (!this.ranked) return this.#drafter.draft(request, [...chain.final], signal);
+    return {
+      next: async () => ({ value: await this.#drafter.guess(request, [...chain.final], chain.takeNext(), signal) }),
+    };
+  }
+
   async #draftOne(session, signal) {
     const startedAt = performance.now();
-    this.#run ??= { signal, guesses: this.#drafter.draft(session.request, [...session.chain.final], signal) };
+    this.#run ??= { signal, guesses: this.#start(session, signal) };
     const { value, done } = await this.#run.guesses.next();
     this.#run.done = done;
     if (done || signal.aborted) return;
-    if (!isCount(value)) throw new TypeError(`${value} is not a token id`);
+    if (this.ranked) checkGuesses(value);
+    else if (!isCount(value)) throw new TypeError(`${value} is not a token id`);
 
     const tookUs = Math.min(1000 * (performance.now() - startedAt), SLOWEST_PACE_US);
     this.#paceUs ??= tookUs;

@@ -1,6 +1,7 @@
 // One request's side of the protocol: asking, resuming, taking acks and sending drafts.
 import { Chain } from "./chain.js";
 import { PhoneError } from "./error.js";
+import { Tree } from "./tree.js";
 
 const ALIVE_MS = 2000;
 const ANSWER_MS = 3000;
@@ -31,7 +32,7 @@ export class Session extends EventTarget {
   constructor(request, ticket, drafting, quoter) {
     super();
     this.request = request;
-    this.chain = new Chain(request.maxTokens);
+    this.chain = new (drafting.ranked ? Tree : Chain)(request.maxTokens);
     this.#ticket = ticket;
     this.#drafting = drafting;
     this.#quoter = quoter;
@@ -83,8 +84,9 @@ export class Session extends EventTarget {
     else if (message.type === "Error") this.#end({ error: new PhoneError(message.code, message.message) });
   }
 
-  extend(token) {
-    this.chain.draft.push(token);
+  /** Takes a plain drafter's token, or a ranked one's guesses. */
+  extend(answer) {
+    this.chain.add(answer);
     this.#sendDraft();
     this.#changed();
   }
@@ -180,7 +182,7 @@ export class Session extends EventTarget {
   #end({ finish = null, error = null }) {
     this.finish = finish;
     this.error = error;
-    this.chain.draft = [];
+    this.chain.clear();
     this.#drafting.restart(null);
     this.#drafting.wake();
     this.#changed();

@@ -32,16 +32,24 @@ const wide = checked(
 
 const listOf = (kind) => ({ read: (raw) => array.read(raw).map(kind.read), write: same });
 
-function record(kinds) {
-  const fields = Object.entries(kinds);
+/** The fields of `forTrees` follow the others, and are either all there or all left off. */
+function record(kinds, forTrees = {}) {
+  const [plain, extra] = [Object.entries(kinds), Object.entries(forTrees)];
+  const fields = (whole) => (whole ? [...plain, ...extra] : plain);
   return {
-    read: (raw) => Object.fromEntries(fields.map(([name, kind], index) => [name, kind.read(array.read(raw)[index])])),
-    write: (value) => fields.map(([name, kind]) => kind.write(value[name])),
+    read: (raw) => {
+      const whole = array.read(raw).length >= plain.length + extra.length;
+      return Object.fromEntries(fields(whole).map(([name, kind], index) => [name, kind.read(raw[index])]));
+    },
+    write: (value) => fields(extra.every(([name]) => name in value)).map(([name, kind]) => kind.write(value[name])),
   };
 }
 
 const request = record({ prompt: str, seed: wide, max_tokens: count, temperature: number, stop: listOf(str) });
-const order = record({ send_at: count, step: count, send_max: count, draft_max: count });
+const order = record(
+  { send_at: count, step: count, send_max: count, draft_max: count },
+  { least: number, ripe: number, top_up: number, power: number, scale: number },
+);
 const tokens = listOf(count);
 const texts = checked("a map of str", (value) => Object.values(value).every(str.read));
 
@@ -49,7 +57,12 @@ const MESSAGES = [
   [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }],
   [1, "Ask", { ticket: count, request }],
   [2, "Resume", { ticket: count, session: bin, position: count, waited_ms: count, from_cell: countOrNil }],
-  [3, "Draft", { position: count, tokens, follows: bool, stamp: count, held_ms: count, pace_us: count, padding: bin }],
+  [
+    3,
+    "Draft",
+    { position: count, tokens, follows: bool, stamp: count, held_ms: count, pace_us: count, padding: bin },
+    { shape: bin },
+  ],
   [4, "Alive", { stamp: countOrNil, held_ms: count }],
   [5, "Leave", {}],
   [8, "Compose", { ticket: count, request, version: wide, passages: array }],
@@ -59,7 +72,7 @@ const MESSAGES = [
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],
   [20, "Error", { ticket: count, code: str, message: str }],
   [24, "Prefixes", { version: wide, texts }],
-].map(([tag, type, kinds]) => ({ tag, type, ...record(kinds) }));
+].map(([tag, type, ...kinds]) => ({ tag, type, ...record(...kinds) }));
 
 const encoder = new Encoder({ useBigInt64: true });
 const decoder = new Decoder({ useBigInt64: true });

@@ -15,6 +15,7 @@ export function fromJson(json) {
   const binary = BINARY[message.type];
   if (binary in message) message[binary] = Uint8Array.from(Buffer.from(message[binary], "hex"));
   if (typeof message.request?.seed === "string") message.request.seed = BigInt(message.request.seed);
+  if (message.shape) message.shape = Uint8Array.from(Buffer.from(message.shape, "hex"));
   return message;
 }
 
@@ -122,6 +123,17 @@ export class Script {
     ask: ({ request: { max_tokens, ...rest } }) => {
       this.reply = this.phone.ask({ ...rest, maxTokens: max_tokens });
       this.#read(this.reply);
+    },
+    rank: () => {
+      this.drafter.guess = (request, tokens, path, signal) =>
+        new Promise((resolve) => {
+          this.drafter.step = { text: [...tokens, ...path], resolve };
+          signal.addEventListener("abort", () => resolve(null));
+        });
+    },
+    guess: ({ after, guesses }) => {
+      assert.deepEqual(this.drafter.step.text, after);
+      this.drafter.step.resolve(guesses);
     },
     cancel: () => this.reply.cancel(),
     move: ({ servers, cell }) => {

@@ -166,10 +166,8 @@ class Tree(Drafting):
         sent, unsent = self._sent, self._unsent
         first, tokens, shape = len(sent), [], bytearray()
         room = min(self._order.send_max, MAX_DRAFT_TOKENS) - first
-        if len(unsent) > room:
-            unsent.sort(key=_worth, reverse=True)
-            del unsent[max(room, 0) :]
-        for _, path, code in unsent:
+        unsent.sort(key=_worth, reverse=True)  # which is stable, so parents still come first
+        for _, path, code in unsent[: max(room, 0)]:
             shape.append(len(sent) - sent[path[:-1]] if len(path) > 1 else len(sent) + 1)
             shape.append(code)
             sent[path] = len(sent)
