@@ -10,6 +10,7 @@ import traceback
 from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from itertools import accumulate, pairwise
 from math import inf
 from typing import get_args
@@ -35,12 +36,17 @@ FORGETFUL = ("wipe", "corrupt", "rollback", "lose_record", "rollback_record")
 MISLEADING = ("restore_records", "one_good_disk")
 CRASHES = ("kill", "power_loss", "power_cut", "blackout", "etcd_leader", "drain")
 SILENCES = ("pause", "partition", "split", "mute", "deafen", "cut_one_way", "break_links")
+# TCP backs off while these last, so some of their messages arrive long after the repair.
+LATE = ("isolate", "cut_from_phones", "stall_links")
+LONG_CUT_S = 16.0
 AILMENTS = ("full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper")
+SLOWNESS = ("stutter", "pause_shaper")
 OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records", "late_and_listed", "late_and_listed")
-KINDS = (*FORGETFUL, *MISLEADING, *CRASHES, *SILENCES, *AILMENTS, *OF_RECORDS, "move", "edit_fleet")
+KINDS = (*FORGETFUL, *MISLEADING, *CRASHES, *SILENCES, *LATE, *AILMENTS, *SLOWNESS, *OF_RECORDS, "move", "edit_fleet")
 ONE_AT_A_TIME = (
     *("wipe", "rollback", "kill", "power_loss", "power_cut", "blackout", "drain", "pause", "partition", "mute"),
     *("deafen", "full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "etcd_down"),
+    *("isolate", "cut_from_phones", "stutter"),
 )
 # So that a cell of a dozen phones compacts its log and catches up in chunks, as a full one does.
 SMALL_LIMITS = (
@@ -164,7 +170,8 @@ class Storm:
         kinds = rng.sample(KINDS, rng.randint(2, 9))
         gap_s, end_s = rng.choice((0.2, 0.6, 1.5)), trial.now_s + rng.uniform(5, 20)
         while trial.now_s < end_s:
-            self._strike(trial, rng.choice(kinds), rng.choice((0.3, 1.5, 5)) * rng.random())
+            kind = rng.choice(kinds)
+            self._strike(trial, kind, rng.choice((0.3, 1.5, 5, *[LONG_CUT_S] * (kind in LATE))) * rng.random())
             epochs = len(trial.store.versions[cell := rng.choice(trial.scenario.cells)])
             if rng.random() < 0.4:  # strike again just as a record changes, when a catch-up is likely to be under way
                 for _ in range(150):
@@ -191,12 +198,11 @@ class Storm:
             self._may_forget_at, trial.watch.short_copies = inf, True
         self.outcome.faults[kind] += 1
         if kind == "move":
-            # Each cell's first rider stays, since the checker wants to see every cell serve somebody.
-            specs = draw_phones(trial.scenario)
-            movers = [spec.phone for before, spec in pairwise(specs) if before.cell == spec.cell]
-            trial.move(phone := rng.choice(movers), cell)
-            self.say(f"* phone {phone} moves to cell {cell}")
+            self._move(trial, cell)
             return
+        if kind == "split" and rng.random() < 0.7:  # a deposed primary is then asked for riders' sessions
+            for _ in range(rng.randint(1, 8)):
+                trial.world.after(rng.uniform(0, for_s), partial(self._move, trial, rng.choice(trial.scenario.cells)))
         what, number = f"{kind} of {machine} or cell {cell}", self.outcome.faults.total()
         self.say(f"* {what}")
         self._repairs[number] = what, trial.faults.inject(kind, machine, cell)
@@ -204,6 +210,12 @@ class Storm:
         # A loss matters most when no running process can make up for it.
         if kind in (*FORGETFUL, "restore_records") and rng.random() < 0.3:
             self._strike(trial, "power_cut", for_s * rng.uniform(0.5, 1.5))
+
+    def _move(self, trial: Trial, cell: int) -> None:
+        """Each cell's first rider stays, since the checker wants to see every cell serve somebody."""
+        movers = [spec.phone for before, spec in pairwise(draw_phones(trial.scenario)) if before.cell == spec.cell]
+        trial.move(phone := self._rng.choice(movers), cell)
+        self.say(f"* phone {phone} moves to cell {cell}")
 
     def _repair(self, number: int) -> None:
         if number in self._repairs:
