@@ -6,6 +6,7 @@ from simulated import LONG, Probe, events, running, target
 
 from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
+from draftcell.protocol.shaper import Shares
 
 OLDER = replace(LONG, seed=7)
 NEWER = replace(LONG, seed=8)
@@ -155,3 +156,20 @@ def test_a_link_between_servers_that_opens_late_does_not_displace_a_newer_one():
     sim.run_for(2)
     assert not late.open
     assert sim.record(0) == record
+
+
+def test_a_late_table_of_shares_does_not_undo_a_newer_one():
+    sim = running()
+    shaper, epoch = sim.stations[0].table, sim.record(0).epoch
+    assert "later table" in shaper.apply(Shares(0, epoch, 1, True, {}), link=object())
+    assert len(shaper.shares) == 6
+
+
+@pytest.mark.parametrize("for_s", [0.5, 5], ids=["no spare links yet", "with spare links"])
+def test_phones_return_in_time_to_a_primary_whose_short_cut_has_healed(for_s):
+    sim = running({"count": 20, "join_s": 0, "reply_tokens": 3000}, for_s=for_s)
+    repair = sim.faults.inject("stall_links")
+    sim.faults.etcd_down()  # so that nobody takes over
+    sim.run_for(2.2)
+    repair()
+    sim.conclude()

@@ -235,6 +235,11 @@ export class Links {
     const switched = status.serving && newer;
     // Heartbeats do not count, or a standby that is cut off would keep the phone from the others for ever.
     if (!link.status) this.#takeoverUntil = link.heardAt + TAKEOVER_MS;
+    const [first] = status.servers;
+    // It is vouched for, so its long wait after a silence is over.
+    if (!link.status && !old && this.#redialAt.get(first) > link.heardAt + REDIAL_MS.first) {
+      this.#redialAt.set(first, link.heardAt + REDIAL_MS.first);
+    }
     this.#failedAt.clear();
     link.status = status;
 

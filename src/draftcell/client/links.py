@@ -163,6 +163,8 @@ class Links:
         line.status = status
         if opened and self.primary is None:
             self._hold_off(TAKEOVER_S)
+            for first in status.servers[:1]:  # it is vouched for, so its long wait after a silence is over
+                self._redial_at[first] = min(self._redial_at.get(first, 0.0), line.heard_at + REDIAL_LIKELIEST_S)
         if status.servers and status.epoch > self.known_epoch:
             self._redial_at.pop(status.servers[0], None)  # whatever was wrong with it, it has won an epoch since
         self.known_epoch = self._newest_epoch()

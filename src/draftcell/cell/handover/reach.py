@@ -58,7 +58,6 @@ class Reach:
         self._links = links
         self._seated = seated
         self._rng = random.Random(epoch)
-        self._excused_s = 0.0
         self._sampled_at = -inf
         self._quiet_since: float | None = None
         self._sought_since = inf  # when a phone first came to a standby, with none heard here since
@@ -68,9 +67,7 @@ class Reach:
         self.heard_at, self._quiet_since, self._sampled_at = now, None, -inf
 
     def look(self, now: float) -> None:
-        quiet_since = self._quiet_since
-        if now >= self._sampled_at + (SAMPLE_KEPT_S if quiet_since is None else SEAT_KEPT_S) or self.idle:
-            self._draw(now)
+        self._draw(now)
         links, quiet_s = self._links, IDLE_QUIET_S if self.idle else QUIET_S
         self.heard_at = max([self.heard_at, *(link.heard_at for phone in self.sample for link in links.get(phone, ()))])
         if most_heard(links, self.sample, (self._quiet_since or now) - quiet_s):
@@ -87,19 +84,24 @@ class Reach:
         return UNREACHED if sought or self._silent(now) else None
 
     def _silent(self, now: float) -> bool:
-        if self._quiet_since is None:
+        if self._quiet_since is None or now < self._quiet_since + ANSWER_WITHIN_S:
             return False
+        seated = self._seated()
+        excused_s = min(median(seated.get(phone, 0.0) for phone in self.sample), UPLOAD_WITHIN_S)
         # A few phones may all be in the middle of an upload, but a crowd never is.
-        excused_s = self._excused_s if len(self.sample) < SAMPLE_PHONES else 0.0
-        nobody = now > max(self.heard_at, self._quiet_since) + ANSWER_WITHIN_S + excused_s
-        return nobody or now > self._quiet_since + UPLOAD_WITHIN_S + self._excused_s
+        all_excused_s = excused_s if len(seated) < SAMPLE_PHONES else 0.0
+        nobody = now > max(self.heard_at, self._quiet_since) + ANSWER_WITHIN_S + all_excused_s
+        return nobody or now > self._quiet_since + UPLOAD_WITHIN_S + excused_s
 
     def _draw(self, now: float) -> None:
+        """Keep a sample long enough for its pings to return. One that is silent is kept until its seats are gone."""
+        waiting = self._quiet_since is not None
+        due = now >= self._sampled_at + (SEAT_KEPT_S if waiting or self.idle else SAMPLE_KEPT_S)
+        if not due and len(self.sample) == SAMPLE_PHONES and not self.idle:
+            return
         seated = self._seated()
-        stale = now >= self._sampled_at + SEAT_KEPT_S
-        if self.idle and not seated and not stale and self.sample:
+        if not due and self.sample and (not seated if self.idle else waiting or seated.keys() == set(self.sample)):
             return
         phones = list(seated or self._links)
         self.sample = self._rng.sample(phones, min(len(phones), SAMPLE_PHONES))
         self.idle, self._sampled_at, self._quiet_since = not seated, now, None
-        self._excused_s = median(seated[phone] for phone in self.sample) if seated else 0.0
