@@ -22,9 +22,9 @@ class PolicyOptions:
     draft_length
         The one length that `fifo` and `tetris` use.
     tree_tokens
-        Under those two, ranked drafters take that many steps best first, and send this many tokens. 0 asks for chains.
+        Under those two and the rounds, ranked drafters work best first and send this many tokens. 0 asks for chains.
     fill_slots
-        Under those two, slots that would stay empty go to phones whose drafts are not in.
+        Under `fifo` and `tetris`, slots that would stay empty go to phones whose drafts are not in.
     draft_ahead
         Under `lockstep` and `loose`, a phone drafts for the next round while the others are verified.
     floor

@@ -26,7 +26,7 @@ LOGGED_STEPS = 20
 def study(*questions: str, quick: bool = False, out: Path = Path("study"), jobs: int | None = None) -> None:
     """Sweep the policies over many cells in the simulator, and write one HTML report with plots.
 
-    All of it takes about three core-hours. Each run is kept, so the same command carries on after an interruption.
+    All of it takes about five core-hours. Each run is kept, so the same command carries on after an interruption.
     Exits with 1 if any run broke a promise, other than a baseline by its waits.
 
     Examples: `draftcell study --quick`, `draftcell study floor shares --out results`
@@ -34,7 +34,7 @@ def study(*questions: str, quick: bool = False, out: Path = Path("study"), jobs:
     Parameters
     ----------
     questions
-        Any of lengths, stragglers, modes, shares and floor. The default is all five.
+        Any of lengths, stragglers, modes, verifiers, shares and floor. The default is all six.
     quick
         Use small cells, short runs and one seed, for the rough shapes in a few core-minutes.
     out

@@ -14,7 +14,7 @@ from draftcell.control.estimates.reserves import Reserves
 from draftcell.control.estimates.trust import Trust
 from draftcell.control.estimates.uploads import Uploads
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.phone import NO_DRAFT, Alive, Draft, Order
+from draftcell.protocol.phone import NO_DRAFT, Alive, Draft, Order, TreeOrder
 from draftcell.sessions.drafts import HeldDraft
 from draftcell.settings import CellSettings, ControlSettings
 
@@ -108,6 +108,8 @@ class Policy(ABC):
         self.waiting[seats] = False
         if not len(seats):
             return []
+        for seat in seats[self.trust.ranked[seats]].tolist():
+            self.estimates.tree_steps[seat] = self.drafts[seat].steps
         counts = self._count_tokens(seats, lengths, max(room.drafted_tokens, 0))
         return list(zip(seats.tolist(), counts.tolist(), strict=True))
 
@@ -157,10 +159,19 @@ class Policy(ABC):
 
     def _count_tokens(self, seats: Ints, lengths: Ints, most: int) -> Ints:
         """How many of each draft's best tokens to check, and `most` in all. The longest drafts are cut first."""
+        if self.settings.tree_tokens:
+            lengths = np.maximum(lengths, [len(self.drafts[seat].worths) for seat in seats.tolist()])
         lengths = np.minimum(lengths, most)
         while lengths.sum() > most:
             lengths = np.minimum(lengths, lengths.max() - 1)
         return lengths
+
+    def _as_tree(self, seat: int, order: Order) -> Order:
+        """For the rivals: as many steps as the order's chain, taken best first, if the phone and the settings allow."""
+        if not (self.settings.tree_tokens and self.trust.ranked[seat]):
+            return order
+        power, scale = self.trust.trusts[seat]
+        return TreeOrder(order.send_at, 0, self.settings.tree_tokens, order.draft_max, 0.0, power=power, scale=scale)
 
     def _rank_tokens(self, seats: Ints, lengths: Ints) -> tuple[Floats, Ints]:
         """The worths of these seats' tokens, highest first, and for each its seat's place. Chains end at `lengths`."""

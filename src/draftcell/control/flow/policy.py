@@ -127,12 +127,9 @@ class Flow(Policy):
     def _count_tokens(self, seats: Ints, lengths: Ints, most: int) -> Ints:
         """The batch's most valuable tokens, as far as they pay for their time and there is room."""
         market = self.market
-        trees = seats[self.trust.ranked[seats]].tolist()
-        if not trees and lengths.sum() <= most:
+        if lengths.sum() <= most and not self.trust.ranked[seats].any():
             market.rationed(0.0)
             return lengths
-        for seat in trees:
-            self.estimates.tree_steps[seat] = self.drafts[seat].steps
         worths, owners = self._rank_tokens(seats, lengths)
         paying = int(np.count_nonzero(worths > market.check_price))
         market.rationed(float(worths[most]) if paying > most else 0.0)

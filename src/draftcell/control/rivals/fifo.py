@@ -9,7 +9,7 @@ from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.estimates.crowd import Ints
 from draftcell.control.policy import Policy
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.protocol.phone import Draft, Order, TreeOrder
+from draftcell.protocol.phone import Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
 
 
@@ -48,35 +48,22 @@ class Fifo(Policy):
             others = np.setdiff1d(np.flatnonzero(self.waiting), seats)
             least_to_lose = np.argsort(-self.served_at[others], kind="stable")[: room.slots - len(seats)]
             seats = np.concatenate([seats, others[least_to_lose]])
-        return seats, self._lengths(seats)
+        return seats, np.minimum(self.held[seats], self._length)
 
     def _call(self, now: float, room: Room) -> tuple[Ints, Ints]:
-        seats = super()._call(now, room)[0]
+        seats, lengths = super()._call(now, room)
         for seat in seats.tolist():
             self._queue.pop(seat, None)
-        return seats, self._lengths(seats)
-
-    def _lengths(self, seats: Ints) -> Ints:
-        lengths = np.minimum(self.held[seats], self._length)
-        if self.settings.tree_tokens:
-            lengths = np.maximum(lengths, [len(self.drafts[seat].worths) for seat in seats.tolist()]).astype(np.int64)
-        return lengths
+        return seats, np.minimum(lengths, self._length)
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         self._offer(outcome.seat)
-        return self._order_for(outcome.seat)
+        return self._as_tree(outcome.seat, self._order)
 
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         self._queue.pop(seat, None)
         self._offer(seat)
-        return self._order_for(seat)
-
-    def _order_for(self, seat: int) -> Order:
-        order, tokens = self._order, self.settings.tree_tokens
-        if not (tokens and self.trust.ranked[seat]):
-            return order
-        power, scale = self.trust.trusts[seat]
-        return TreeOrder(order.send_at, 0, tokens, order.draft_max, least=0.0, power=power, scale=scale)
+        return self._as_tree(seat, self._order)
 
     def _offer(self, seat: int, whole: bool = False) -> None:
         if self.waiting[seat] and (whole or self.held[seat] >= min(self._length, self.remaining[seat] - 1)):

@@ -95,7 +95,7 @@ class Rounds(Policy):
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         self._owed[outcome.seat] = False
-        return DRAFT_AHEAD if self.settings.draft_ahead else NO_DRAFT
+        return self._as_tree(outcome.seat, DRAFT_AHEAD) if self.settings.draft_ahead else NO_DRAFT
 
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         """A session that starts while a round is drafting joins it, with what it can draft in the time left."""
@@ -115,7 +115,7 @@ class Rounds(Policy):
         if length <= 0:
             return NO_DRAFT
         self._awaited.add(seat)
-        return Order(length, 0, length, LONGEST_DRAFT if self.settings.draft_ahead else length)
+        return self._as_tree(seat, Order(length, 0, length, LONGEST_DRAFT if self.settings.draft_ahead else length))
 
     def _verify_s(self, count: int) -> float:
         return ceil(count / self.cost.max_batch) * self.cost.fixed_s + count * self.cost.per_sequence_s

@@ -8,7 +8,7 @@ from matplotlib.figure import Figure
 
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.study.runs import Arm, Ceiling
-from draftcell.lab.study.sweep import Job, Results, Sample
+from draftcell.lab.study.sweep import FIXED_LENGTH, Job, Results, Sample
 
 
 @dataclass(frozen=True)
@@ -40,9 +40,12 @@ def shown(value: float, form: str) -> str:
 
 
 def goodput_text(sample: Sample, arm: Arm | Ceiling) -> str:
-    """With fifo's length, and a star if a promise was broken or a phone refused."""
-    length = f" ({sample.runs[0].draft_length})" if isinstance(arm, Arm) and arm.best_length else ""
-    return shown(sample.goodput, ",.0f") + "*" * (not sample.served_all) + length
+    """With the settings that a search found, and a star if a promise was broken or a phone refused."""
+    run, found = sample.runs[0], ""
+    if isinstance(arm, Arm) and (arm.best or arm.best_length):
+        found = str(run.draft_length) * (arm.control.policy in FIXED_LENGTH)
+        found += f"x{run.tree_tokens}" * bool(run.tree_tokens) + "+fill" * run.fill_slots
+    return shown(sample.goodput, ",.0f") + "*" * (not sample.served_all) + (found and f" ({found})")
 
 
 def goodput_row(results: Results, cell: Scenario, arms: Mapping[str, Arm | Ceiling]) -> list[str]:

@@ -38,6 +38,17 @@ MODES = {
     "flow": policy("flow"),
     "verifier-only": policy("verifier-only"),
 }
+# The rivals with all that can be done for them.
+BEST_MODES = {
+    "lockstep": Arm(ControlSettings(policy="lockstep"), best=True),
+    "lockstep+ahead": Arm(ControlSettings(policy="lockstep", draft_ahead=True), best=True),
+    "loose": Arm(ControlSettings(policy="loose"), best=True),
+    "loose+ahead": Arm(ControlSettings(policy="loose", draft_ahead=True), best=True),
+    "cohorts": MODES["cohorts"],
+    "fifo": Arm(ControlSettings(policy="fifo"), best=True),
+    "flow": MODES["flow"],
+    "verifier-only": MODES["verifier-only"],
+}
 MODES_AND_CEILING: dict[str, Arm | Ceiling] = {**MODES, "ceiling": Ceiling()}
 
 
@@ -55,6 +66,9 @@ class Effort(Struct, frozen=True):
             max_batch=max(verifier.max_batch // self.shrink, 1),
             per_sequence_ms=verifier.per_sequence_ms * self.shrink,
             per_token_ms=verifier.per_token_ms * self.shrink,
+            prefill_token_ms=verifier.prefill_token_ms * self.shrink,
+            max_batch_tokens=verifier.max_batch_tokens and verifier.max_batch_tokens // self.shrink,
+            cache_tokens=verifier.cache_tokens and verifier.cache_tokens // self.shrink,
             capacity_mbit_s=cell.uplink.capacity_mbit_s / self.shrink,
         )
         cell = replace(cell, duration_s=self.duration_s, warmup_s=self.warmup_s)

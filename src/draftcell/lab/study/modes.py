@@ -1,13 +1,13 @@
 """What lockstep recovers when it goes by cohorts, and which mode suits which cell."""
 
-import numpy as np
 from matplotlib.figure import Figure
 
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.study.answers import Question, Table, across, goodput_row, ratio, shown
-from draftcell.lab.study.cells import MODES, MODES_AND_CEILING, PACKED, RUSH_HOUR, vary
-from draftcell.lab.study.plots import COLOURS, LABELS, legend, panels
-from draftcell.lab.study.runs import Ceiling
+from draftcell.lab.study.cells import BEST_MODES as MODES
+from draftcell.lab.study.cells import PACKED, RUSH_HOUR, vary
+from draftcell.lab.study.plots import grouped_bars, legend, panels, parts_of_ceiling
+from draftcell.lab.study.runs import Arm, Ceiling
 from draftcell.lab.study.sweep import Results
 
 CELLS = PACKED | {
@@ -17,28 +17,18 @@ CELLS = PACKED | {
     "1 kB a token": vary(RUSH_HOUR, bytes_per_draft_token=1000),
     "300 ms round trip": vary(RUSH_HOUR, round_trip_ms=300.0),
 }
-BAR = 0.8 / len(MODES)
+MODES_AND_CEILING: dict[str, Arm | Ceiling] = {**MODES, "ceiling": Ceiling()}
 
 
 def plot(results: Results) -> Figure:
     figure, (top, bottom) = panels(2, 1, 6.0)
-    places = np.arange(len(CELLS))
-    ceilings = np.array([results[cell, Ceiling()].goodput for cell in CELLS.values()])
-    for index, (name, arm) in enumerate(MODES.items()):
-        samples = [results[cell, arm] for cell in CELLS.values()]
-        at = places + BAR * (index - (len(MODES) - 1) / 2)
-        goodputs = 100 * np.array([sample.goodput for sample in samples]) / ceilings
-        bars = top.bar(at, goodputs, BAR, color=COLOURS[name], label=LABELS.get(name, name))
-        top.bar_label(bars, fmt="%.0f", fontsize=7)
-        bars = bottom.bar(at, [sample.slowest for sample in samples], BAR, color=COLOURS[name])
-        bottom.bar_label(bars, fmt=lambda rate: f"{rate:.{int(rate < 10)}f}", fontsize=7)
+    parts_of_ceiling(top, results, CELLS, MODES)
+    slowest = {name: [results[cell, arm].slowest for cell in CELLS.values()] for name, arm in MODES.items()}
+    grouped_bars(bottom, list(CELLS), slowest, lambda rate: f"{rate:.{int(rate < 10)}f}")
     top.set(ylabel="Goodput, % of the ceiling", ylim=(0, 105))
     bottom.set(ylabel="Slowest 5%, tokens/s (log scale)")
     bottom.set_yscale("symlog", linthresh=1, linscale=0.3)
     bottom.yaxis.set_major_formatter("{x:g}")
-    for axes in (top, bottom):
-        axes.set_xticks(places, list(CELLS))
-        axes.grid(False, axis="x")
     legend(figure, top)
     return figure
 

@@ -22,7 +22,8 @@ th:first-child, td:first-child { text-align: left }
 KEY = (
     "Goodput is in tokens a second. A star or a hollow dot means that in some run a promise was broken, such as a "
     "wait of over 2 s, or a phone was refused. Fifo is at its best length of 1 or more, which is in brackets; at "
-    "length 0 it is verifier-only. The ceiling is the most that any schedule could give, from the true parameters."
+    "length 0 it is verifier-only. An x gives a tree's tokens, and +fill that empty slots were filled. "
+    "The ceiling is the most that any schedule could give, from the true parameters."
 )
 SOURCES = (
     "The simulator runs the real server, policies and phones in virtual time, and charges nothing for CPU time. Of "

@@ -1,6 +1,6 @@
 """The look that all of the study's plots share."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 from matplotlib.artist import Artist
@@ -8,13 +8,18 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
 
-from draftcell.lab.study.sweep import Sample
+from draftcell.lab.scenario.spec import Scenario
+from draftcell.lab.study.runs import Arm, Ceiling
+from draftcell.lab.study.sweep import Results, Sample
 
 COLOURS = {
     "flow": "#0072b2",
     "cohorts": "#009e73",
     "fifo": "#56b4e9",
+    "tetris": "#7b5ea7",
     "loose": "#e69f00",
+    "loose+ahead": "#f3cf80",
+    "lockstep+ahead": "#eaae80",
     "lockstep": "#d55e00",
     "naive": "#cc79a7",
     "verifier-only": "#888888",
@@ -33,6 +38,27 @@ def panels(rows: int, columns: int, height_inches: float) -> tuple[Figure, list[
         axes.set_axisbelow(True)
         axes.grid(alpha=0.25)
     return figure, every
+
+
+def grouped_bars(
+    axes: Axes, groups: list[str], heights: Mapping[str, list[float]], label: Callable[[float], str]
+) -> None:
+    places, width = np.arange(len(groups)), 0.85 / len(heights)
+    for index, (name, row) in enumerate(heights.items()):
+        at = places + width * (index - (len(heights) - 1) / 2)
+        axes.bar_label(
+            axes.bar(at, row, width, color=COLOURS[name], label=LABELS.get(name, name)), fmt=label, fontsize=6
+        )
+    axes.set_xticks(places, groups)
+    axes.grid(False, axis="x")
+
+
+def parts_of_ceiling(axes: Axes, results: Results, cells: Mapping[str, Scenario], arms: Mapping[str, Arm]) -> None:
+    parts = {
+        name: [100 * results[cell, arm].goodput / results[cell, Ceiling()].goodput for cell in cells.values()]
+        for name, arm in arms.items()
+    }
+    grouped_bars(axes, list(cells), parts, "{:.0f}".format)
 
 
 def curves(axes: Axes, steps: Sequence[float], lines: Mapping[str, Sequence[Sample]]) -> None:

@@ -1,11 +1,12 @@
 """The questions, by name."""
 
-from draftcell.lab.study import floor, lengths, modes, shares, stragglers
+from draftcell.lab.study import floor, lengths, modes, shares, stragglers, verifiers
 
 QUESTIONS = {
     "lengths": lengths.QUESTION,
     "stragglers": stragglers.QUESTION,
     "modes": modes.QUESTION,
+    "verifiers": verifiers.QUESTION,
     "shares": shares.QUESTION,
     "floor": floor.QUESTION,
 }

@@ -24,6 +24,7 @@ class Arm(Struct, frozen=True):
     control: ControlSettings
     variant: str = ""  # takes the place of the policy
     best_length: bool = False  # search for fifo's length
+    best: bool = False  # search all the settings that the policy has
 
 
 class Ceiling(Struct, frozen=True):
@@ -38,7 +39,9 @@ class Run(Struct, kw_only=True):
     longest_wait_s: float = 0.0
     refused_phones: int = 0
     broken: list[str] = []  # promises, with no allowance for being a baseline
-    draft_length: int = 0  # as set, for fifo
+    draft_length: int = 0  # these three as set
+    tree_tokens: int = 0
+    fill_slots: bool = False
     drafted_per_sequence: float = 0.0
     shares: list[float] = []  # each phone's mean after the warm-up
 
@@ -63,6 +66,8 @@ def measure(scenario: Scenario, arm: Arm | Ceiling) -> Run:
         refused_phones=report.refused_phones,
         broken=sorted(broken | {"fair"} if report.baseline_waits_over_2_s else broken),
         draft_length=arm.control.draft_length,
+        tree_tokens=arm.control.tree_tokens,
+        fill_slots=arm.control.fill_slots,
         drafted_per_sequence=max((verifier.drafted_per_sequence for verifier in report.verifiers), default=0.0),
         shares=mean_shares(changes, len(report.phones), scenario.warmup_s, scenario.duration_s),
     )

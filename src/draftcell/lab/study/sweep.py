@@ -2,7 +2,7 @@
 
 import signal
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache, partial
 from math import nan
@@ -16,10 +16,13 @@ from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.study.cache import Cache
 from draftcell.lab.study.cells import Effort
 from draftcell.lab.study.runs import Arm, Ceiling, Run
+from draftcell.settings import ControlSettings
 
 FIFO_LENGTHS = (1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 14, 16, 20, 24, 32)  # at 0 it is verifier-only
-FIRST_FIFO_LENGTH = 4
+TREE_TOKENS = (0, 1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 32, 48, 64)
+FIXED_LENGTH = ("fifo", "tetris")
 
+Goodput = Callable[[ControlSettings], float]
 Job = tuple[Scenario, Arm | Ceiling]
 
 
@@ -74,28 +77,52 @@ def breaches(results: Results) -> list[str]:
     ]
 
 
-def climb(goodput: Callable[[int], float], start: int) -> int:
-    """The length that beats its neighbours, found by steps from `start`."""
+def climb(goodput: Callable[[int], float], start: int, among: Sequence[int] = FIFO_LENGTHS) -> int:
+    """The value that beats its neighbours, found by steps from `start`."""
     goodput = cache(goodput)
     while True:
-        at = FIFO_LENGTHS.index(start)
-        best = max((start, *FIFO_LENGTHS[max(at - 1, 0) : at + 2]), key=goodput)
+        at = among.index(start)
+        best = max((start, *among[max(at - 1, 0) : at + 2]), key=goodput)
         if best == start:
             return best
         start = best
 
 
+def best_length(goodput: Goodput, control: ControlSettings) -> ControlSettings:
+    length = climb(lambda length: goodput(replace(control, draft_length=length)), control.draft_length)
+    return replace(control, draft_length=length)
+
+
+def best_settings(goodput: Goodput, control: ControlSettings, cell: Scenario) -> ControlSettings:
+    """A rival at its best for this cell: its length, its tree's size and whether it fills empty slots."""
+    goodput = cache(goodput)
+    ranked, fixed = any(group.ranked for group in cell.phones), control.policy in FIXED_LENGTH
+
+    def best_tree(control: ControlSettings) -> ControlSettings:
+        tokens = climb(lambda tokens: goodput(replace(control, tree_tokens=tokens)), control.tree_tokens, TREE_TOKENS)
+        return replace(control, tree_tokens=tokens)
+
+    def improved(control: ControlSettings) -> ControlSettings:
+        better = best_length(goodput, control) if fixed else control
+        better = best_tree(better) if ranked else better
+        return control if better == control else improved(better)
+
+    if ranked:
+        control = max((replace(control, tree_tokens=tokens) for tokens in (0, 4, 16)), key=goodput)
+    control = improved(control)
+    return max(control, improved(replace(control, fill_slots=True)), key=goodput) if fixed else control
+
+
 def _sample(effort: Effort, runs: Cache, job: Job) -> tuple[Job, Sample]:
     cell, arm = job
     scenarios = effort.repeats(cell)
-    if isinstance(arm, Arm) and arm.best_length:
-        control = arm.control
 
-        def at(length: int) -> Arm:
-            return Arm(replace(control, draft_length=length))
+    def goodput(control: ControlSettings) -> float:
+        return runs.run(scenarios[0], Arm(control)).goodput_tokens_s or 0.0
 
-        start = 1 if cell.uplink.bytes_per_draft_token else FIRST_FIFO_LENGTH
-        arm = at(climb(lambda length: runs.run(scenarios[0], at(length)).goodput_tokens_s or 0.0, start))
+    if isinstance(arm, Arm) and (arm.best or arm.best_length):
+        start = replace(arm.control, draft_length=1) if cell.uplink.bytes_per_draft_token else arm.control
+        arm = Arm(best_settings(goodput, start, cell) if arm.best else best_length(goodput, start))
     return job, Sample(scenarios, [runs.run(scenario, arm) for scenario in scenarios])
 
 
@@ -104,7 +131,7 @@ def _work(job: Job) -> float:
     if isinstance(arm, Ceiling):
         return 0.0
     turns_s = min(cell.phones[0].count, cell.verifier.max_batch) / cell.verifier.fixed_ms
-    return turns_s * {"fifo": 6, "flow": 3, "cohorts": 2}.get(arm.control.policy, 1)
+    return turns_s * {"fifo": 6, "tetris": 6, "flow": 3, "cohorts": 2}.get(arm.control.policy, 1)
 
 
 def _leave_signals_to_parent() -> None:
