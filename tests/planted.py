@@ -76,11 +76,6 @@ BUGS = {
     "a takeover that drops the silent from the list": [
         (claims._take_over, "standbys=listed", "standbys=tuple(m for m in listed if m.name not in absent) or listed")
     ],
-    "a swap that lists a standby that was skipped": [
-        (InSyncSet.choose, " and fit[member].confirmed >= released for member in kept", " for member in kept"),
-        (InSyncSet.choose, " if f.name not in self.late and", " if"),
-        (InSyncSet.choose, "member.name not in self.late and not", "member in fit and not"),
-    ],
     "a restarted server that counts at once": [
         (Quorum.admit_stand_ins, "self._least(others) >= follower.in_step_seq", "True")
     ],

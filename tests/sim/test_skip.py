@@ -77,6 +77,21 @@ def a_skipped_standby_waits_for_the_disk_that_was_not_rolled_back():
     sim.conclude(waits_from_s=sim.now_s + 3)
 
 
+def a_skipped_standby_dies_between_its_claim_and_its_merge():
+    sim, mend_records = without_records()
+    (start_good,) = skip_then_lose(sim, mend_records, ("kill", "s0"))
+    unstick = sim.faults.full_disk(sim.machines["s1"])
+    reconnect = sim.faults.cut_from_records(sim.machines["s1"])
+    sim.run_until(lambda: sim.primary().name == "s2", 5, "a claim")
+    reconnect()
+    sim.faults.inject("kill")()
+    sim.faults.wipe(sim.machines["s1"])()
+    unstick()
+    sim.run_for(5)
+    start_good()
+    sim.conclude(waits_from_s=sim.now_s + 4)
+
+
 def the_reserve_and_a_standby_are_cut_off():
     sim, _ = without_records(servers=4)
     sim.faults.cut(between(["s0", "s1"], ["s2", "s3"]))
@@ -114,6 +129,7 @@ def a_wiped_standby_has_forgotten_the_next_epoch():
     [
         ("a takeover that merges nothing", a_skipped_standby_takes_over_from_the_reserve),
         ("a takeover that trusts a restarted disk", a_skipped_standby_waits_for_the_disk_that_was_not_rolled_back),
+        ("a takeover that drops the silent from the list", a_skipped_standby_dies_between_its_claim_and_its_merge),
         ("a skip without the reserve", the_reserve_and_a_standby_are_cut_off),
         ("a skip of every late standby", both_standbys_of_three_are_late),
         ("a restarted server that counts at once", a_wiped_standby_has_forgotten_the_next_epoch),

@@ -13,7 +13,8 @@ EVERYONE = set(range(6))
 
 def test_a_standby_that_is_4_mb_behind_catches_up_over_10_mbit_s(monkeypatch, caplog):
     writers = {"count": 25, "prompt_bytes": 16_000, "reply_tokens": 2, "think_s": 0.5, "channel": 1}
-    sim = running({"count": 1, "reply_tokens": 3000}, writers | {"cell": 0}, max_batch=64, for_s=1)
+    writers |= {"cell": 0, "prefix": "short"}  # with a prefix, no two prompts are alike
+    sim = running({"count": 1, "reply_tokens": 3000}, writers, prefix_bytes={"short": 4}, max_batch=64, for_s=1)
     behind, standby = sim.machines["s2"], sim.machines["s1"]
     repair, held = sim.faults.inject("kill", behind), standby.status(0).sessions
     sim.run_until(lambda: standby.status(0).sessions >= held + 250, 60, "4 MB of prompts")
