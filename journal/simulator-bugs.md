@@ -15,7 +15,8 @@ A seed is given as it failed at the time; later changes have moved its run. The 
 | Reading | A spare that had discarded its copy could still confirm a late write of the old stream. | Discarding ends the stream (90662b4). |
 
 One case remains, and no server can detect it: the store is rolled back to exactly what a cut-off group of servers last saw. That group can
-then serve beside the real primary, and each side lacks the other's newest tokens until they meet.
+then serve beside the real primary, and each side lacks the other's newest tokens until they meet. [That was later made harmless](old-copies.md), and
+the two seeds left failing below were fixed.
 
 ## Cost only time
 
