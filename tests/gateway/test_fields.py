@@ -63,7 +63,7 @@ async def test_an_answers_message_can_be_sent_back_even_without_content():
         said = (await sdk.chat.completions.create(**CHAT)).choices[0].message.model_dump()
         await sdk.chat.completions.create(model="hash", messages=[USER, said, USER, said | {"content": None}, USER])
         turn = "user: Next train?\nassistant:"
-        assert asked(cell)[1].text == f"{turn} {text_of(REPLY)}\n{turn} \n{turn}"
+        assert cell.requests[1].text == f"{turn} {text_of(REPLY)}\n{turn} \n{turn}"
 
 
 @in_loop

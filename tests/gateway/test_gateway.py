@@ -24,9 +24,15 @@ def text_of(tokens):
 @asynccontextmanager
 async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None, origins=(), **options):
     async with StubCell(reply) as cell:
+        cell.requests = []  # whole, where the wire has only what the cell lacks
+
+        class Watched(Client):
+            def ask(self, request, **options):
+                cell.requests.append(request)
+                return super().ask(request, **options)
 
         def client(number):
-            return Client(cell.urls, f"phone {number}", text=Words(), patience_s=patience_s)
+            return Watched(cell.urls, f"phone {number}", text=Words(), patience_s=patience_s)
 
         gateway = Gateway(
             Pool(client, phones, queue, patience_s), Words(), "hash", 256, Access(api_key, origins), **options
@@ -196,7 +202,7 @@ async def test_a_caller_that_goes_away_frees_the_seat_and_the_phone(stream):
         ({"json": CHAT | {"n": 2}}, 400, "n is not supported"),
         ({"json": CHAT | {"max_tokens": 0}}, 400, "max_tokens"),
         ({"json": CHAT | {"temperature": -1}}, 400, "limits"),
-        ({"json": CHAT | {"temperature": 1, "top_p": 0.5}}, 400, "top_p"),
+        ({"json": CHAT | {"temperature": 1, "top_p": 1.5}}, 400, "top_p"),
         ({"json": {"prompt": "x" * 140_000}, "path": "completions"}, 400, "prompt"),
         ({"json": CHAT, "path": "embeddings"}, 404, "embeddings"),
         ({"json": CHAT, "headers": {"Origin": "null"}}, 403, "--api-key"),

@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 from functools import partial
+from itertools import count
 
 import openai
 import pytest
@@ -144,3 +145,23 @@ async def test_the_gateway_moves_mid_stream_over_https_with_a_token_that_was_ren
         async with AdminClient(cluster.fleet) as admin:
             (moved,) = await admin.sessions(cluster.fleet.servers[1], 1)
         assert moved.tokens == target(Request(PROMPT, 1, 100))
+
+
+@in_loop
+async def test_the_stand_in_obeys_what_it_can_and_refuses_the_rest_by_name(tmp_path):
+    messages, tool = [{"role": "user", "content": "Next train?"}], {"type": "function", "function": {"name": "status"}}
+    seed = next(seed for seed in count() if len(target(Request(PROMPT, seed, 10))) < 10)
+    async with (
+        cell_in(tmp_path) as cluster,
+        running_on(cluster, "gateway", "--port", "0") as gateway,
+        openai.AsyncOpenAI(base_url=await url_of(gateway), api_key="unused", max_retries=0) as sdk,
+    ):
+        ask = partial(sdk.chat.completions.create, model="hash", messages=messages, seed=seed, max_tokens=10)
+        assert (await ask(top_p=0.5, temperature=1)).choices[0].message.content == target_text(
+            Request(PROMPT, seed, 10)
+        )
+        endless = await ask(extra_body={"ignore_eos": True})
+        assert (endless.usage.completion_tokens, endless.choices[0].finish_reason) == (10, "length")
+        for name, value in [("tools", [tool]), ("response_format", {"type": "json_object"}), ("min_tokens", 5)]:
+            with pytest.raises(openai.BadRequestError, match=f"{name} is not supported by this cell's model"):
+                await ask(extra_body={name: value})

@@ -12,24 +12,31 @@ from draftcell.client.errors import (
 from draftcell.client.tls import phone_tls
 from draftcell.models.chats import chat_blocks
 from draftcell.models.load import load_drafter, load_text
-from draftcell.models.text import ChatMessage
-from draftcell.protocol.phone import Finish, Request
+from draftcell.models.text import ChatMessage, Tool, ToolCall
+from draftcell.models.tools import CallReader, json_grammar, tool_grammar
+from draftcell.protocol.phone import Decoding, Finish, Request
 
 __all__ = [
+    "CallReader",
     "ChatMessage",
     "Client",
     "ClientError",
     "ContradictionError",
+    "Decoding",
     "DeniedError",
     "Finish",
     "RefusedError",
     "Reply",
     "Request",
     "RequestError",
+    "Tool",
+    "ToolCall",
     "UnavailableError",
     "Update",
     "chat_blocks",
+    "json_grammar",
     "load_drafter",
     "load_text",
     "phone_tls",
+    "tool_grammar",
 ]

@@ -2,41 +2,86 @@
 
 import secrets
 import time
+from collections.abc import AsyncIterator
 
+from draftcell.client import Reply
+from draftcell.gateway.bodies import StreamOptions
+from draftcell.models.tools import CallReader, Piece
 from draftcell.protocol.phone import Finish
 
 Json = dict[str, object]
 
 
 class Answer:
-    def __init__(self, model: str, *, chat: bool) -> None:
+    """Reads one reply, and shapes it as the OpenAI API would."""
+
+    def __init__(self, reply: Reply, calls: CallReader | None, model: str, prompt_tokens: int, *, chat: bool) -> None:
+        self._reply = reply
+        self._calls = calls
+        self._prompt_tokens = prompt_tokens
         self._chat = chat
+        self._id = secrets.token_hex(12)
         self._head: Json = {
-            "id": f"{'chatcmpl' if chat else 'cmpl'}-{secrets.token_hex(12)}",
+            "id": f"{'chatcmpl' if chat else 'cmpl'}-{self._id}",
             "object": "chat.completion.chunk" if chat else "text_completion",
             "created": int(time.time()),
             "model": model,
         }
-        self._role = {"role": "assistant"}
 
-    def chunk(self, text: str, finish: Finish = Finish.NOT_YET) -> Json:
-        role, self._role = self._role, {}
-        content: Json = {"delta": {**role, "content": text}} if self._chat else {"text": text}
-        return {**self._head, "choices": [_choice(content, finish)]}
-
-    def usage_chunk(self, usage: Json) -> Json:
-        return {**self._head, "choices": [], "usage": usage}
-
-    def whole(self, text: str, finish: Finish, usage: Json) -> Json:
-        content: Json = {"message": {"role": "assistant", "content": text}} if self._chat else {"text": text}
+    async def whole(self) -> Json:
+        text = "".join([piece.text async for piece in self._pieces() if piece.call is None])
+        message: Json = {"role": "assistant", "content": text}
+        if self._calls is not None and self._calls.calls:
+            calls = [self._call(number, call.name, call.arguments) for number, call in enumerate(self._calls.calls)]
+            message |= {"content": text or None, "tool_calls": calls}
+        choice = _choice({"message": message} if self._chat else {"text": text}, self._finish_reason())
         kind = "chat.completion" if self._chat else "text_completion"
-        return {**self._head, "object": kind, "choices": [_choice(content, finish)], "usage": usage}
+        return {**self._head, "object": kind, "choices": [choice], "usage": self._usage()}
+
+    async def chunks(self, options: StreamOptions) -> AsyncIterator[Json]:
+        role = {"role": "assistant"}
+
+        def chunk(piece: Piece, finish_reason: str | None) -> Json:
+            content: Json = {"delta": role | self._delta(piece)} if self._chat else {"text": piece.text}
+            role.clear()
+            usage = {"usage": self._usage()} if options.include_usage and options.continuous_usage_stats else {}
+            return {**self._head, "choices": [_choice(content, finish_reason)], **usage}
+
+        async for piece in self._pieces():
+            yield chunk(piece, None)
+        yield chunk(Piece(""), self._finish_reason())
+        if options.include_usage:
+            yield {**self._head, "choices": [], "usage": self._usage()}
+
+    async def _pieces(self) -> AsyncIterator[Piece]:
+        async for text in self._reply.text():
+            for piece in [Piece(text)] if self._calls is None else self._calls.feed(text):
+                yield piece
+        for piece in [] if self._calls is None else self._calls.flush():
+            yield piece
+
+    def _delta(self, piece: Piece) -> Json:
+        if piece.call is None:
+            return {"content": piece.text}
+        call = self._call(piece.call, piece.name, piece.text) if piece.name else {"function": {"arguments": piece.text}}
+        return {"tool_calls": [{"index": piece.call, **call}]}
+
+    def _call(self, number: int, name: str, arguments: str) -> Json:
+        return {
+            "id": f"call_{self._id}{number}",
+            "type": "function",
+            "function": {"name": name, "arguments": arguments},
+        }
+
+    def _finish_reason(self) -> str:
+        if self._reply.finish == Finish.LENGTH:
+            return "length"
+        return "tool_calls" if self._calls is not None and self._calls.whole else "stop"
+
+    def _usage(self) -> Json:
+        prompt, completion = self._prompt_tokens, len(self._reply.tokens)
+        return {"prompt_tokens": prompt, "completion_tokens": completion, "total_tokens": prompt + completion}
 
 
-def count_usage(prompt: int, completion: int) -> Json:
-    return {"prompt_tokens": prompt, "completion_tokens": completion, "total_tokens": prompt + completion}
-
-
-def _choice(content: Json, finish: Finish) -> Json:
-    reason = None if finish == Finish.NOT_YET else "length" if finish == Finish.LENGTH else "stop"
-    return {"index": 0, **content, "logprobs": None, "finish_reason": reason}
+def _choice(content: Json, finish_reason: str | None) -> Json:
+    return {"index": 0, **content, "logprobs": None, "finish_reason": finish_reason}

@@ -12,11 +12,11 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from draftcell.client import ClientError, Reply, UnavailableError
+from draftcell.client import ClientError, RequestError, UnavailableError
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
-from draftcell.gateway.answers import Answer, Json, count_usage
-from draftcell.gateway.bodies import ChatBody, CompletionBody, Move, StreamOptions
+from draftcell.gateway.answers import Answer, Json
+from draftcell.gateway.bodies import ChatBody, CompletionBody, Move
 from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
 from draftcell.gateway.pool import Pool
 from draftcell.gateway.stations import Stations
@@ -147,32 +147,21 @@ class Gateway:
         except (msgspec.DecodeError, UnicodeError, RecursionError, UserError) as error:
             raise bad_field(None, str(error)) from error
         if reason := objection(request):
-            raise from_objection(reason)
+            raise from_objection(reason, body.grammar_field())
         prompt_tokens = self._text.count(request.text)
         if (most := self._context_tokens) is not None and prompt_tokens >= most:
             raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
-        answer = Answer(self._name, chat=kind is ChatBody)
         async with self._pool.lease() as client:
             with client.ask(request, seat_within_s=SEAT_WITHIN_S) as reply:
                 # The status is held back until here, so that a refusal is one that the caller's library retries.
-                await reply.admission()
+                try:
+                    await reply.admission()
+                except RequestError as error:
+                    raise from_client(error, body.grammar_field()) from None
+                answer = Answer(reply, body.call_reader(), self._name, prompt_tokens, chat=kind is ChatBody)
                 if body.stream:
-                    return await _stream(http, _chunks(reply, answer, prompt_tokens, body.stream_options))
-                text = "".join([piece async for piece in reply.text()])
-        return web.json_response(answer.whole(text, reply.finish, count_usage(prompt_tokens, len(reply.tokens))))
-
-
-async def _chunks(reply: Reply, answer: Answer, prompt_tokens: int, options: StreamOptions) -> AsyncIterator[Json]:
-    def counted(chunk: Json) -> Json:
-        if options.include_usage and options.continuous_usage_stats:
-            chunk["usage"] = count_usage(prompt_tokens, len(reply.tokens))
-        return chunk
-
-    async for piece in reply.text():
-        yield counted(answer.chunk(piece))
-    yield counted(answer.chunk("", reply.finish))
-    if options.include_usage:
-        yield answer.usage_chunk(count_usage(prompt_tokens, len(reply.tokens)))
+                    return await _stream(http, answer.chunks(body.stream_options))
+                return web.json_response(await answer.whole())
 
 
 async def _stream(http: web.Request, chunks: AsyncIterator[Json]) -> web.StreamResponse:

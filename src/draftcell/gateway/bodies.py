@@ -1,20 +1,19 @@
-"""The bodies of completion requests, and their translation into a phone's request."""
+"""The bodies of the gateway's requests, and their translation into a phone's request."""
 
 import re
 import secrets
 from typing import Annotated, Any, Literal, Self
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Meta, field
 
 from draftcell.gateway.errors import bad_field
 from draftcell.gateway.fields import acted_on
-from draftcell.models.text import ChatMessage, Text
-from draftcell.protocol.phone import Request
-
-
-class Strict(Struct, kw_only=True, forbid_unknown_fields=True):
-    pass
+from draftcell.gateway.messages import FunctionTool, Message, ResponseFormat, Strict, conversation, without_blanks
+from draftcell.models.chats import chat_blocks
+from draftcell.models.text import Text, Tool
+from draftcell.models.tools import CallReader, json_grammar, tool_grammar
+from draftcell.protocol.phone import Decoding, Request
 
 
 class Move(Strict):
@@ -30,69 +29,89 @@ class StreamOptions(Strict):
 class Body(Strict, kw_only=True):
     max_tokens: int | None = None
     temperature: float = 0.0
-    top_p: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    top_p: float = 1.0
+    top_k: int = 0
+    min_tokens: int = 0
+    ignore_eos: bool = False
+    response_format: ResponseFormat = field(default_factory=ResponseFormat)
     seed: int | None = None
-    stop: str | list[str] = []
+    stop: str | tuple[str, ...] = ()
     stream: bool = False
-    stream_options: StreamOptions = msgspec.field(default_factory=StreamOptions)
+    stream_options: StreamOptions = field(default_factory=StreamOptions)
 
     @classmethod
     def parse(cls, data: bytes) -> Self:
         fields = acted_on(msgspec.json.decode(data, type=dict[str, Any]), cls.__struct_fields__)
         if isinstance(messages := fields.get("messages"), list):
-            fields["messages"] = list(map(_without_blanks, messages))
+            fields["messages"] = list(map(without_blanks, messages))
         try:
             return msgspec.convert(fields, cls)
         except msgspec.ValidationError as error:
             named = re.search(r"`\$\.(\w+)", str(error))
             raise bad_field(named and named[1], str(error).replace("`$.", "`")) from None
 
-    def _request(self, prompt: str, max_tokens: int) -> Request:
-        if self.temperature and self.top_p != 1:
-            raise bad_field("top_p", "top_p is not supported; use temperature alone")
+    def grammar_field(self) -> str:
+        """What to call the request's grammar in an error."""
+        return "response_format"
+
+    def call_reader(self) -> CallReader | None:
+        return None
+
+    def _grammar(self) -> str:
+        schema = self.response_format.schema
+        return "" if schema is None else json_grammar(schema)
+
+    def _request(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Request:
         seed = secrets.randbits(63) if self.seed is None else self.seed % 2**64
-        stop = [self.stop] if isinstance(self.stop, str) else self.stop
+        stop = tuple(filter(None, [self.stop] if isinstance(self.stop, str) else self.stop))
         max_tokens = max_tokens if self.max_tokens is None else self.max_tokens
-        return Request(prompt, seed, max_tokens, self.temperature, tuple(filter(None, stop)))
-
-
-class Part(Strict):
-    type: Literal["text"]
-    text: str
-
-
-class Message(Strict):
-    role: Literal["system", "developer", "user", "assistant"]
-    content: str | list[Part] | None = None
-
-    def __post_init__(self) -> None:
-        if self.content is None and self.role != "assistant":
-            raise ValueError(f"a message with the role {self.role} needs content")
-
-    def plain(self) -> ChatMessage:
-        content = "\n".join(part.text for part in self.content) if isinstance(self.content, list) else self.content
-        return ChatMessage("system" if self.role == "developer" else self.role, content or "")
+        top_k = 0 if self.top_k == -1 else self.top_k
+        decoding = Decoding(self.top_p, top_k, self.min_tokens, self.ignore_eos, self._grammar())
+        return Request(
+            prompt, seed, max_tokens, self.temperature, stop, prefix, decoding if decoding != Decoding() else None
+        )
 
 
 class ChatBody(Body, kw_only=True):
     messages: Annotated[list[Message], Meta(min_length=1)]
     max_completion_tokens: int | None = None
+    tools: tuple[FunctionTool, ...] = ()
+    tool_choice: Literal["none", "auto", "required"] | FunctionTool = "auto"
+    parallel_tool_calls: bool = True
 
     def request(self, text: Text, max_tokens: int) -> Request:
         if self.max_completion_tokens is not None:
             self.max_tokens = self.max_completion_tokens
-        return self._request(text.chat_prompt([message.plain() for message in self.messages]), max_tokens)
+        if len({tool.function.name for tool in self.tools}) < len(self.tools):
+            raise bad_field("tools", "tools must each have a name of their own")
+        if self.tool_choice not in ("none", "auto") and not self._callable():
+            raise bad_field("tool_choice", "tool_choice asks for a call, but of no function that is in tools")
+        offered = [] if self.tool_choice == "none" else [tool.plain() for tool in self.tools]
+        return self._request(*chat_blocks(text, conversation(self.messages), offered), max_tokens)
+
+    def grammar_field(self) -> str:
+        return "tools" if self._callable() else super().grammar_field()
+
+    def call_reader(self) -> CallReader | None:
+        return CallReader(text_may_lead=self.response_format.schema is None) if self._callable() else None
+
+    def _callable(self) -> list[Tool]:
+        choice = self.tool_choice
+        if isinstance(choice, FunctionTool):
+            return [tool.plain() for tool in self.tools if tool.function.name == choice.function.name]
+        return [] if choice == "none" else [tool.plain() for tool in self.tools]
+
+    def _grammar(self) -> str:
+        if not (tools := self._callable()):
+            return super()._grammar()
+        parallel = self.parallel_tool_calls and not isinstance(self.tool_choice, FunctionTool)
+        return tool_grammar(
+            tools, required=self.tool_choice != "auto", parallel=parallel, answer=self.response_format.schema
+        )
 
 
 class CompletionBody(Body, kw_only=True):
     prompt: str | Annotated[list[str], Meta(min_length=1, max_length=1)]
 
     def request(self, text: Text, max_tokens: int) -> Request:
-        return self._request(self.prompt if isinstance(self.prompt, str) else self.prompt[0], max_tokens)
-
-
-def _without_blanks(message: object) -> object:
-    """Apps send an answer's message back as it came, with all the fields that their library left empty."""
-    if not isinstance(message, dict):
-        return message
-    return {name: value for name, value in message.items() if value not in (None, []) or name == "content"}
+        return self._request((), self.prompt if isinstance(self.prompt, str) else self.prompt[0], max_tokens)

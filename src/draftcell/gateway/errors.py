@@ -31,19 +31,20 @@ def bad_field(name: str | None, message: str) -> ApiError:
     return ApiError(HTTPStatus.BAD_REQUEST, "bad_request", message, param=name)
 
 
-def from_objection(reason: str) -> ApiError:
-    """A reason that the limits or the cell's model gave for never taking a request."""
+def from_objection(reason: str, grammar_field: str = "grammar") -> ApiError:
+    """Why the limits or the model will never take a request, whose grammar was made from `grammar_field`."""
+    reason = re.sub(r"^grammar\b", grammar_field, reason)
     if reason.startswith(TOO_LONG):
         return ApiError(HTTPStatus.BAD_REQUEST, "context_length_exceeded", reason)
     field = re.match(r"(\w+) (must|may|is)\b", reason)
     return bad_field(field and field[1], reason)
 
 
-def from_client(error: ClientError) -> ApiError:
+def from_client(error: ClientError, grammar_field: str = "grammar") -> ApiError:
     if isinstance(error, RefusedError):
         return ApiError(HTTPStatus.TOO_MANY_REQUESTS, "cell_full", str(error), error.retry_s)
     if isinstance(error, UnavailableError):
         return ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "cell_unavailable", str(error), RETRY_UNAVAILABLE_S)
     if isinstance(error, RequestError) and error.code == "bad_request":
-        return from_objection(str(error))
+        return from_objection(str(error), grammar_field)
     return ApiError(HTTPStatus.BAD_GATEWAY, "cell_error", str(error))

@@ -24,9 +24,6 @@ DEFAULTS: dict[str, tuple[object, ...]] = {
     "repetition_penalty": (1,),
     "length_penalty": (1,),
     "min_p": (0,),
-    "top_k": (0, -1),
-    "min_tokens": (0,),
-    "ignore_eos": (False,),
     "use_beam_search": (False,),
     "stop_token_ids": ([],),
     "bad_words": ([],),
@@ -37,11 +34,8 @@ DEFAULTS: dict[str, tuple[object, ...]] = {
     "chat_template_kwargs": ({},),
     "priority": (0,),
     "tools": ([],),
-    "tool_choice": ("none", "auto"),
-    "parallel_tool_calls": (True, False),
     "functions": ([],),
     "function_call": ("none", "auto"),
-    "response_format": ({"type": "text"},),
 }
 
 

@@ -65,6 +65,7 @@ class Verifier(Protocol):
     max_batch_tokens: int  # sequences, drafted tokens and prefilled tokens together
     cache_tokens: int  # 0 if it has no cache, and can check any session at once
     context_tokens: int  # a reply ends when the whole text is this long
+    obeys: frozenset[str]  # the fields of `Decoding` that it applies; the server refuses a request that uses another
     fingerprint: str  # equal on two servers only if they give the same replies
     tokenizer: int  # the tokenizer's fingerprint, as in a phone's hello
 

@@ -3,16 +3,32 @@
 import codecs
 import copy
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Protocol
+from typing import Any, Protocol
 
 from msgspec import Struct
 
 from draftcell.models.stops import Stops, text_bytes
 
 
+class Tool(Struct, frozen=True):
+    """A function that the model may call."""
+
+    name: str
+    description: str = ""
+    parameters: dict[str, Any] = {}  # a JSON schema for its arguments
+    strict: bool = False  # whether to refuse the request if some keyword of that schema cannot be enforced
+
+
+class ToolCall(Struct, frozen=True):
+    name: str
+    arguments: str  # as JSON
+
+
 class ChatMessage(Struct, frozen=True):
-    role: str
+    role: str  # "tool" for a call's result; results follow their calls in the same order
     content: str
+    calls: tuple[ToolCall, ...] = ()  # that the assistant made after its text
+    name: str = ""  # of the speaker, for templates that show it
 
 
 class Text(Protocol):
@@ -22,7 +38,7 @@ class Text(Protocol):
     controls: Mapping[str, int]  # the tokens that show no text, by their spelling
     stop_strings: tuple[str, ...]  # from the model's files; they end every reply
 
-    def chat_prompt(self, messages: Sequence[ChatMessage]) -> str:
+    def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> str:
         """The prompt for the assistant's next turn. Nothing in a message can become a control token.
 
         Raises UserError if the model has no chat template, or the template refuses the messages.

@@ -9,6 +9,7 @@ MAX_BLOCKS = 255  # of a prefix
 MAX_QUOTES = 8  # of earlier sessions, in one request
 MAX_PASSAGES = 2048
 MAX_NAMED_BYTES = 262_144  # of all the named prefixes, which every phone is sent
+MAX_GRAMMAR_BYTES = 32_768
 MAX_REPLY_TOKENS = 8192
 MAX_DRAFT_TOKENS = 64
 MAX_TEMPERATURE = 10

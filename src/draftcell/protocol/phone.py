@@ -28,6 +28,16 @@ class Finish(IntEnum):
     STOP_STRING = 3
 
 
+class Decoding(Struct, array_like=True, frozen=True, forbid_unknown_fields=True, gc=False):
+    """Rules on which tokens may be chosen. A model that cannot obey one refuses the request."""
+
+    top_p: float = 1.0
+    top_k: int = 0  # 0 for no limit
+    min_tokens: int = 0  # no end token comes before this many others
+    ignore_eos: bool = False  # an end token does not end the reply
+    grammar: str = ""  # in llguidance's Lark syntax
+
+
 class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
     """All that a reply depends on, besides the model."""
 
@@ -37,6 +47,7 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     temperature: Annotated[float, Meta(ge=0, le=limits.MAX_TEMPERATURE)] = 0.0
     stop: Annotated[tuple[StopString, ...], Meta(max_length=limits.MAX_STOPS)] = ()
     prefix: tuple[str, ...] = ()  # blocks of text before the prompt, which other requests may begin with too
+    decoding: Decoding | None = None
     # The server sets these two. A verifier shares the first `public` blocks among all phones, and the rest with none.
     owner: str = ""
     public: int = 0
@@ -246,7 +257,8 @@ def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
     """The id binds the owner, the request and the model, so two copies of a session can differ only in length."""
     fields = (phone, request.prompt, request.seed, request.max_tokens, float(request.temperature), request.stop)
     switched = (generation,) if generation else ()
-    return hashlib.sha256(encode(fields + request.prefix + switched)).digest()[:SESSION_ID_BYTES]
+    decoding = () if request.decoding is None else (request.decoding,)
+    return hashlib.sha256(encode(fields + request.prefix + switched + decoding)).digest()[:SESSION_ID_BYTES]
 
 
 def stamp(now: float) -> int:

@@ -1,7 +1,9 @@
 """The limits on a request, as phones, the gateway and servers all check them."""
 
+from collections.abc import Collection
+
 from draftcell.protocol import limits
-from draftcell.protocol.phone import Request
+from draftcell.protocol.phone import Decoding, Request
 
 TOO_LONG = "the prompt has"  # how a reason starts if a shorter prompt would be taken; any other starts with its field
 
@@ -20,4 +22,30 @@ def objection(request: Request) -> str:
         return f"temperature must be within its limits, 0 to {limits.MAX_TEMPERATURE}"
     if len(request.stop) > limits.MAX_STOPS or not all(0 < len(s) <= limits.MAX_STOP_CHARS for s in request.stop):
         return f"stop may have {limits.MAX_STOPS} strings at most, each of 1 to {limits.MAX_STOP_CHARS} characters"
+    return "" if request.decoding is None else _decoding_objection(request, request.decoding)
+
+
+def unobeyed(request: Request, obeyed: Collection[str]) -> str:
+    """Names a field of `request.decoding` that is in use and that a model does not obey; empty if there is none."""
+    for name in () if request.decoding is None else Decoding.__struct_fields__:
+        if name not in obeyed and getattr(request.decoding, name) != getattr(Decoding(), name):
+            return f"{name} is not supported by this cell's model"
+    return ""
+
+
+def _decoding_objection(request: Request, decoding: Decoding) -> str:
+    if not 0 < decoding.top_p <= 1:
+        return "top_p must be above 0 and at most 1"
+    if not 0 <= decoding.top_k < 2**31:
+        return "top_k must be from 0 to 2^31 - 1"
+    if not 0 <= decoding.min_tokens <= request.max_tokens:
+        return "min_tokens must be from 0 to max_tokens"
+    if decoding.min_tokens and (request.stop or decoding.grammar):
+        return "min_tokens may not be combined with stop strings, tools or a grammar"
+    if decoding.ignore_eos and decoding.grammar:
+        return "ignore_eos may not be combined with tools or a grammar"
+    if (size := len(decoding.grammar.encode())) > limits.MAX_GRAMMAR_BYTES:
+        return f"grammar is too large: it has {size} bytes, and may have {limits.MAX_GRAMMAR_BYTES}"
+    if (size := size + len(request.text.encode())) > limits.MAX_PROMPT_BYTES:
+        return f"{TOO_LONG} {size} bytes with its grammar, and may have {limits.MAX_PROMPT_BYTES}"
     return ""

@@ -16,7 +16,7 @@ from draftcell.models.base import Verifier
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import MISSING_TEXT, Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode
-from draftcell.protocol.requests import objection
+from draftcell.protocol.requests import objection, unobeyed
 from draftcell.sessions.table import Session, Table
 
 REVIEW_EVERY_S = 0.1
@@ -191,7 +191,7 @@ class SessionManager:
             connection.send(encode(Error(ask.ticket, MISSING_TEXT, str(error))))
             return
         self._admission.charge(connection.phone, added_bytes, now)
-        if reason := objection(request) or self._verifier.objection(request):
+        if reason := objection(request) or unobeyed(request, self._verifier.obeys) or self._verifier.objection(request):
             connection.send(encode(Error(ask.ticket, "bad_request", reason)))
             return
         name = self._composer.session_id(connection.phone, request)

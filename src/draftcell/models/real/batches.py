@@ -7,7 +7,7 @@ import numpy as np
 
 from draftcell.models.base import Job, Verdict
 from draftcell.models.real.cache import NO_IDS, Floats, KvCache, Span
-from draftcell.models.real.choice import choose
+from draftcell.models.real.choice import Chooser
 from draftcell.models.real.model import Model
 from draftcell.models.real.prompts import Prompt
 from draftcell.models.text import stops_of
@@ -23,17 +23,20 @@ class _Check:
     room: int  # tokens until the reply must end
 
 
-def run_batch(model: Model, cache: KvCache, jobs: Sequence[tuple[Job, Prompt]]) -> list[Verdict]:
+def run_batch(model: Model, cache: KvCache, chooser: Chooser, jobs: Sequence[tuple[Job, Prompt]]) -> list[Verdict]:
     """What a job needs and the cache lacks is computed too, so a lost cache costs time and changes no answer."""
     spans: list[Span] = []
     checks: dict[int, _Check] = {}
     # Rows with the same prefix go side by side, where attention reads it once for all of them.
     for number in sorted(range(len(jobs)), key=lambda number: tuple(jobs[number][1].shared)):
-        if check := _plan(model, cache, *jobs[number], spans):
+        job, prompt = jobs[number]
+        if check := _plan(model, cache, job, prompt, spans):
             checks[number] = check
+        elif job.tokens and (replied := job.cached + job.prefill - len(prompt.own)) > 0:
+            chooser.follow(job.session, job.request, job.tokens[:replied])
     verdicts = [Verdict([], Finish.NOT_YET) for _ in jobs]
     for (number, check), logits in zip(checks.items(), model.run(cache, spans), strict=True):
-        verdicts[number] = _judge(model, cache, jobs[number][0], check, logits)
+        verdicts[number] = _judge(model, cache, chooser, jobs[number][0], check, logits)
     cache.settle()
     return verdicts
 
@@ -69,11 +72,17 @@ def _usable_nodes(job: Job, vocabulary: int, deepest: int) -> dict[tuple[int, in
     return children
 
 
-def _judge(model: Model, cache: KvCache, job: Job, check: _Check, logits: Floats) -> Verdict:
+def _judge(model: Model, cache: KvCache, chooser: Chooser, job: Job, check: _Check, logits: Floats) -> Verdict:
     reply, path, finish = list(job.tokens), [0], Finish.NOT_YET
+    ends = () if job.request.decoding and job.request.decoding.ignore_eos else model.text.end_tokens
     while True:
-        reply.append(token := choose(logits[path[-1]], job.request, reply))
-        if token in model.text.end_tokens:
+        if (token := chooser.choose(job.session, logits[path[-1]], job.request, reply)) is None:
+            # The grammar has outgrown its limits, so the reply is cut short, with a token that shows nothing.
+            reply.append(min(model.text.end_tokens, default=0))
+            finish = Finish.LENGTH
+            break
+        reply.append(token)
+        if token in ends:
             finish = Finish.END_TOKEN
         elif len(path) >= check.room:
             finish = Finish.LENGTH
@@ -85,6 +94,7 @@ def _judge(model: Model, cache: KvCache, job: Job, check: _Check, logits: Floats
         verdict = stops_of(model.text, job.request.stop).cut(job, verdict)
     if verdict.finish:
         cache.drop(job.session)
+        chooser.forget(job.session)
     else:
         cache.keep(job.session, check.span, path)
     return verdict

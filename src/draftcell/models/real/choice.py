@@ -1,18 +1,73 @@
 """From logits to a token, in the same way for verifier and drafter."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
+from draftcell.models.real.grammars import Grammars, Match
+from draftcell.models.real.tokenizer import RealText
 from draftcell.protocol.phone import Request
 
 Logits = NDArray[np.floating]
 
 
-def choose(logits: Logits, request: Request, reply: Sequence[int]) -> int:
-    """The token that follows `reply`. It must depend on nothing but these three."""
-    return int(scores(logits, request, len(reply)).argmax())
+class Chooser:
+    """Applies a request's rules to logits. It owns each reply's place in its grammar, which only saves work."""
+
+    def __init__(self, text: RealText, vocabulary: int, *, exact: bool) -> None:
+        self.grammars = Grammars(text, vocabulary)
+        self._end_tokens = [token for token in text.end_tokens if token < vocabulary]
+        self._exact = exact
+        self._matches: dict[bytes, tuple[str, Match]] = {}
+
+    def choose(self, key: bytes, logits: Logits, request: Request, reply: Sequence[int]) -> int | None:
+        """The token that follows `reply`, or None if the rules allow none. It does not depend on `key`."""
+        scored = self.scores(key, logits, request, reply)
+        best = int(scored.argmax())
+        return None if scored[best] == -np.inf else best
+
+    def scores(self, key: bytes, logits: Logits, request: Request, reply: Sequence[int]) -> Logits:
+        """The rules apply in vLLM's order. A token that they forbid scores minus infinity."""
+        if (rules := request.decoding) is not None:
+            if rules.grammar:
+                logits = np.where(self._match(key, rules.grammar).allowed(reply)[: len(logits)], logits, -np.inf)
+            if len(reply) < rules.min_tokens:
+                logits = logits.copy()
+                logits[self._end_tokens] = -np.inf
+            if request.temperature and (rules.top_k or rules.top_p < 1) and logits.max() > -np.inf:
+                least = _least_kept(logits, request.temperature, rules.top_k, rules.top_p)
+                logits = np.where(logits >= least, logits, -np.inf)
+        return scores(logits, request, len(reply))
+
+    def follow(self, key: bytes, request: Request, reply: Sequence[int]) -> None:
+        """Catch up with a reply as it is prefilled, so that its first check is as quick as any other."""
+        if request.decoding is not None and request.decoding.grammar:
+            self._match(key, request.decoding.grammar).follow(reply)
+
+    def forget(self, key: bytes) -> None:
+        self._matches.pop(key, None)
+
+    def forget_all_but(self, keys: Container[bytes]) -> None:
+        self._matches = {key: match for key, match in self._matches.items() if key in keys}
+
+    def _match(self, key: bytes, grammar: str) -> Match:
+        if key not in self._matches or self._matches[key][0] != grammar:
+            self._matches[key] = grammar, Match(partial(self.grammars.compile, grammar), self._exact)
+        return self._matches[key][1]
+
+
+def _least_kept(logits: Logits, temperature: float, top_k: int, top_p: float) -> float:
+    """The lowest logit among the `top_k` highest, and then among the fewest of those with `top_p` of their mass."""
+    if 0 < top_k < len(logits):
+        logits = np.partition(logits, -top_k)[-top_k:]
+    if top_p == 1:
+        return float(logits.min())
+    falling = np.sort(logits)[::-1].astype(np.float64)
+    with np.errstate(over="ignore"):  # at a temperature near zero
+        mass = np.cumsum(np.exp((falling - falling[0]) / temperature))
+    return float(falling[np.searchsorted(mass, top_p * mass[-1])])
 
 
 def scores(logits: Logits, request: Request, position: int) -> Logits:

@@ -10,8 +10,8 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from draftcell.models.base import Guesses
-from draftcell.models.real.cache import NO_IDS, Floats, KvCache, Span
-from draftcell.models.real.choice import scores
+from draftcell.models.real.cache import NO_IDS, KvCache, Span
+from draftcell.models.real.choice import Chooser, Logits
 from draftcell.models.real.model import PASS_TOKENS, Model
 from draftcell.models.real.prompts import KEY_BYTES, split_prompt
 from draftcell.protocol.phone import Request
@@ -55,6 +55,7 @@ class _Steps:
         self._loop = loop
         self._running = False
         self._cache = KvCache()
+        self._chooser = Chooser(model.text, model.vocabulary, exact=False)
         self._split = lru_cache(PROMPTS_KEPT)(partial(split_prompt, model.text))
 
     def start(self, drafter: RealDrafter, step: _Step) -> None:
@@ -81,6 +82,7 @@ class _Steps:
         """A step whose text is still being prefilled gets no guesses, and stays for the next pass."""
         shared = (self._split(request).shared for _, request in texts)
         self._cache.drop_all_but({key for key, _ in texts}.union(*shared))
+        self._chooser.forget_all_but({key for key, _ in texts})
         spans: list[Span] = []
         scored: list[_Step] = []
         found: dict[bytes, Guesses] = {}
@@ -90,7 +92,7 @@ class _Steps:
             elif self._plan(step, spans):
                 scored.append(step)
         for step, logits in zip(scored, self._model.run(self._cache, spans), strict=True):
-            found[step.key] = ranked_guesses(logits[0], step.request, len(step.text))
+            found[step.key] = ranked_guesses(self._chooser.scores(step.key, logits[0], step.request, step.text))
         self._cache.settle()
         return [found.get(step.key, ()) for step in steps]
 
@@ -113,8 +115,10 @@ class _Steps:
 _steps = cache(_Steps)
 
 
-def ranked_guesses(logits: Floats, request: Request, position: int) -> Guesses:
-    scored = scores(logits, request, position)
+def ranked_guesses(scored: Logits) -> Guesses:
     best = np.argpartition(scored, -GUESSES)[-GUESSES:]
+    best = best[scored[best] > -np.inf]
+    if not best.size:
+        return [(0, 0.0)]  # the path has left the grammar
     weights = np.exp(scored - scored.max())
     return sorted(zip(best.tolist(), (weights[best] / weights.sum()).tolist(), strict=True), key=lambda each: -each[1])

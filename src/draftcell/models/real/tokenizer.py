@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Mapping, Sequence
+from functools import cached_property
 from hashlib import sha256
 from itertools import accumulate
 from pathlib import Path
@@ -16,7 +17,8 @@ from transformers.convert_slow_tokenizer import bytes_to_unicode
 from draftcell.errors import UserError
 from draftcell.models.real.files import ModelFiles
 from draftcell.models.real.markers import Markers
-from draftcell.models.text import ChatMessage
+from draftcell.models.text import ChatMessage, Tool, ToolCall
+from draftcell.models.tools import call_text, described, spelled_out
 
 # A prompt that begins with this noncharacter gets no opening token, as when a chat template has none.
 NO_OPENING = "\ufdd1"
@@ -62,18 +64,13 @@ class RealText:
         rules = [splitting, self._opening, self._blank, sorted(self.end_tokens), sorted(self.stop_strings)]
         self.digest = sha256(json.dumps(rules, sort_keys=True).encode()).hexdigest()
 
-    def chat_prompt(self, messages: Sequence[ChatMessage]) -> str:
+    def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> str:
         if not self._library.chat_template:
             raise UserError(f"model {self._name} has no chat template; send it plain prompts")
-        escape = self._markers.escape
-        turns = [
-            {"role": escape(turn.role), "content": escape(turn.content, by_model=turn.role == "assistant")}
-            for turn in messages
-        ]
-        try:
-            prompt = str(self._library.apply_chat_template(turns, tokenize=False, add_generation_prompt=True))
-        except (TemplateError, ValueError) as error:
-            raise UserError(f"the chat template of {self._name} refuses these messages: {error}") from error
+        uses_tools = tools or any(turn.calls or turn.role == "tool" for turn in messages)
+        if uses_tools and not self._template_has_tools:
+            messages, tools = spelled_out(messages, tools), ()
+        prompt = self._render(messages, tools)
         as_it_is = not prompt.startswith(NO_OPENING) and (
             not self._opening or self._opens(self._markers.encode(prompt)[0])
         )
@@ -101,6 +98,40 @@ class RealText:
         opening = [] if skipped or self._opens(tokens) else self._opening
         tokens = opening + tokens or [self._blank]
         return tokens, [min(len(opening) + cut, len(tokens) - 1) for cut in cuts]
+
+    @cached_property
+    def _template_has_tools(self) -> bool:
+        """Whether it shows tools and their results, and writes a call just as `tool_grammar` would have it."""
+        call = ToolCall("f", '{"a": 1}')
+        chat = [ChatMessage("user", "q"), ChatMessage("assistant", "", (call,)), ChatMessage("tool", "the result")]
+        try:
+            prompt = self._render(chat, [Tool("f", "the description")])
+        except UserError:
+            return False
+        return all(part in prompt for part in ("the description", call_text(call), "the result"))
+
+    def _render(self, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> str:
+        try:
+            turns, offered = list(map(self._turn, messages)), self._escaped(list(map(described, tools))) or None
+            return str(self._library.apply_chat_template(turns, offered, tokenize=False, add_generation_prompt=True))
+        except (TemplateError, ValueError, TypeError) as error:
+            raise UserError(f"the chat template of {self._name} refuses these messages: {error}") from error
+
+    def _turn(self, message: ChatMessage) -> dict[str, Any]:
+        """As chat templates take one."""
+        functions = [{"name": call.name, "arguments": json.loads(call.arguments)} for call in message.calls]
+        calls = [{"type": "function", "function": function} for function in functions]
+        given = {"role": message.role, "name": message.name, "tool_calls": calls}
+        content = self._markers.escape(message.content, by_model=message.role == "assistant")
+        return {key: self._escaped(value) for key, value in given.items() if value} | {"content": content}
+
+    def _escaped(self, value: Any) -> Any:
+        """A JSON value in none of whose strings a marker counts."""
+        if isinstance(value, dict):
+            return {self._escaped(key): self._escaped(each) for key, each in value.items()}
+        if isinstance(value, list):
+            return list(map(self._escaped, value))
+        return self._markers.escape(value) if isinstance(value, str) else value
 
     def _opens(self, tokens: list[int]) -> bool:
         return tokens[: len(self._opening)] == self._opening

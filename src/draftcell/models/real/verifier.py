@@ -10,11 +10,12 @@ from msgspec.structs import replace
 from draftcell.models.base import Job, Part, Verified
 from draftcell.models.real.batches import run_batch
 from draftcell.models.real.cache import KvCache
+from draftcell.models.real.choice import Chooser
 from draftcell.models.real.model import PASS_TOKENS, Model
 from draftcell.models.real.prompts import Prompt, split_prompt
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.phone import Request
+from draftcell.protocol.phone import Decoding, Request
 from draftcell.settings import ModelSettings
 
 PATIENCE_S = 0.7
@@ -24,6 +25,8 @@ STILL_S = 0.5
 
 class RealVerifier:
     """Owns a KV cache, and runs the batches that it is given on the model's thread, in order. It decides nothing."""
+
+    obeys = frozenset(Decoding.__struct_fields__)
 
     def __init__(self, model: Model, settings: ModelSettings, clock: Clock) -> None:
         self.max_batch = settings.max_batch
@@ -40,6 +43,7 @@ class RealVerifier:
         self._clock = clock
         self._loop = asyncio.get_running_loop()
         self._cache = self._empty_cache()
+        self._chooser = Chooser(model.text, model.vocabulary, exact=True)
         self._prompt = lru_cache(2 * MAX_SEATS)(partial(split_prompt, model.text))
 
     @property
@@ -49,6 +53,11 @@ class RealVerifier:
     def objection(self, request: Request) -> str:
         if (tokens := self._prompt(request).length) >= self.context_tokens:
             return f"the prompt has {tokens} tokens, and prompt and reply must fit in {self.context_tokens}"
+        rules = request.decoding or Decoding()
+        if rules.min_tokens and self.text.stop_strings:
+            return "min_tokens is not supported by a model that has stop strings of its own"
+        if rules.grammar and (problem := self._chooser.grammars.problem(rules.grammar)):
+            return f"grammar is not supported as it is: {problem}"
         return ""
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
@@ -83,13 +92,14 @@ class RealVerifier:
         return KvCache(self.cache_tokens + self.max_batch_tokens)
 
     def _drop(self, key: bytes) -> None:
+        self._chooser.forget(key)
         self._cache.drop(key)
         self._cache.settle()
 
     def _verify(self, jobs: list[tuple[Job, Prompt]]) -> Verified:
         start = self._clock.time()
         try:
-            verdicts = run_batch(self._model, self._cache, jobs)
+            verdicts = run_batch(self._model, self._cache, self._chooser, jobs)
         except BaseException:
             self._cache = self._empty_cache()  # the old one lists slots that the pass never filled
             raise

@@ -41,6 +41,7 @@ class HashVerifier:
     tokenizer = TOKENIZER
     text = Words()
     context_tokens = NO_LIMIT
+    obeys = frozenset({"top_p", "top_k", "ignore_eos"})  # it is certain of each token, so the first two change nothing
 
     def __init__(self, settings: ModelSettings, clock: Clock) -> None:
         self.max_batch = settings.max_batch
@@ -119,7 +120,7 @@ class HashVerifier:
         while node is not None:
             token = next_token(state)
             tokens.append(token)
-            if token == END_TOKEN:
+            if token == END_TOKEN and not (job.request.decoding and job.request.decoding.ignore_eos):
                 return Verdict(tokens, Finish.END_TOKEN)
             if len(tokens) == room:
                 return Verdict(tokens, Finish.LENGTH)

@@ -3,7 +3,8 @@
 import math
 from collections.abc import Mapping, Sequence
 
-from draftcell.models.text import ChatMessage
+from draftcell.models.text import ChatMessage, Tool
+from draftcell.models.tools import spelled_out
 
 VOCABULARY = 32_000
 END_TOKEN = 0
@@ -21,8 +22,10 @@ class Words:
     controls: Mapping[str, int] = {}
     stop_strings: tuple[str, ...] = ()
 
-    def chat_prompt(self, messages: Sequence[ChatMessage]) -> str:
-        return "".join(f"{message.role}: {message.content}\n" for message in messages) + "assistant:"
+    def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> str:
+        return (
+            "".join(f"{message.role}: {message.content}\n" for message in spelled_out(messages, tools)) + "assistant:"
+        )
 
     def count(self, prompt: str) -> int:
         """The stand-in hashes a prompt's bytes and never splits it, so this is a typical tokenizer's count."""

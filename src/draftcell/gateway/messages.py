@@ -1,0 +1,116 @@
+"""The parts of a chat request: its messages, tools and response format."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+
+from draftcell.gateway.errors import bad_field
+from draftcell.models.text import ChatMessage, Tool, ToolCall
+
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.-]{1,64}\Z")]
+
+
+class Strict(Struct, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class Part(Strict):
+    type: Literal["text"]
+    text: str
+
+
+class CalledFunction(Strict):
+    name: Name
+    arguments: str
+    parsed_arguments: Any = None  # this and `parsed` and `index` are added to an answer by the `openai` SDK
+
+
+class Call(Strict):
+    id: str
+    function: CalledFunction
+    type: Literal["function"] = "function"
+    index: int | None = None
+
+
+class Message(Strict):
+    role: Literal["system", "developer", "user", "assistant", "tool"]
+    content: str | list[Part] | None = None
+    name: str = ""
+    tool_calls: list[Call] = []
+    tool_call_id: str | None = None
+    parsed: Any = None
+
+    def __post_init__(self) -> None:
+        if self.role != "assistant" and (self.content is None or self.tool_calls):
+            raise ValueError(f"a message with the role {self.role} needs content, and cannot have tool_calls")
+        if (self.role == "tool") != (self.tool_call_id is not None):
+            raise ValueError("a message needs a tool_call_id if, and only if, its role is tool")
+
+    def plain(self) -> ChatMessage:
+        content = "\n".join(part.text for part in self.content) if isinstance(self.content, list) else self.content
+        calls = tuple(ToolCall(call.function.name, call.function.arguments or "{}") for call in self.tool_calls)
+        return ChatMessage("system" if self.role == "developer" else self.role, content or "", calls, self.name)
+
+
+class Function(Strict):
+    name: Name
+    description: str | None = None
+    parameters: dict[str, Any] | None = None
+    strict: bool | None = None
+
+
+class FunctionTool(Strict):
+    """An entry of `tools`, or the one that `tool_choice` names."""
+
+    type: Literal["function"]
+    function: Function
+
+    def plain(self) -> Tool:
+        function = self.function
+        return Tool(function.name, function.description or "", function.parameters or {}, bool(function.strict))
+
+
+class NamedSchema(Strict):
+    schema: dict[str, Any]
+    name: str = ""
+    description: str | None = None
+    strict: bool | None = None  # it is always enforced
+
+
+class ResponseFormat(Strict):
+    type: Literal["text", "json_object", "json_schema"] = "text"
+    json_schema: NamedSchema | None = None
+
+    def __post_init__(self) -> None:
+        if (self.type == "json_schema") != (self.json_schema is not None):
+            raise ValueError("json_schema is needed if, and only if, that is the type")
+
+    @property
+    def schema(self) -> dict[str, Any] | None:
+        if self.json_schema is not None:
+            return self.json_schema.schema
+        return {"type": "object"} if self.type == "json_object" else None
+
+
+def conversation(messages: list[Message]) -> list[ChatMessage]:
+    """A prompt shows no ids, so each call must have one result, and the results are put in the order of their calls."""
+    turns: list[ChatMessage] = []
+    at = 0
+    while at < len(messages):
+        message, ids = messages[at], [call.id for call in messages[at].tool_calls]
+        results = messages[at + 1 : at + 1 + len(ids)]
+        if message.role == "tool" or sorted(ids) != sorted(
+            r.tool_call_id for r in results if r.tool_call_id is not None
+        ):
+            raise bad_field("messages", f"messages[{at}]: tool_calls must be followed by one tool message for each id")
+        results.sort(key=lambda result: ids.index(str(result.tool_call_id)))
+        turns += [turn.plain() for turn in (message, *results)]
+        at += 1 + len(ids)
+    return turns
+
+
+def without_blanks(message: object) -> object:
+    """Apps send an answer's message back as it came, with all the fields that their library left empty."""
+    if not isinstance(message, dict):
+        return message
+    return {name: value for name, value in message.items() if value not in (None, []) or name == "content"}

@@ -1,0 +1,174 @@
+"""Tool calls as text: how a prompt offers tools, the grammar that holds a reply to them, and reading calls back.
+
+Calls are in the Hermes format, which many open models are trained on. The grammar makes any other model use it too.
+"""
+
+import json
+import re
+from collections.abc import Sequence
+from itertools import groupby
+from typing import Any, NamedTuple
+
+from draftcell.models.text import ChatMessage, Tool, ToolCall
+
+OPEN = "<tool_call>"
+CLOSE = "}\n</tool_call>"
+OFFER = """You can call these functions:
+<tools>
+{tools}
+</tools>
+
+If you need a function, answer only with a call like this:
+<tool_call>
+{{"name": <function name>, "arguments": <arguments as JSON>}}
+</tool_call>
+Its result comes in <tool_response> tags. Then answer the user in plain words."""
+
+# With one way to space JSON, a model cannot fill its reply with blanks, and no argument can contain CLOSE.
+_SPACING = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
+_HEAD = re.compile(rf'\n?{OPEN}\n\{{"name": ("(?:[^"\\]|\\.)*"), "arguments": ')
+_OPEN_ENDED = {"additionalProperties", "patternProperties", "allOf", "anyOf", "oneOf", "$ref"}
+
+
+def described(tool: Tool) -> dict[str, Any]:
+    """As OpenAI's API and chat templates have it."""
+    function = {"name": tool.name, "description": tool.description, "parameters": tool.parameters}
+    return {"type": "function", "function": {key: value for key, value in function.items() if value}}
+
+
+def call_text(call: ToolCall) -> str:
+    return f"{OPEN}{_head(call.name)}{call.arguments}{CLOSE}"
+
+
+def spelled_out(messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> list[ChatMessage]:
+    """The same conversation as plain turns, for a chat template that has no place for tools."""
+    turns: list[ChatMessage] = []
+    for are_results, group in groupby(messages, key=lambda message: message.role == "tool"):
+        if are_results:
+            results = (f"<tool_response>\n{result.content}\n</tool_response>" for result in group)
+            turns.append(ChatMessage("user", "\n".join(results)))
+        else:
+            for turn in group:
+                parts = filter(None, (turn.content, *map(call_text, turn.calls)))
+                turns.append(ChatMessage(turn.role, "\n".join(parts), name=turn.name))
+    if tools:
+        system = f"{turns.pop(0).content}\n\n" if turns and turns[0].role == "system" else ""
+        listed = "\n".join(_json(described(tool)["function"]) for tool in tools)
+        turns.insert(0, ChatMessage("system", system + OFFER.format(tools=listed)))
+    return turns
+
+
+def json_grammar(schema: dict[str, Any]) -> str:
+    """A grammar for one JSON value that matches the schema."""
+    return f"start: {_json_rule(schema, strict=True)}\n"
+
+
+def tool_grammar(
+    tools: Sequence[Tool], *, required: bool = False, parallel: bool = True, answer: dict[str, Any] | None = None
+) -> str:
+    """A grammar for calls of these tools. Unless one is `required`, the reply may be text, or the JSON `answer`."""
+    if required:
+        rules = [f'start: "{OPEN}" calls']
+    elif answer is not None:
+        rules = [f'start: answer | "{OPEN}" calls', f"answer: {_json_rule(answer, strict=True)}"]
+    else:
+        rules = ["start: TEXT | lead calls", r"TEXT: /(.|\n)*/", f'lead[lazy]: TEXT "{OPEN}"']
+    rules.append(f'calls: call ("\\n{OPEN}" call)*' if parallel else "calls: call")
+    choices = " | ".join(f"{_json(_head(tool.name))} tool{number}" for number, tool in enumerate(tools))
+    rules.append(f"call: ({choices}) {_json(CLOSE)}")
+    rules += [f"tool{number}: {_json_rule(_arguments(tool), tool.strict)}" for number, tool in enumerate(tools)]
+    return "\n".join(rules) + "\n"
+
+
+class Piece(NamedTuple):
+    """Some more of a reply's text, or of one call's arguments."""
+
+    text: str
+    call: int | None = None  # the call's number in the reply
+    name: str = ""  # in the first piece of a call
+
+
+class CallReader:
+    """Splits a reply that obeys `tool_grammar` into its text and its calls, as it grows."""
+
+    def __init__(self, *, text_may_lead: bool = True) -> None:
+        """`text_may_lead` is false if the grammar had an `answer`, whose strings may spell anything."""
+        self.calls: list[ToolCall] = []
+        self._text_may_lead = text_may_lead
+        self._step = self._read_text
+        self._held = ""
+
+    @property
+    def whole(self) -> bool:
+        """Whether there is a call, and every call is complete."""
+        return bool(self.calls) and self._step == self._read_head and not self._held
+
+    def feed(self, text: str) -> list[Piece]:
+        self._held += text
+        pieces: list[Piece] = []
+        while True:
+            step = self._step
+            if (piece := step()).text or piece.name:
+                pieces.append(piece)
+            if self._step == step:
+                return pieces
+
+    def flush(self) -> list[Piece]:
+        """Text that was held back in case it began a call. What is left of an unfinished call is dropped."""
+        return [Piece(self._held)] if self._held and self._step == self._read_text else []
+
+    def _read_text(self) -> Piece:
+        if not (self._text_may_lead or OPEN.startswith(self._held[: len(OPEN)])):
+            self._step = self._read_answer
+            return Piece("")
+        text = self._take_until(OPEN)
+        if self._held.startswith(OPEN):
+            self._step = self._read_head
+        return Piece(text)
+
+    def _read_answer(self) -> Piece:
+        text, self._held = self._held, ""
+        return Piece(text)
+
+    def _read_head(self) -> Piece:
+        if (head := _HEAD.match(self._held)) is None:
+            return Piece("")
+        self._held, self._step = self._held[head.end() :], self._read_arguments
+        self.calls.append(ToolCall(json.loads(head[1]), ""))
+        return Piece("", len(self.calls) - 1, self.calls[-1].name)
+
+    def _read_arguments(self) -> Piece:
+        text, call = self._take_until(CLOSE), self.calls[-1]
+        self.calls[-1] = ToolCall(call.name, call.arguments + text)
+        if self._held.startswith(CLOSE):
+            self._held, self._step = self._held.removeprefix(CLOSE), self._read_head
+        return Piece(text, len(self.calls) - 1)
+
+    def _take_until(self, marker: str) -> str:
+        """What comes before the marker, or before an end that could still grow into it."""
+        held = self._held
+        if (at := held.find(marker)) < 0:
+            starts = range(max(len(held) - len(marker), 0), len(held) + 1)
+            at = next(start for start in starts if marker.startswith(held[start:]))
+        self._held = held[at:]
+        return held[:at]
+
+
+def _head(name: str) -> str:
+    return f'\n{{"name": {_json(name)}, "arguments": '
+
+
+def _arguments(tool: Tool) -> dict[str, Any]:
+    """A function takes only the arguments that it names, unless its schema says otherwise."""
+    schema = {"type": "object"} | tool.parameters
+    named, required = tool.parameters.get("properties", {}), tool.parameters.get("required", [])
+    closable = isinstance(named, dict) and isinstance(required, list) and set(map(str, required)) <= named.keys()
+    return schema | {"additionalProperties": False} if closable and not _OPEN_ENDED & schema.keys() else schema
+
+
+def _json_rule(schema: dict[str, Any], strict: bool) -> str:
+    return f"%json {_json(schema | {'x-guidance': _SPACING if strict else _SPACING | {'lenient': True}})}"
+
+
+def _json(value: object) -> str:
+    return json.dumps(value, ensure_ascii=False)
