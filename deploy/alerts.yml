@@ -35,10 +35,44 @@ groups:
         for: 15s
         labels: { severity: page }
         annotations:
-          summary: "Work is waiting on {{ $labels.instance }} and nothing advances. Its /health says why."
+          summary: "Phones are not being served by {{ $labels.instance }}. Its /health says why."
+
+      - alert: DraftcellPhonesDenied
+        expr: draftcell_concern{cause="denials"} == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is denying every phone. `draftcell status` gives the reason."
 
   - name: draftcell risks
     rules:
+      - alert: DraftcellNoFailover
+        expr: draftcell_concern{cause=~"records|secrets"} == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The next failover of {{ $labels.instance }} would fail ({{ $labels.cause }}). See `draftcell status`."
+
+      - alert: DraftcellFailoverAtRisk
+        expr: draftcell_concern{cause=~"stalls|settings|unreached|peer|shaper|room|spare_links|round_trip|disk_space|damage"} == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The next failover of {{ $labels.instance }} may fail ({{ $labels.cause }}). See `draftcell status`."
+
+      - alert: DraftcellCertificateEnding
+        expr: draftcell_concern{cause="certificate"} == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 14 days, or callers refuse it."
+
+      - alert: DraftcellCannotMove
+        expr: draftcell_concern{cause="handover"} == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A cell on {{ $labels.instance }} cannot go home or be drained. `draftcell status` says why."
+
       - alert: DraftcellServerDown
         expr: up{job="draftcell"} == 0
         for: 1m

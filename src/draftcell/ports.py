@@ -8,6 +8,8 @@ from typing import NamedTuple, Protocol
 
 from draftcell.protocol.peer import Head, Piece
 
+TOKEN_REFUSED = "it refuses this server's token"  # why a link never opened
+
 
 class Timer(Protocol):
     def cancel(self) -> None: ...

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from tools import need
 
+from draftcell.protocol.admin import CAUSES
 from draftcell.server.metrics.export import HELP
 from draftcell.settings import load_fleet
 
@@ -22,6 +23,8 @@ HEALTHY = {
     'process_open_fds{job="draftcell",instance="a"}': "2400x20",
     'process_max_fds{job="draftcell",instance="a"}': "65536x20",
     'draftcell_healthy{instance="a"}': "1x20",
+    **{f'draftcell_concern{{cause="{cause}",instance="a"}}': "0x20" for cause in CAUSES},
+    'draftcell_concern{cause="peer",instance="b"}': "0x14 1 0x4",
     'draftcell_serving{cell="7",instance="a"}': "1x14 0 1x4",
     'draftcell_serving{cell="7",instance="b"}': "0x14 1 0x4",
     'draftcell_epoch{cell="7",instance="a"}': "1x14 2 3x4",
@@ -37,6 +40,8 @@ HEALTHY = {
     'draftcell_save_seconds_bucket{cell="7",le="0.5"}': "0+1001x20",
     'draftcell_save_seconds_bucket{cell="7",le="+Inf"}': "0+1001x20",
 }
+RISKS = ("stalls", "settings", "unreached", "peer", "shaper", "room", "spare_links", "round_trip", "disk_space")
+RISKS += ("damage",)
 # The alert, the start of the names of the series that differ, and their values.
 TROUBLES = [
     ("CellNotServed", "draftcell_serving", "1x17 0x2"),
@@ -52,6 +57,12 @@ TROUBLES = [
     ("SlowSaves", 'draftcell_save_seconds_bucket{cell="7",le="0.25"}', "0+900x20"),
     ("Full", 'draftcell_refusals_total{cell="7",reason="full"}', "0+5x20"),
     ("ShaperSilent", "draftcell_shaper_silence_seconds", "0x19 30"),
+    ("PhonesDenied", 'draftcell_concern{cause="denials"', "0x16 1x3"),
+    ("NoFailover", 'draftcell_concern{cause="records"', "0x17 1x2"),
+    ("NoFailover", 'draftcell_concern{cause="secrets"', "0x17 1x2"),
+    *[("FailoverAtRisk", f'draftcell_concern{{cause="{cause}"', "0x16 1x3") for cause in RISKS],
+    ("CertificateEnding", 'draftcell_concern{cause="certificate"', "0x19 1"),
+    ("CannotMove", 'draftcell_concern{cause="handover"', "0x5 1x14"),
     ("FewFilesLeft", "process_open_fds", "60000x20"),
 ]
 

@@ -46,6 +46,7 @@ class Cell:
     def tick(self, now: float, elapsed_s: float) -> None:
         self.replica.tick(now, elapsed_s)
         if (service := self.service) is not None:
+            self.meter.confirmed(service.primary.fresh_at)
             service.tick(now, elapsed_s)
             if service.handover.due(now):
                 service.consider_handover(now, self.settings.home, self.condition())
@@ -59,6 +60,15 @@ class Cell:
     @property
     def serving(self) -> bool:
         return self.service is not None and self.service.session_manager.open
+
+    @property
+    def standing_by(self) -> bool:
+        record = self.replica.record
+        return self.service is None and record is not None and self.context.me in record.standbys
+
+    @property
+    def standbys_wanted(self) -> int:
+        return min(self.context.standbys, len(self.context.candidates) - 1)
 
     def announce(self) -> None:
         """Tell every phone who leads. A new primary speaks first, on the links that phones keep spare."""
@@ -209,6 +219,7 @@ class Cell:
                 if trouble.cause is Cause.SLOW:
                     self._resources.pace.rest(self.context.clock.time())
             self.service.close()
+            self.meter.deposed()
             self.service = None
 
     def adopted(self, pieces: list[Piece]) -> None:

@@ -1,10 +1,13 @@
 """One server, free of sockets and clocks: the cells that it holds, its verifier, and its links."""
 
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from draftcell.cell.cell import Cell
+from draftcell.cell.health import concerns
+from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Peers
-from draftcell.cell.service import STALLED_DISK_S, Resources
+from draftcell.cell.service import Resources
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.offers import Offers
@@ -19,7 +22,7 @@ from draftcell.models.base import Verifier
 from draftcell.ports import Clock, Disk, Network, Records
 from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
-from draftcell.protocol.admin import ServerStatus, StoredSession
+from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.context import Context, logger
 from draftcell.replication.copies import Copies
@@ -29,7 +32,6 @@ from draftcell.settings import CellSettings, Fleet
 TICK_S = 0.02
 LATE_TICK_S = 0.02  # less than this is the event loop's ordinary work
 LONGEST_TICK_S = 0.1  # time that this process spent paused says nothing about the others
-STUCK_S = 2.0
 
 
 class Node:
@@ -65,6 +67,8 @@ class Node:
         loop = BatchLoop(BatchPlanner(verifier, prefill, lender), runner, lender, clock)
         prefixes = NamedPrefixes({}, verifier.text)
         self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, prefixes)
+        self._probes = Probes(self.cells, network)
+        self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
         self.accept_phone = self._listener.accept
         self.accept_peer = self._peers.accept
         self.reload(fleet)
@@ -132,24 +136,34 @@ class Node:
         election.recover = True
         election.hurry()
 
+    def concerns(self) -> list[Concern]:
+        """All that is wrong, worst first."""
+        now, cells = self._clock.time(), self.cells.values()
+        found = [
+            *concerns.of_server(self.resources, self._probes, now),
+            *concerns.of_denials(self._listener.denials, any(cell.connections for cell in cells), now),
+            *concerns.of_peers(self._peers, now),
+            *(concern for cell in cells for concern in concerns.of_cell(cell, self._probes, now)),
+            *self.host_concerns(),
+        ]
+        return sorted(dict.fromkeys(found), key=lambda concern: concern.rank)
+
+    @property
+    def denials(self) -> int:
+        return self._listener.denials.total
+
+    @property
+    def round_trips_s(self) -> dict[str, float]:
+        return self._peers.round_trips.steady()
+
     def problem(self) -> str:
-        """Why work is waiting here while nothing advances."""
-        now = self._clock.time()
-        if self.resources.loop.runner.hung(now):
-            return "the verifier has hung"
-        if any(cell.context.copy.stalled_s(now) > STALLED_DISK_S for cell in self.cells.values()):
-            return "the disk has stalled"
-        for cell_id, cell in self.cells.items():
-            election = cell.replica.election
-            if cell.service is not None and cell.service.primary.held_s(now) > STUCK_S:
-                return f"cell {cell_id} is waiting for {cell.status().waiting_for}"
-            if election is not None and election.explained and election.waiting_for:
-                return f"cell {cell_id} has no primary: {election.waiting_for}"
-        return ""
+        """Why phones are not being served, if this server knows of a reason."""
+        return self.status().problem
 
     def status(self) -> ServerStatus:
-        cells = [cell.status() for cell in self.cells.values()]
-        return ServerStatus(self.me.name, self.me.start, self.resources.draining, self.problem(), cells)
+        cells, found = [cell.status() for cell in self.cells.values()], self.concerns()
+        problem = found[0].text if found and found[0].outage else ""
+        return ServerStatus(self.me.name, self.me.start, self.resources.draining, problem, cells, found)
 
     def stored(self, cell_id: int) -> list[StoredSession] | None:
         """Every session of a cell that this server is serving."""
@@ -185,6 +199,7 @@ class Node:
         self._clock.call_at(now + TICK_S, self._tick)
         self._peers.tick(now, elapsed_s)
         self._listener.tick(now)
+        self._probes.tick(now, self.resources.fleet)
         for cell in self.cells.values():
             cell.tick(now, elapsed_s)
         self.resources.prefill.tick(now)

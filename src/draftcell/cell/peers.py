@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from itertools import count
 from math import inf
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -41,6 +42,12 @@ OTHER_FLEET = "servers of one fleet must share one record store: etcd, or one SQ
 OTHER_PROCESS = "another process has this name, and answers at its address in the fleet file"
 
 
+class Failure(NamedTuple):
+    since: float
+    at: float  # the latest
+    reason: str
+
+
 class Peers:
     """Owns the links to and from other servers, and what they show: round trips, failures and differing settings."""
 
@@ -63,7 +70,7 @@ class Peers:
         self.newest: dict[str, tuple[Member, int]] = {}  # the last link that each server was greeted on
         self.displaced: deque[Member] = deque(maxlen=MOST_DISPLACED)  # by another process of the same name
         self.round_trips = RoundTrips()
-        self.failures: dict[str, tuple[float, str]] = {}  # since when each has not answered, and the latest reason
+        self.failures: dict[str, Failure] = {}  # of the servers that have not answered since
         self.their_settings: dict[str, dict[str, int]] = {}
         self._network = network
         self._dialled_at: dict[str, float] = {}
@@ -89,7 +96,8 @@ class Peers:
         return None
 
     def failed(self, name: str, reason: str) -> None:
-        self.failures[name] = self.failures.get(name, (self.clock.time(),))[0], reason
+        now, before = self.clock.time(), self.failures.get(name)
+        self.failures[name] = Failure(before.since if before else now, now, reason)
         self.their_settings.pop(name, None)
 
     def send(self, name: str, message: PeerMessage) -> None:
@@ -111,6 +119,7 @@ class Peers:
             if outbound.quiet_s > outbound.patience_s():
                 outbound.link.close()
                 del self.outbound[name]
+                self.their_settings.pop(name, None)
                 if outbound.expecting:
                     self.failed(name, "no answer in time")
 

@@ -63,6 +63,7 @@ def _show(seen: Overview) -> None:
         f"{seen.phones:,} phones, {seen.goodput_tokens_s:,.0f} tokens/s"
     )
     for server in seen.servers:
-        notes = ["drained" if server.drained else "draining" if server.draining else "", server.problem]
+        troubles = [concern.text for concern in server.concerns] or [server.problem]
+        notes = ["drained" if server.drained else "draining" if server.draining else "", *troubles]
         if any(notes):
             console.print(f"{server.name}: {'; '.join(filter(None, notes))}", style="yellow", soft_wrap=True)

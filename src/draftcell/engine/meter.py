@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Sequence
+from math import inf
 
 from draftcell.control.base import Outcome
 from draftcell.ports import Clock
@@ -13,7 +14,11 @@ WAITS_S = (0.05, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 5.0, 10.0)
 REPLIES_S = (0.5, 1.0, 2.5, 5.0, 10.0, 20.0, 40.0, 60.0, 120.0, 240.0, 480.0)
 STEPS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)
 TOKENS = (1, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 4096, 8192)
+DOUBTFUL_SAVE_S = 0.5  # after that, the phones may have been served by a successor meanwhile
 LENGTH_FADE = 0.25  # the weight of a phone's latest turn in its usual draft length
+
+
+Times = tuple[list[float], list[float], float]  # a batch's waits, those for a first token, and its save
 
 
 class Histogram:
@@ -62,10 +67,12 @@ class CellMeter:
         self.replies = Histogram(REPLIES_S)
         self.reply_tokens = Histogram(TOKENS)
         self.saves = Histogram(STEPS_S)
+        self.full_at = -inf  # when a phone was last refused for lack of a seat
         self.longest_wait_s = 0.0  # among those that have ended since the live view last looked
         self.served_at = [0.0] * MAX_SEATS
         self.length = [0.0] * MAX_SEATS
         self._asked_at: list[float | None] = [None] * MAX_SEATS  # None for a session that began elsewhere or earlier
+        self._doubtful: list[tuple[float, Times]] = []
         self._clock = clock
 
     def prompted(self, tokens: int, uncached: int) -> None:
@@ -77,7 +84,10 @@ class CellMeter:
         self._asked_at[seat] = None if position else now
 
     def refused(self, reason: str) -> None:
-        self.refusals["full" if reason.startswith("the cell is full") else "other"] += 1
+        full = reason.startswith("the cell is full")
+        self.refusals["full" if full else "other"] += 1
+        if full:
+            self.full_at = self._clock.time()
 
     def finished(self, seat: int, now: float, finish: Finish, tokens: int) -> None:
         self.finishes["length" if finish == Finish.LENGTH else "stop"] += 1
@@ -88,16 +98,15 @@ class CellMeter:
     def acknowledged(self, committed_at: float, outcomes: list[Outcome]) -> None:
         """The batch is saved, and its acks have gone out."""
         now, served_at, length, asked_at = self._clock.time(), self.served_at, self.length, self._asked_at
-        counts, waits = self.waits.counts, []
+        waits, firsts = [], []
         tokens = drafts = drafted = accepted = 0
         for outcome in outcomes:
             seat, checked, gained = outcome.seat, outcome.checked, outcome.gained
             since = served_at[seat]
             served_at[seat] = now
             waits.append(now - since)
-            counts[bisect_left(WAITS_S, now - since)] += 1
             if since == asked_at[seat]:
-                self.first_tokens.add(now - since)
+                firsts.append(now - since)
             length[seat] += (checked - length[seat]) * LENGTH_FADE
             tokens += gained
             if checked:
@@ -108,6 +117,25 @@ class CellMeter:
         self.drafts += drafts
         self.drafted += drafted
         self.accepted += accepted
+        if now - committed_at > DOUBTFUL_SAVE_S:
+            self._doubtful.append((now, (waits, firsts, now - committed_at)))
+        else:
+            self._time(waits, firsts, now - committed_at)
+
+    def confirmed(self, sent_at: float) -> None:
+        """The standbys have confirmed a write of that time, so the cell was this server's until then."""
+        while self._doubtful and self._doubtful[0][0] <= sent_at:
+            self._time(*self._doubtful.pop(0)[1])
+
+    def deposed(self) -> None:
+        self._doubtful.clear()
+
+    def _time(self, waits: list[float], firsts: list[float], save_s: float) -> None:
+        counts = self.waits.counts
+        for wait_s in waits:
+            counts[bisect_left(WAITS_S, wait_s)] += 1
+        for wait_s in firsts:
+            self.first_tokens.add(wait_s)
         self.waits.sum += sum(waits)
         self.longest_wait_s = max(self.longest_wait_s, *waits)
-        self.saves.add(now - committed_at)
+        self.saves.add(save_s)

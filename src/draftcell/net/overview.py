@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from draftcell.net.admin_client import AdminError
-from draftcell.protocol.admin import CellStatus, ServerStatus
+from draftcell.protocol.admin import CellStatus, Concern, ServerStatus
 from draftcell.settings import CellSettings, Fleet
 
 
@@ -30,6 +30,7 @@ class ServerView(Struct):
     drained: bool = False
     leads: list[int] = []
     stands_by: list[int] = []
+    concerns: list[Concern] = []  # worst first
 
 
 class Overview(Struct):
@@ -47,6 +48,8 @@ def overview(fleet: Fleet, answers: Mapping[str, ServerStatus | AdminError]) -> 
     wanted = min(fleet.standbys, len(fleet.servers) - 1)
     cells = [_cell(cell, reports[cell.id], wanted) for cell in fleet.cells]
     servers = [_server(name, answer) for name, answer in answers.items()]
+    for cell in cells:
+        _add_worst_concern(cell, servers)
     return Overview(sum(c.phones for c in cells), sum(c.goodput_tokens_s for c in cells), cells, servers)
 
 
@@ -73,10 +76,23 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
     return view
 
 
+def _add_worst_concern(cell: CellView, servers: list[ServerView]) -> None:
+    """A cell that is served says what else is true of its members. Its note already counts its standbys."""
+    members = [server for server in servers if server.name == cell.primary or cell.cell in server.stands_by]
+    found = [(c, server.name) for server in members for c in server.concerns if c.cell in (None, cell.cell)]
+    found = [(concern, name) for concern, name in found if concern.cause != "standbys"]
+    if cell.serving and found:
+        worst, name = min(found, key=lambda pair: (pair[1] != cell.primary or not pair[0].outage, pair[0].rank))
+        if worst.outage and name == cell.primary:
+            cell.serving, cell.note = False, f"not served: {worst.text}"
+        else:
+            cell.note = f"{cell.note or 'serving'}, but on {name}: {worst.text}"
+
+
 def _server(name: str, answer: ServerStatus | AdminError) -> ServerView:
     if isinstance(answer, AdminError):
         return ServerView(name, up=False, problem=str(answer).removeprefix(f"{name}: "))
     leads = [cell.cell for cell in answer.cells if cell.role == "primary"]
     stands_by = [cell.cell for cell in answer.cells if cell.role == "standby"]
     drained = answer.draining and all(cell.role == "spare" for cell in answer.cells)
-    return ServerView(name, True, answer.problem, answer.draining, drained, leads, stands_by)
+    return ServerView(name, True, answer.problem, answer.draining, drained, leads, stands_by, answer.concerns)

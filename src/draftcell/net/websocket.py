@@ -12,7 +12,7 @@ import picows
 from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
 from draftcell.net.gate import Gate
-from draftcell.ports import Acceptor, Receiver
+from draftcell.ports import TOKEN_REFUSED, Acceptor, Receiver
 from draftcell.protocol.limits import HELLO_WITHIN_S, MESSAGE_BURST
 
 BETWEEN_SERVERS_BYTES = 64 << 20
@@ -190,6 +190,9 @@ class WebSocketNetwork:
                 )
         except TimeoutError:
             link.fail("no answer in time")
+        except picows.WSInvalidStatusError as error:
+            unauthorized = error.response is not None and error.response.status == HTTPStatus.UNAUTHORIZED
+            link.fail(TOKEN_REFUSED if unauthorized else str(error))
         except (OSError, picows.WSError) as error:
             link.fail(str(error) or "the other end hung up during the handshake")
         else:

@@ -3,8 +3,31 @@
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import force_setattr
 
 Role = Literal["primary", "standby", "reserve", "catching up", "spare"]
+
+
+# Worst first. With one of the first, phones are not being served. With the rest, they or the next failover are at risk.
+OUTAGES = ("verifier", "disk", "waiting", "cut_off")
+CAUSES = (
+    *OUTAGES,
+    *("denials", "stalls", "records", "secrets", "settings", "unreached", "peer", "standbys", "shaper", "room"),
+    *("spare_links", "round_trip", "disk_space", "damage", "certificate", "full", "handover"),
+)
+
+
+class Concern(Struct, frozen=True):
+    cause: str  # one of CAUSES
+    text: str
+    cell: int | None = None  # or it bears on every cell that the server holds
+    outage: bool = False  # this and the rank follow from the cause, and are here for readers of the JSON
+    rank: int = 0
+
+    def __post_init__(self) -> None:
+        if self.cause in CAUSES:
+            force_setattr(self, "outage", self.cause in OUTAGES)
+            force_setattr(self, "rank", CAUSES.index(self.cause))
 
 
 class CellStatus(Struct):
@@ -28,6 +51,7 @@ class ServerStatus(Struct):
     draining: bool
     problem: str  # empty while healthy
     cells: list[CellStatus]
+    concerns: list[Concern] = []  # worst first
     postponed: str = ""  # in the answer to a reload: what it will apply only later
 
 

@@ -25,6 +25,7 @@ HELLO_WITHIN_S = 10.0
 LINKS_PER_PHONE = 2  # on one server; a third closes the oldest
 
 PROMISED_WAIT_S = 2.0  # between a phone's tokens
+LONGEST_ROUND_TRIP_S = 0.45  # between servers; beyond it a failover may take over 5 s
 SEAT_KEPT_S = 10.0  # for a silent phone, counted while a primary serves
 ALIVE_EVERY_S = 3.0  # a phone with a session sends something at least this often
 STATUS_EVERY_S = 1.0  # a server sends something on every link about this often

@@ -27,6 +27,7 @@ from draftcell.ports import Link, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
+from draftcell.server.host import HostChecks
 from draftcell.server.reload import Reloader, most_padding
 from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, load_fleet
@@ -117,6 +118,8 @@ async def _build_node(
         on_batch = partial(_record_batch, History(launch.history), number, verifier, fleet)
     start = secrets.randbits(48) + 1
     node = Node(launch.name, start, fleet, clock, network, disk, records, verifier, security.credentials, on_batch)
+    (me,) = [server for server in fleet.servers if server.name == launch.name]
+    node.host_concerns = HostChecks(security, me.host, launch.data, disk.damage)
     binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
     return node, store
 

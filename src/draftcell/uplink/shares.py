@@ -53,7 +53,7 @@ class ShareTable:
         self._on_applied = on_applied
         self._link: Link | None = None
         self._dialled_at = self._sent_at = -float("inf")
-        self._trouble = ""
+        self.trouble = ""
 
     def close(self) -> None:
         if self._link is not None:
@@ -102,14 +102,14 @@ class ShareTable:
             self.close()
             self.closed(applied.refusal)
         else:
-            self.applied, self._trouble = applied.serial, ""
+            self.applied, self.trouble = applied.serial, ""
             self.inherited = applied.before or self.inherited
             self._on_applied()
 
     def closed(self, reason: str) -> None:
-        if not self._trouble:
+        if not self.trouble:
             self._context.log(f"the shaper is not taking shares: {reason}")
-        self._link, self._trouble = None, reason or "no reason given"
+        self._link, self.trouble = None, reason or "no reason given"
 
     def _send(self, shares: dict[str, int], whole: bool = False) -> None:
         self.serial += 1

@@ -44,6 +44,7 @@ class Handover:
         `warm` has the cell's text prefilled for a successor, and says whether enough of it has been.
         """
         self.held = ""  # why a planned handover is not being made
+        self.held_since = 0.0
         self.homeward = False
         self.asked_for: Trouble | None = None  # the trouble for which a standby was last asked to take the cell
         self._primary = primary
@@ -64,9 +65,10 @@ class Handover:
         self, now: float, home: str, own: Condition, sessions: int, trouble: Trouble | None, obstacle: str
     ) -> None:
         """`obstacle` is a reason, from outside, to put a planned handover off."""
+        self.held_since = self.held_since if self.held else now
         self._look_at, self.held = now + LOOK_EVERY_S, ""
         self._watch(now, own)
-        fit = self._successors.fit(now, home, stalling=trouble is not None and trouble.cause is Cause.SLOW)
+        fit = self._successors.fit(now, home, sessions, stalling=trouble is not None and trouble.cause is Cause.SLOW)
         trouble = trouble or self._reach.trouble(now, max((s.joined_at for s in fit), default=-inf))
         if trouble is None:
             self.asked_for = None

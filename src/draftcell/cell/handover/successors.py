@@ -22,6 +22,7 @@ class Successor:
     condition: Condition
     most_phones: int  # that have been linked to it at once
     most_at: float
+    linked_at: float  # when it last had a phone's link, or nobody was being served
     round_trip_s: float = 0.0
     joined_at: float = -inf  # when a phone last linked up with it
     answered_at: float = -inf
@@ -63,18 +64,20 @@ class Successors:
         self._primary = primary
         self._by_name: dict[str, Successor] = {}
 
-    def fit(self, now: float, home: str, stalling: bool) -> list[Successor]:
+    def fit(self, now: float, home: str, sessions: int, stalling: bool) -> list[Successor]:
         """Those that are healthy and in step, best first. A primary that is stalling has only older news of them."""
         before, self._by_name = self._by_name, {}
         for member in self._primary.membership.record.standbys:
             follower = self._primary.in_sync.of(member)
             if follower is None or (condition := follower.condition) is None:
                 continue
-            successor = before.get(member.name) or Successor(follower, condition, condition.phones, now)
+            successor = before.get(member.name) or Successor(follower, condition, condition.phones, now, now)
             if condition.phones > successor.condition.phones:
                 successor.joined_at = now
             if condition.phones > successor.most_phones:
                 successor.most_phones, successor.most_at = condition.phones, now
+            if condition.phones or not sessions:
+                successor.linked_at = now
             successor.follower, successor.condition = follower, condition
             successor.round_trip_s = self._context.round_trip_s(member.name)
             self._by_name[member.name] = successor
@@ -82,6 +85,9 @@ class Successors:
         current = (s for s in self._by_name.values() if now - s.follower.fresh_at < recent_s + s.round_trip_s)
         fit = [s for s in current if s.follower.confirming and s.condition.healthy]
         return sorted(fit, key=lambda s: (s.condition.draining, s.condition.cold, s.name != home, s.condition.seats))
+
+    def listed(self) -> list[Successor]:
+        return list(self._by_name.values())
 
     def prepare(self, successor: Successor, phones: Sequence[str], planned: bool) -> None:
         if successor.condition.room is not None:

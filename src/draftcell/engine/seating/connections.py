@@ -1,6 +1,8 @@
 """A phone's link to this server: who it is, and the limits that it is held to."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
+from math import inf
 from typing import Protocol
 
 import msgspec
@@ -22,12 +24,21 @@ class Host(Protocol):
     def departed(self, connection: "PhoneConnection") -> None: ...
 
 
+@dataclass
+class Denials:
+    total: int = 0
+    in_a_row: int = 0  # since a phone was last let in
+    at: float = -inf
+    reason: str = ""
+
+
 class PhoneListener:
     """Lets phones in. A link that has not said hello is a stranger, and strangers are few and short-lived."""
 
     def __init__(self, clock: Clock, tokens: Tokens, tokenizer: int, find: Callable[[int], Host | None]) -> None:
         self.clock = clock
         self.strangers: dict[PhoneConnection, float] = {}
+        self.denials = Denials()
         self._tokens = tokens
         self._tokenizer = tokenizer
         self._find = find
@@ -49,19 +60,20 @@ class PhoneListener:
     def greet(self, connection: "PhoneConnection", hello: Hello) -> None:
         host = self._find(hello.cell)
         if hello.version != VERSION:
-            connection.close(f"{DENIED}this server speaks version {VERSION} of the protocol")
+            self._deny(connection, f"this server speaks version {VERSION} of the protocol")
             return
         try:
             connection.grant = self._tokens.grant("phone", hello.credential)
         except TokenError as error:
-            connection.close(f"{DENIED}{error}")
+            self._deny(connection, str(error))
             return
         if hello.tokenizer not in (0, self._tokenizer):
-            connection.close(f"{DENIED}the phone's tokenizer is not the one that this server's model uses")
+            self._deny(connection, "the phone's tokenizer is not the one that this server's model uses")
         elif host is None:
             connection.close(f"this server does not hold cell {hello.cell}")
         else:
             del self.strangers[connection]
+            self.denials.in_a_row = 0
             connection.phone, connection.host = connection.grant.name, host
             connection.prefixes = hello.prefixes
             host.arrived(connection)
@@ -71,9 +83,13 @@ class PhoneListener:
         try:
             self._tokens.confirm(connection.grant)
         except TokenError as error:
-            connection.close(f"{DENIED}{error}")
+            self._deny(connection, str(error))
             return False
         return True
+
+    def _deny(self, connection: "PhoneConnection", reason: str) -> None:
+        self.denials = Denials(self.denials.total + 1, self.denials.in_a_row + 1, self.clock.time(), reason)
+        connection.close(f"{DENIED}{reason}")
 
 
 class PhoneConnection:

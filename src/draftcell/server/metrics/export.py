@@ -10,13 +10,16 @@ from prometheus_client.registry import Collector
 from draftcell.cell.cell import Cell
 from draftcell.cell.node import Node
 from draftcell.engine.meter import Histogram
-from draftcell.protocol.admin import Role
+from draftcell.protocol.admin import CAUSES, Role
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.server.metrics.live import Live
 
 # Those that end in _total are counters.
 HELP = {
-    "healthy": "1 unless work is waiting and nothing advances.",
+    "healthy": "1 unless this server knows why phones are not being served.",
+    "concern": "1 while something is wrong, or would make the next failover fail. /status gives the details.",
+    "denials_total": "Phones denied for their token, tokenizer or version.",
+    "peer_round_trip_seconds": "To each server that this one talks to.",
     "draining": "1 while the server is moving its work away, or has done so.",
     "batch_slots": "The most sequences in a batch.",
     "batch_sequences_total": "Sequences verified.",
@@ -86,7 +89,13 @@ class Exporter(Collector):
 
     def _readings(self) -> Iterator[Reading]:
         node, resources = self._node, self._node.resources
-        yield "healthy", {}, not node.problem()
+        concerns = node.concerns()
+        yield "healthy", {}, not any(concern.outage for concern in concerns)
+        for cause in CAUSES:
+            yield "concern", {"cause": cause}, any(concern.cause == cause for concern in concerns)
+        yield "denials_total", {}, node.denials
+        for name, seconds in node.round_trips_s.items():
+            yield "peer_round_trip_seconds", {"peer": name}, seconds
         yield "draining", {}, resources.draining
         yield "batch_slots", {}, resources.verifier.max_batch
         yield "batch_sequences_total", {}, resources.loop.runner.meter.sequences
@@ -109,7 +118,7 @@ class Exporter(Collector):
 
 
 def _standing(cell: Cell, labels: Labels) -> Iterator[Reading]:
-    status, context = cell.status(), cell.context
+    status = cell.status()
     for role in get_args(Role):
         yield "role", labels | {"role": role}, role == status.role
     yield "epoch", labels, status.epoch
@@ -118,7 +127,7 @@ def _standing(cell: Cell, labels: Labels) -> Iterator[Reading]:
     yield "connected_phones", labels, len(cell.connections)
     if status.role == "primary":
         yield "standbys", labels, len(status.standbys)
-        yield "standbys_wanted", labels, min(context.standbys, len(context.candidates) - 1)
+        yield "standbys_wanted", labels, cell.standbys_wanted
 
 
 def _work(cell: Cell, labels: Labels) -> Iterator[Reading]:
@@ -154,5 +163,5 @@ def _leading(cell: Cell, labels: Labels) -> Iterator[Reading]:
     if shares:
         yield "uplink_smallest_share_ratio", labels, min(shares) / WHOLE_UPLINK
         yield "uplink_largest_share_ratio", labels, max(shares) / WHOLE_UPLINK
-    if service.shares.url:
+    if service.shares.url and cell.serving:
         yield "shaper_silence_seconds", labels, cell.context.clock.time() - service.shares.heard_at

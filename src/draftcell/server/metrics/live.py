@@ -75,6 +75,7 @@ class Live(logging.Handler):
         self._events: deque[Event] = deque(maxlen=KEPT_EVENTS)
         self._samples: dict[int, deque[Sample]] = {}
         self._totals: dict[tuple[int, int], Totals] = {}  # by cell and epoch
+        self._unconfirmed: dict[tuple[int, int], deque[Sample]] = {}
 
     def emit(self, record: logging.LogRecord) -> None:
         self._events.append(Event(self._time(), record.getMessage()))
@@ -93,6 +94,7 @@ class Live(logging.Handler):
         self._samples = {number: self._samples.get(number, deque(maxlen=KEPT_SAMPLES)) for number in cells}
         # A second in which this server took over would show as a slump, since another served the rest of it.
         self._totals = {(n, c.service.primary.epoch): self._count(c) for n, c in cells.items() if c.service is not None}
+        self._unconfirmed = {key: self._unconfirmed.get(key, deque(maxlen=KEPT_SAMPLES)) for key in self._totals}
         for (number, epoch), new in self._totals.items():
             if (old := before.get((number, epoch))) is not None:
                 slots = (new.batches - old.batches) * self._node.resources.verifier.max_batch
@@ -105,8 +107,12 @@ class Live(logging.Handler):
                     save_s=_ratio(new.saved_s - old.saved_s, new.saves - old.saves),
                     wait_s=round(_wait_s(cells[number]), 3),
                 )
-                self._samples[number].append(sample)
+                self._unconfirmed[number, epoch].append(sample)
                 cells[number].meter.longest_wait_s = 0.0
+            # A primary that was paused or cut off may have a successor, and then its slump was nobody's.
+            if _confirmed(cells[number]):
+                self._samples[number] += self._unconfirmed[number, epoch]
+                self._unconfirmed[number, epoch].clear()
 
     def longest_wait_s(self, cell: Cell) -> float:
         since = self._time() - RECENT_SAMPLES * SAMPLE_EVERY_S
@@ -138,21 +144,19 @@ def _ratio(part: float, whole: float) -> float | None:
     return round(part / whole, 5) if whole else None
 
 
+def _confirmed(cell: Cell) -> bool:
+    return cell.service is not None and cell.service.primary.serving(cell.context.clock.time())
+
+
 def _wait_s(cell: Cell) -> float:
-    """The longest wait that has just ended, or that is still going on."""
+    """The longest wait that has just ended, or that was going on when the standbys last confirmed this primary."""
     if cell.service is None:
         return 0.0
-    now, served_at, seats = (
-        cell.context.clock.time(),
-        cell.meter.served_at,
-        cell.service.scheduler.seats.by_number.values(),
-    )
-    oldest = min((served_at[seat.number] for seat in seats if seat.running), default=now)
-    return max(cell.meter.longest_wait_s, now - oldest)
+    return max(cell.meter.longest_wait_s, cell.service.longest_wait_s(cell.service.primary.fresh_at))
 
 
 def _phones(cell: Cell) -> list[Phone]:
-    if cell.service is None:
+    if cell.service is None or not _confirmed(cell):
         return []
     now, meter, shares = cell.context.clock.time(), cell.meter, cell.service.shares.shares
     policy = cell.service.scheduler.controller

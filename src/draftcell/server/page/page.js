@@ -24,14 +24,23 @@ function element(name, ...children) {
 
 const row = (...cells) => element("tr", ...cells.map((cell) => element("td", String(cell))));
 
+/** The class and the text of the worst thing that is true of the cell. */
+function badge(answering, primary) {
+  if (!answering.length) return ["", "no server answers"];
+  const concerns = answering
+    .filter(({ standing }) => standing && standing.role !== "spare")
+    .flatMap(({ name, view }) => (view.status.concerns ?? []).map((concern) => ({ ...concern, name })))
+    .filter(({ cell }) => cell === null || cell === watch.cell)
+    .sort((one, other) => one.rank - other.rank);
+  const outage = concerns.find(({ outage, name }) => outage && (!primary?.standing.serving || name === primary.name));
+  if (outage || !primary?.standing.serving) return ["", outage?.text ?? "no primary in sight"];
+  const [worst] = concerns;
+  return worst ? ["risk", `served by ${primary.name}, but on ${worst.name}: ${worst.text}`] : ["good", `served by ${primary.name}`];
+}
+
 function showHealth({ servers, primary }) {
   const answering = servers.filter(({ up }) => up);
-  const problem = answering.map(({ view }) => view.status.problem).find(Boolean);
-  const good = Boolean(primary?.standing.serving);
-  $("health").className = good && !problem ? "good" : "";
-  $("health").textContent = !answering.length
-    ? "no server answers"
-    : (problem ?? (good ? `served by ${primary.name}` : "no primary in sight"));
+  [$("health").className, $("health").textContent] = badge(answering, primary);
   document.querySelector("main").classList.toggle("stale", !answering.length);
   if (!answering.length) return;
   $("about").textContent = (primary ?? answering[0]).view.about;

@@ -1,0 +1,102 @@
+"""Everything that is wrong on a server, or that would make the next failover fail, each with its cause."""
+
+from collections.abc import Iterator
+
+from draftcell.cell.cell import Cell
+from draftcell.cell.health.probes import Probes
+from draftcell.cell.peers import Peers
+from draftcell.cell.service import STALLED_DISK_S, Resources, Service
+from draftcell.engine.seating.connections import Denials
+from draftcell.ports import TOKEN_REFUSED
+from draftcell.protocol.admin import Concern
+from draftcell.protocol.limits import LONGEST_ROUND_TRIP_S
+
+STUCK_S = 2.0
+LASTING_S = 3.0  # a failover or a restart is over sooner
+CURRENT_S = 8.0  # since a failed call, for a server that is no longer called
+DENIALS_KEPT_S = 60.0
+MANY_DENIALS = 3
+UNHEARD_S = 4.0
+LINKED_WITHIN_S = 30.0
+MANY_PHONES = 10
+HELD_S = 10.0
+LONGEST_PREFILL_S = 3.5  # what is left of the 5 s once a silent primary has been replaced
+
+
+def of_server(resources: Resources, probes: Probes, now: float) -> Iterator[Concern]:
+    if resources.loop.runner.hung(now):
+        yield Concern("verifier", "the verifier has hung")
+    if resources.pace.stalling(now):
+        yield Concern("stalls", f"the process is not running for {resources.pace.lost_share(now):.0%} of the time")
+    if probes.records_failure:
+        yield Concern("records", f"no failover is possible, as the record store fails: {probes.records_failure}")
+
+
+def of_denials(denials: Denials, linked: bool, now: float) -> Iterator[Concern]:
+    """One bad token among good ones is that phone's own matter."""
+    if denials.in_a_row >= (MANY_DENIALS if linked else 1) and now - denials.at < DENIALS_KEPT_S:
+        yield Concern("denials", f"every phone is being denied ({denials.in_a_row} in a row): {denials.reason}")
+
+
+def of_peers(peers: Peers, now: float) -> Iterator[Concern]:
+    for name, failure in peers.failures.items():
+        if now - failure.at < CURRENT_S and failure.reason == TOKEN_REFUSED:
+            yield Concern("secrets", f"{name} refuses this server's token, so their secrets differ")
+        elif now - failure.at < CURRENT_S and now - failure.since > LASTING_S:
+            yield Concern("peer", f"{name} cannot be reached: {failure.reason}")
+    for name, theirs in peers.their_settings.items():
+        if keys := [key for key, checksum in peers.settings.items() if theirs.get(key, checksum) != checksum]:
+            yield Concern("settings", f"the fleet file of {name} differs in {', '.join(keys)}; reload both")
+    for name, seconds in peers.round_trips.steady().items():
+        if seconds > LONGEST_ROUND_TRIP_S and name in peers.outbound:
+            limit = f"a failover keeps its 5 s only up to {LONGEST_ROUND_TRIP_S * 1000:.0f} ms"
+            yield Concern("round_trip", f"the round trip to {name} is {seconds * 1000:.0f} ms, and {limit}")
+
+
+def of_cell(cell: Cell, probes: Probes, now: float) -> Iterator[Concern]:
+    number, election = cell.settings.id, cell.replica.election
+    if cell.context.copy.stalled_s(now) > STALLED_DISK_S:
+        yield Concern("disk", "the disk has stalled")
+    if cell.service is not None and cell.service.primary.held_s(now) > STUCK_S:
+        yield Concern("waiting", f"cell {number} is waiting for {cell.status().waiting_for}", number)
+    if election is not None and election.explained and election.waiting_for:
+        yield Concern("waiting", f"cell {number} has no primary: {election.waiting_for}", number)
+    if cell.unreached:
+        yield Concern("unreached", f"phones of cell {number} do not reach this server, so it handed over", number)
+    if failure := probes.shaper_failures.get(number):
+        yield Concern("shaper", f"the shaper of cell {number} cannot be reached: {failure}", number)
+    if cell.service is not None and cell.serving:
+        yield from _of_primary(cell, cell.service, now)
+        yield from _of_successors(cell, cell.service, now)
+
+
+def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
+    number, shares, handover = cell.settings.id, service.shares, service.handover
+    if shares.url and now - shares.heard_at > LASTING_S:
+        silent = f"the shaper of cell {number} has not answered for {now - shares.heard_at:.0f} s"
+        silent += f" ({shares.trouble})" if shares.trouble else ""
+        if now - service.reach.heard_at > UNHEARD_S:
+            yield Concern("cut_off", f"{silent}, and no phone gets through", number)
+        else:
+            yield Concern("shaper", silent, number)
+    if now - cell.meter.full_at < LASTING_S:
+        yield Concern("full", f"cell {number} is full, and is turning phones away", number)
+    if handover.held and now - handover.held_since > HELD_S:
+        yield Concern("handover", f"cell {number} cannot move yet: {handover.held}", number)
+
+
+def _of_successors(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
+    number, sessions, successors = cell.settings.id, service.scheduler.running, service.successors.listed()
+    in_step, wanted = len(cell.status().standbys), cell.standbys_wanted
+    if in_step < wanted:
+        yield Concern("standbys", f"cell {number} has {in_step} of {wanted} standbys", number)
+    rooms = [successor.condition.room for successor in successors if successor.condition.room is not None]
+    if rooms and max(rooms) < sessions:
+        yield Concern(
+            "room", f"cell {number} has {sessions} sessions, and no standby has room for over {max(rooms)}", number
+        )
+    if (recovery_s := service.guard.recovery_s) > LONGEST_PREFILL_S:
+        yield Concern("room", f"after a failover, cell {number} would need {recovery_s:.1f} s of prefill", number)
+    for successor in successors:
+        if sessions >= MANY_PHONES and now - successor.linked_at > LINKED_WITHIN_S:
+            yield Concern("spare_links", f"no phone of cell {number} has a spare link to {successor.name}", number)

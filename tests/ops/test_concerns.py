@@ -1,0 +1,100 @@
+"""`status`, the page's badge and the metrics of real servers tell the worst true thing."""
+
+import asyncio
+import datetime
+import json
+import secrets
+import signal
+import time
+
+import pytest
+import trustme
+from msgspec.structs import replace
+from playwright.sync_api import expect, sync_playwright
+from real_fleet import real_fleet, riders, until
+from tools import need
+
+from draftcell.client import Client, DeniedError, Request
+from draftcell.lab.cluster.processes import DRAFTCELL
+from draftcell.settings import save_fleet
+
+pytestmark = pytest.mark.cluster
+
+
+def metric(fleet, name, series):
+    lines = fleet.http(name, "/metrics")[1].splitlines()
+    return next(float(line.split()[-1]) for line in lines if line.startswith(f"draftcell_{series} "))
+
+
+def told(fleet, name, cause, words):
+    until(lambda: metric(fleet, name, f'concern{{cause="{cause}"}}'))
+    until(lambda: words in fleet.run("status").stdout.splitlines()[1])
+
+
+def test_denials_a_certificate_near_its_end_and_another_secret(tmp_path):
+    with real_fleet(tmp_path, secure=True) as fleet:
+        assert json.loads(fleet.http("a", "/status")[1])["concerns"] == []
+
+        async def ask():
+            urls = [fleet.settings.phone_url(fleet.settings.server("a"))]
+            async with Client(urls, fleet.credentials.issue("phone", "ada", -3600), tls=fleet.tls) as client:
+                with pytest.raises(DeniedError):
+                    [token async for token in client.ask(Request("Next train?", 1, 5))]
+
+        asyncio.run(ask())
+        told(fleet, "a", "denials", "every phone is being denied (1 in a row): the token has expired")
+        assert metric(fleet, "a", "denials_total") == 1
+        with riders(fleet, ["ada"]):
+            assert metric(fleet, "a", 'concern{cause="denials"}') == 0
+
+        authority, tls = trustme.CA(), fleet.settings.tls
+        issued = authority.issue_cert("127.0.0.1", not_after=datetime.datetime.now() + datetime.timedelta(days=3))
+        authority.cert_pem.write_to_path(tls.ca, append=True)
+        fleet.write(fleet.settings)
+        assert fleet.run("reload").returncode == 0
+        issued.cert_chain_pems[0].write_to_path(tls.cert)
+        issued.private_key_pem.write_to_path(tls.key)
+        assert fleet.run("reload").returncode == 0
+        told(fleet, "b", "certificate", "ends in 3 days")
+
+        fleet.kill("c")
+        (tmp_path / "other").write_text(secrets.token_urlsafe(32))
+        save_fleet(tmp_path / "other.toml", replace(fleet.settings, secret_file=str(tmp_path / "other")))
+        options = "--fleet", tmp_path / "other.toml", "--name", "c", "--data", tmp_path / "c"
+        fleet.children.start("c again", *DRAFTCELL, "serve", *options)
+        told(fleet, "a", "secrets", "c refuses this server's token, so their secrets differ")
+
+
+def test_a_server_that_found_its_folder_damaged_says_so(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        with riders(fleet, ["ada"]):
+            fleet.kill("c")
+        for path in (tmp_path / "c").rglob("*"):
+            if path.is_file() and path.stat().st_size > 4000:
+                path.write_bytes(secrets.token_bytes(path.stat().st_size))
+        fleet.start("c")
+        fleet.settled("a")
+        told(fleet, "c", "damage", "on c: at this server's start")
+
+
+def test_the_badge_shows_a_missing_standby_and_a_woken_primary_shows_no_outage(tmp_path):
+    chromium = need("chromium")
+    with real_fleet(tmp_path) as fleet, riders(fleet, ["ada", "bo"]), sync_playwright() as driver:
+        page = driver.chromium.launch(executable_path=chromium).new_page()
+        page.goto(fleet.settings.admin_url(fleet.settings.server("b")))
+        badge = page.locator("#health")
+        expect(badge).to_have_class("good", timeout=30_000)
+
+        paused_at = json.loads(fleet.http("a", "/live")[1])["now"]
+        fleet.servers["a"].process.send_signal(signal.SIGSTOP)
+        expect(badge).to_contain_text("a cannot be reached", timeout=30_000)
+        expect(badge).to_have_class("risk")
+        time.sleep(3)
+        fleet.servers["a"].process.send_signal(signal.SIGCONT)
+        woken = json.loads(fleet.http("a", "/live")[1])
+        until(lambda: fleet.cell("a")["role"] == "standby")
+        assert metric(fleet, "a", 'longest_wait_seconds{cell="0"}') < 3
+        samples = json.loads(fleet.http("a", "/live")[1])["samples"]
+        assert not [sample for sample in samples if sample["epoch"] == 1 and sample["at"] > paused_at + 3]
+        assert woken["phones"] == []
+        expect(badge).to_have_class("good", timeout=60_000)

@@ -1,0 +1,138 @@
+"""What an operator is told: the worst true thing, with its cause, and nothing while all is well."""
+
+import pytest
+from msgspec.structs import replace
+from simulated import LONG, Probe, running
+
+from draftcell.net.admin_client import AdminError
+from draftcell.net.overview import overview
+from draftcell.protocol import phone as wire
+
+
+def causes(sim, name="s0"):
+    return [concern.cause for concern in sim.machines[name].node.concerns()]
+
+
+def state(sim):
+    """As `draftcell status` shows the first cell."""
+    answers = {n: m.node.status() if m.process.alive else AdminError("down") for n, m in sim.machines.items()}
+    return overview(sim.fleet, answers).cells[0]
+
+
+def test_a_healthy_fleet_has_no_concern_at_any_time():
+    sim = running(12, 3, 3, servers=5, lend=True, for_s=0)
+    for _ in range(80):
+        sim.run_for(0.5)
+        assert [causes(sim, name) for name in sim.machines] == [[]] * 5
+    assert (state(sim).serving, state(sim).note) == (True, "")
+
+
+def other_fleet_file(sim):
+    sim.machines["s2"].node.reload(replace(sim.fleet, retention_s=600))
+    return lambda: sim.machines["s2"].node.reload(sim.fleet)
+
+
+@pytest.mark.parametrize(
+    ("harm", "on", "cause", "words"),
+    [
+        (lambda sim: sim.faults.etcd_down(), "s0", "records", "no failover is possible"),
+        (lambda sim: sim.faults.cut_from_records(sim.machines["s2"]), "s2", "records", "on s2: no failover"),
+        (lambda sim: sim.faults.cut([("s1", "s2"), ("s2", "s1")]), "s1", "peer", "s2 cannot be reached"),
+        (lambda sim: sim.faults.cut([("s1", "shaper0")]), "s1", "shaper", "shaper of cell 0 cannot be reached"),
+        (lambda sim: sim.faults.cut([("s0", "shaper0")]), "s0", "shaper", "has not answered"),
+        (lambda sim: sim.faults.kill(sim.machines["s2"]), "s0", "peer", "1 of 2 standbys, but on s0: s2 cannot"),
+        (lambda sim: sim.faults.stutter(sim.machines["s2"]), "s2", "stalls", "1 of 2 standbys"),
+        (other_fleet_file, "s0", "settings", "fleet file of s2 differs in retention_s"),
+    ],
+)
+def test_what_would_make_the_next_failover_fail_is_told_while_the_cell_serves(harm, on, cause, words):
+    sim = running()
+    repair = harm(sim)
+    sim.run_until(lambda: cause in causes(sim, on) and words in state(sim).note, 20, "the concern", step_s=0.25)
+    assert state(sim).serving
+    assert not sim.primary().node.problem()
+    repair()
+    sim.run_until(lambda: not any(causes(sim, name) for name in sim.machines), 25, "all to be well", step_s=0.25)
+
+
+def test_a_standby_that_no_phone_can_reach_is_told_of():
+    sim = running({"count": 12, "join_s": 7, "reply_tokens": 3000})
+    sim.faults.cut_from_phones(sim.machines["s2"])
+    sim.run_for(35)
+    assert "no phone of cell 0 has a spare link to s2" in state(sim).note
+
+
+def test_standbys_that_have_no_room_for_the_cell_are_told_of():
+    sim = running(14, 14, 14, max_batch=2, fixed_ms=120, for_s=8)
+    assert "no standby has room" in state(sim).note
+
+
+def test_a_frozen_shaper_is_named_as_the_reason_that_nobody_is_served():
+    sim = running()
+    repair = sim.faults.inject("pause_shaper")
+    for seconds in 6, 15:
+        sim.run_for(seconds)
+        assert not state(sim).serving
+        assert "the shaper of cell 0 has not answered" in state(sim).note
+        assert "no phone gets through" in sim.primary().node.problem()
+    repair()
+    sim.run_for(12)
+    assert (state(sim).serving, state(sim).note) == (True, "")
+
+
+def test_a_primary_that_phones_did_not_reach_says_so_after_handing_over():
+    sim = running()
+    sim.faults.inject("cut_from_phones")
+    sim.run_for(18)
+    assert causes(sim) == ["unreached"]
+    assert "phones of cell 0 do not reach this server" in state(sim).note
+
+
+def test_denials_are_a_concern_only_while_every_phone_meets_one():
+    sim = running()
+
+    def deny():
+        spec = replace(sim.riders[0]._spec, phone="stranger")
+        link = sim.stations[0].dial(spec, sim.fleet.phone_url(sim.fleet.server("s0")), Probe(sim, sim.machines["s1"]))
+        link.send(wire.encode(wire.Hello(wire.VERSION, 0, "stranger", tokenizer=77)))
+        sim.run_for(0.5)
+
+    deny()
+    assert causes(sim) == []
+    deny()
+    deny()
+    assert "every phone is being denied (3 in a row): the phone's tokenizer" in state(sim).note
+    Probe(sim).ask(LONG)
+    assert causes(sim) == []
+
+
+def test_a_cell_that_turns_phones_away_says_so():
+    sim = running({"count": 8, "reply_tokens": 3000}, max_batch=1, fixed_ms=300)
+    assert "full" in causes(sim)
+
+
+@pytest.mark.parametrize("for_s", [1.2, 6])
+def test_a_primary_that_was_deposed_while_paused_counts_no_wait_for_that_time(for_s):
+    sim = running(20)
+    old = sim.primary()
+    meter = old.node.cells[0].meter
+    for _ in range(5):
+        meter.longest_wait_s, long_waits = 0.0, sum(meter.waits.counts[7:])
+        sim.run_until(lambda: old.node.cells[0].service.primary.held_s(old.process.time()), 1, "a write", 0.0005)
+        sim.world.after(for_s, sim.faults.pause(old))
+        sim.run_for(for_s + 1)
+        assert sim.primary() is not old
+        assert meter.longest_wait_s < 1
+        assert sum(meter.waits.counts[7:]) == long_waits
+        sim.settle()
+        sim.run_for(4)
+
+
+def test_a_wait_that_phones_really_had_is_counted():
+    sim = running(20)
+    repairs = [sim.faults.full_disk(standby) for standby in sim.members()[1:]]
+    sim.run_for(0.6)
+    for repair in repairs:
+        repair()
+    sim.run_for(1)
+    assert sim.primary().node.cells[0].meter.longest_wait_s > 0.6
