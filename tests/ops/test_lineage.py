@@ -56,6 +56,23 @@ def test_no_reply_mixes_two_models_even_through_an_old_disk(tmp_path):
         assert asyncio.run(resumed(fleet, "a", "rider", REQUEST, len(seen))) == "unknown_session"
 
 
+def test_old_session_files_under_a_new_stamp_are_never_continued(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        seen = asyncio.run(tokens_until_killed(fleet))
+        shutil.copytree(tmp_path / "b", tmp_path / "old")
+        fleet.write(replace(fleet.settings, model=ModelSettings(seed=2)))
+        assert fleet.run("switch-model").returncode == 0
+        restart(fleet)
+        for name in "abc":
+            fleet.kill(name)
+        shutil.copy(tmp_path / "b/lineage.json", tmp_path / "old")
+        shutil.rmtree(tmp_path / "b")
+        shutil.copytree(tmp_path / "old", tmp_path / "b")
+        restart(fleet)
+        assert fleet.cell("a")["sessions"] == 1
+        assert asyncio.run(resumed(fleet, "a", "rider", REQUEST, len(seen))) == "unknown_session"
+
+
 def test_lost_records_and_an_empty_first_server_lose_no_session(tmp_path):
     with real_fleet(tmp_path) as fleet:
         seen = asyncio.run(tokens_until_killed(fleet))

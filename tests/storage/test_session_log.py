@@ -191,6 +191,20 @@ def test_a_prefix_is_stored_once_for_the_many_sessions_that_share_it(tmp_path):
     asyncio.run(run())
 
 
+def test_a_conversation_stores_each_turn_once(tmp_path):
+    turns = ["<system>", *(f"<turn {n}>" + "." * 500 for n in range(20))]
+    pieces = [piece(n, prefix=tuple(turns[:n]), prompt=turns[n]) for n in range(1, len(turns))]
+    fill(tmp_path, pieces)
+    held = files_bytes(tmp_path)
+    assert held.count(b"<turn 3>") == held.count(b"<turn 19>") == held.count(b"<system>") > 0
+
+    async def run():
+        async with opened(tmp_path) as (_, copy):
+            assert everything(copy) == {each.session: each for each in pieces}
+
+    asyncio.run(run())
+
+
 def test_no_write_is_large_and_no_prompt_is_logged_again_before_the_log_has_doubled():
     world, sizes, prompts = World(1), [], []
     folder = Folder(world, 0.001)

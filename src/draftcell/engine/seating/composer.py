@@ -34,6 +34,13 @@ class Composer:
     def session_id(self, phone: str, request: Request) -> bytes:
         return session_id(phone, request, self._generation)
 
+    def owned(self, phone: str, session_id: bytes) -> Session | None:
+        """The session, if it is this phone's. One that an earlier model made is nobody's, however it got here."""
+        session = self._table.get(session_id)
+        if session is None or session.head.phone != phone:
+            return None
+        return None if self._generation and self.session_id(phone, session.head.request) != session_id else session
+
     def compose(self, phone: str, ask: Ask) -> tuple[Request, int]:
         """The request, and the bytes that storing it will take besides those of `ask.request`."""
         request, added = ask.request, 0
@@ -86,8 +93,7 @@ class Composer:
         return [passage]
 
     def _own(self, phone: str, session_id: bytes) -> Session:
-        session = self._table.get(session_id)
-        if session is None or session.head.phone != phone:
+        if (session := self.owned(phone, session_id)) is None:
             raise MissingTextError("this phone has no such session, or it has expired")
         return session
 

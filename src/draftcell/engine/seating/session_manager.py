@@ -218,9 +218,7 @@ class SessionManager:
 
     def _resume(self, connection: PhoneConnection, resume: Resume, now: float, new: bool = False) -> None:
         """A `new` session is one whose phone is still asking, and so has not been admitted."""
-        session = self._table.get(resume.session)
-        if session is not None and session.head.phone != connection.phone:
-            session = None
+        session = self._composer.owned(connection.phone, resume.session)
         if session is not None and resume.position <= len(session.tokens):
             if self._contested(connection, resume.ticket):
                 return
@@ -236,9 +234,7 @@ class SessionManager:
 
     def _missing(self, connection: PhoneConnection, resume: Resume, asked_at: float, suspects: list[str]) -> None:
         """A reply ends in an error only if no server may still have its tokens."""
-        session = self._table.get(resume.session)
-        if session is not None and session.head.phone != connection.phone:
-            session = None
+        session = self._composer.owned(connection.phone, resume.session)
         if suspects:
             reason = f"the session may be saved on {' or '.join(suspects)}, whose copy has not been merged yet"
             self._refuse(connection, resume.ticket, (RETRY_RESUME_S, reason), asked_at)
