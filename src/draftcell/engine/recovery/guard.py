@@ -76,7 +76,7 @@ class RecoveryGuard:
         prefill = self._placement.prefill
         if not prefill.needed or session in self._placement.seats:
             return True
-        if new and (self._recovering or self._placement.homeless or self.recovery_s > MOST_COLD_S):
+        if new and self.recovery_s > MOST_COLD_S:
             return False
         text = prefill.cache.open(session, request, ())
         fits = prefill.budget.admits(text, new, self._room, now)
@@ -90,7 +90,7 @@ class RecoveryGuard:
             text = placement.texts[seat]
             cold = self._cold.get(text.entry.key, text.entry.tokens + self._sizes.private(text.shared))
             recovery_s = self.recovery_s + cold / self._tokens_s
-            if recovery_s > MOST_COLD_S or not placement.ready(seat):
+            if self._recovering or placement.homeless or recovery_s > MOST_COLD_S or not placement.ready(seat):
                 return False
             self.recovery_s = recovery_s
             placement.unadmitted.remove(seat)
