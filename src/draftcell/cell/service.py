@@ -123,6 +123,7 @@ class Service:
         for text in self.scheduler.placement.texts.values():
             self._resources.lender.texts.keep(self._context.cell, text, now)
         self.session_manager.close(now)
+        self._resources.prefill.budget.refresh(now)
         self.scheduler.outbox.close()
         self.shares.close()
 
@@ -134,6 +135,7 @@ class Service:
             if not self._opened:
                 self._opened = True  # the seats that it has inherited now hold what was kept warm here
                 resources.lender.texts.forget_cell(self._context.cell, now)
+                resources.prefill.budget.claim(self._context.cell, 0, now)
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
         sessions = resources.loop.running()
@@ -206,7 +208,9 @@ class Service:
         standbys = [member.name for member in self.primary.membership.record.standbys]
         nearby = [name for near in fleet.neighbours(self._home) for name in (near, *fleet.neighbours(near))]
         lenders = [name for name in dict.fromkeys((self._home, *nearby, *standbys)) if name != me and fleet.lend]
-        return Surroundings(standbys, lenders, me == self._home, len(loop.schedulers), loop.running())
+        others_s = [other.placement.recovery_s for other in loop.schedulers if other is not self.scheduler]
+        sessions = sum(scheduler.at_home for scheduler in loop.schedulers)
+        return Surroundings(standbys, lenders, me == self._home, others_s, sessions)
 
     def _most_seats(self) -> int:
         others = self._resources.seats() - len(self.scheduler.seats)

@@ -59,7 +59,7 @@ class BatchLoop:
     def _verified(self, batch: Batch, verified: Verified) -> None:
         """Commit, and save. Each cell's outbox sends the acks once the standbys have that write."""
         now, idle = self._clock.time(), self.runner.idle
-        for_guests = self._commit(batch.cells, verified.verdicts)
+        for_guests = self._commit(batch.cells, verified.verdicts[batch.prefills :])
         self.wake()
         for scheduler in self.schedulers:
             scheduler.save(now)

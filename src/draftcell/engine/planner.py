@@ -24,7 +24,8 @@ WARMING_BATCHES = 1.5  # the time that a batch may spend on keeping text warm, i
 
 @dataclass
 class Batch:
-    jobs: list[Job]  # the cells', then the guests', then those that only prefill
+    jobs: list[Job]  # those that only prefill, then the cells', then the guests'
+    prefills: int
     cells: list[tuple[CellScheduler, list[Turn]]]
     guests: list[Guests]
     reserved: int  # of the cache
@@ -58,7 +59,7 @@ class BatchPlanner:
         if not jobs and not prefills and not queued and self._prefill.needed:
             pace = self._prefill.pace
             prefills = self._prefill.queue.take(Rank.SPARE, pace.tokens(pace.chunk_s), space.slots, space)
-        return Batch(jobs + prefills, cells, guests, space.reserved) if jobs or prefills else None
+        return Batch(prefills + jobs, len(prefills), cells, guests, space.reserved) if jobs or prefills else None
 
     def _turns(
         self, schedulers: list[CellScheduler], rushed: bool, space: Space
@@ -79,7 +80,7 @@ class BatchPlanner:
                 room = Room(slots, drafted_tokens=drafted, seats=scheduler.checkable(space.now))
             turns = scheduler.take_at_home(room, space) if slots else []
             weight = LEAVING_WEIGHT if space.now < scheduler.leaving_until else 1
-            scheduler.turns_due += len(turns) / (weight * scheduler.running) - least_due
+            scheduler.turns_due += len(turns) / (weight * max(scheduler.at_home, 1)) - least_due
             cells.append((scheduler, turns))
         return cells
 

@@ -6,12 +6,13 @@ With lending, every helper inherits a part. Without it, one standby inherits eve
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from math import inf
+from math import ceil, inf
 
 import numpy as np
 
 from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.prefill.text import Rank
+from draftcell.engine.recovery.heirs import Heirs
 from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.recovery.scatter import Scatter
 from draftcell.engine.recovery.sizes import Sizes
@@ -34,26 +35,32 @@ class Surroundings:
     standbys: list[str]
     lenders: list[str]  # the servers that may check its sessions, if any
     at_home: bool
-    cells: int  # that this server leads
-    sessions: int  # in all of them
+    others_s: list[float]  # the recoveries of the other cells that this server leads, which would be lost with it
+    sessions: int  # that this server checks, in all its cells
 
 
 class RecoveryGuard:
     """Owns the estimate of how long a recovery would take now, and acts to keep it short."""
 
     def __init__(self, placement: Placement, helpers: Helpers, surroundings: Callable[[], Surroundings]) -> None:
-        self.recovery_s = 0.0  # of prefill, if this server were lost
         self._placement = placement
         self._helpers = helpers
         self._surroundings = surroundings
         self._warming = Warming(placement.prefill.pace)
         self._sizes = Sizes({})
         self._cold: dict[bytes, int] = {}  # of the sessions that await admission
-        self._tokens_s = 1.0
+        self._heirs = self._inheriting([])
+        self._admitted = 0, 0  # their cold tokens, and the most in one text
+        self._others_s = 0.0
         self._room = inf
         self._recovering = False
         self._review_at = 0.0
         self._successor, self._move_until, self._move_s = "", 0.0, inf
+
+    @property
+    def recovery_s(self) -> float:
+        """Of prefill, if this server were lost."""
+        return self._placement.recovery_s + self._others_s
 
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
@@ -84,16 +91,22 @@ class RecoveryGuard:
         return fits
 
     def admit(self, seat: int) -> bool:
-        """A new session starts once this verifier has its text, and enough of it is warm elsewhere."""
+        """A session starts once it can have a turn, since it is owed one soon after its first ack.
+
+        A new one also waits until enough of its text is warm elsewhere.
+        """
         placement = self._placement
-        if seat in placement.unadmitted:
-            text = placement.texts[seat]
-            cold = self._cold.get(text.entry.key, text.entry.tokens + self._sizes.private(text.shared))
-            recovery_s = self.recovery_s + cold / self._tokens_s
-            if self._recovering or placement.homeless or recovery_s > MOST_COLD_S or not placement.ready(seat):
-                return False
-            self.recovery_s = recovery_s
-            placement.unadmitted.remove(seat)
+        if seat not in placement.unadmitted:
+            return placement.cached(seat)
+        if self._recovering or placement.homeless or not placement.cached(seat):
+            return False
+        text, (tokens, longest) = placement.texts[seat], self._admitted
+        cold = self._cold.get(text.entry.key, text.entry.tokens + self._sizes.private(text.shared))
+        admitted = tokens + cold, max(longest, cold)
+        if (recovery_s := self._heirs.seconds(*admitted)) + self._others_s > MOST_COLD_S:
+            return False
+        placement.recovery_s, self._admitted = recovery_s, admitted
+        placement.unadmitted.remove(seat)
         return True
 
     def ready_for(self, successor: str, now: float) -> bool:
@@ -121,13 +134,13 @@ class RecoveryGuard:
         heirs = [helper for helper in lenders if not helper.stock.leaving] if around.lenders else quickest
         self._assess(heirs, around)
         if helpers.heard_all(now) and not self._recovering:
-            self._warm(heirs, standbys, around, now)
+            self._warm(standbys, around, now)
         helpers.poll(list(dict.fromkeys(around.standbys + around.lenders)), placement.texts, now)
 
     def _rank_standbys(self, standbys: list[Helper], lend: bool) -> list[Helper]:
         """Tell those that would be much slower, so that they let the quickest take over. Returns that one, if any."""
         peak = self._placement.prefill.budget.peak
-        seconds = {h: self._prefill_s([h]) + MOST_COLD_S * (h.stock.room < peak) for h in standbys}
+        seconds = {h: self._inheriting([h]).prefill_s() + MOST_COLD_S * (h.stock.room < peak) for h in standbys}
         least_s = min(seconds.values(), default=0.0)
         for helper, prefill_s in seconds.items():
             helper.cold = prefill_s > least_s + MUCH_QUICKER_S and not (lend and least_s > COLD_S)
@@ -135,26 +148,25 @@ class RecoveryGuard:
         return sorted((helper for helper in standbys if not helper.cold), key=lambda helper: -helper.claim)[:1]
 
     def _assess(self, heirs: list[Helper], around: Surroundings) -> None:
-        """With no heir to ask, reckon on an empty verifier like this one."""
         placement, sizes = self._placement, self._sizes
-        cold = np.min([sizes.whole, *map(sizes.cold, heirs)], axis=0)
-        unadmitted = np.isin(sizes.seats, list(placement.unadmitted))
+        self._heirs = self._inheriting(heirs)
+        cold, unadmitted = self._heirs.cold, np.isin(sizes.seats, list(placement.unadmitted))
         self._cold = {
             placement.texts[seat].entry.key: tokens
             for seat, tokens in zip(sizes.seats[unadmitted].tolist(), cold[unadmitted].tolist(), strict=True)
         }
-        self._tokens_s = (sum(h.stock.tokens_s for h in heirs) or placement.prefill.pace.tokens_s(0)) / around.cells
-        self.recovery_s = (cold[~unadmitted].sum() + self._common(heirs)) / self._tokens_s
+        self._admitted = int(cold[~unadmitted].sum()), int(cold[~unadmitted].max(initial=0))
+        placement.recovery_s, self._others_s = self._heirs.seconds(*self._admitted), sum(around.others_s)
         self._room = sum(helper.stock.room for helper in heirs) if heirs else inf
         for helper in self._helpers.all.values():
             part = helper.stock.room / max(self._room, 1) if helper in heirs else 0
-            helper.claim = int(part * max(placement.prefill.budget.peak, 1) + 0.999)
+            helper.claim = ceil(part * max(placement.prefill.budget.peak, 1))
 
-    def _warm(self, heirs: list[Helper], standbys: list[Helper], around: Surroundings, now: float) -> None:
-        sizes, cold_s = self._sizes, COLD_S
+    def _warm(self, standbys: list[Helper], around: Surroundings, now: float) -> None:
+        sizes, cold_s = self._sizes, max(COLD_S - self._others_s, COLD_S / (1 + len(around.others_s)))
         successor = self._helpers.all.get(self._successor) if now < self._move_until else None
         if successor is not None and successor.up:
-            self._move_s = self._prefill_s(heirs if around.lenders else [successor])
+            self._move_s = (self._heirs if around.lenders else self._inheriting([successor])).prefill_s()
             if successor.stock.idle or not around.lenders:
                 self._warming.everything(successor, sizes, Rank.NEEDED)
             else:
@@ -162,14 +174,8 @@ class RecoveryGuard:
         for helper in standbys:
             if helper.stock.idle and helper is not successor:
                 self._warming.everything(helper, sizes, Rank.SPARE)
-        if heirs:
-            self._warming.enough(heirs, sizes, cold_s * self._tokens_s - self._common(heirs))
+        if self._heirs.helpers:
+            self._warming.enough(self._heirs, sizes, cold_s)
 
-    def _prefill_s(self, heirs: list[Helper]) -> float:
-        cold = np.min([self._sizes.whole, *map(self._sizes.cold, heirs)], axis=0).sum() + self._common(heirs)
-        return float(cold / max(sum(helper.stock.tokens_s for helper in heirs), 1e-9))
-
-    def _common(self, heirs: list[Helper]) -> int:
-        """The prefixes that the heirs lack. One that holds any whole text is taken to have them."""
-        sizes = self._sizes
-        return sizes.common_tokens * sum(not (sizes.cold(helper) < sizes.whole).any() for helper in heirs)
+    def _inheriting(self, helpers: list[Helper]) -> Heirs:
+        return Heirs(helpers, self._sizes, self._placement.prefill.pace.tokens_s(0))

@@ -34,6 +34,7 @@ class Placement:
         self.homeless = False  # some text has no host
         self.hosts: dict[Helper, Flags] = {}  # the seats that each checks, and has cached
         self.lendable: dict[Helper, Flags] = {}  # the seats that may take the slots that it offers
+        self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
         self.with_checks = 0  # tokens that the next checks will prefill
         self.prefill = prefill
         self._helpers = helpers
@@ -75,10 +76,11 @@ class Placement:
                 helper.clear(seat)
                 self.lacking(helper, seat)
 
-    def ready(self, seat: int) -> bool:
+    def cached(self, seat: int) -> bool:
+        """Whether its host could check it now."""
         if seat in self._queued:
             self.bring_home(seat)
-        return bool(self._ready[seat])
+        return bool(self._ready[seat]) or any(seats[seat] for seats in self.hosts.values())
 
     def ready_at_home(self) -> Flags | None:
         """None if all are."""

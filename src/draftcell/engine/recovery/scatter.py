@@ -79,6 +79,7 @@ class Scatter:
         prefill, helpers = placement.prefill, self._helpers
         queued = np.array([prefill.queue.tokens(Rank.URGENT), *(h.stock.urgent_tokens for h in helpers)], dtype=float)
         room = np.array([prefill.budget.room, *(0 if h.stock.leaving else h.stock.room for h in helpers)], dtype=float)
+        queued += sizes.prefixes_missing(self._cold)
         turns = TURNS * prefill.pace.slot_tokens
         rows = np.zeros_like(columns)
         for at in np.lexsort((-cold[0], cold.min(axis=0) > sizes.whole[columns] // 2)).tolist():

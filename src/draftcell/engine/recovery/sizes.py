@@ -38,6 +38,11 @@ class Sizes:
         """Those that it will still lack once it has done as it was asked."""
         return self._beyond(np.maximum(helper.ordered, helper.warm))
 
+    def prefixes_missing(self, cold: Ints) -> Ints:
+        """For each row of cold tokens. A verifier that holds any of the texts is taken to have the common parts."""
+        missing: Ints = np.where((cold < self.whole).any(axis=1), 0, self.common_tokens)
+        return missing
+
     def _beyond(self, lengths: Ints) -> Ints:
         beyond: Ints = (self.reply - lengths[self.seats]).clip(0, self.whole)
         return beyond

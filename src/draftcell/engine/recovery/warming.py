@@ -10,6 +10,7 @@ from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.helpers import Helper
 from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.engine.prefill.text import Rank
+from draftcell.engine.recovery.heirs import Heirs
 from draftcell.engine.recovery.sizes import Sizes
 from draftcell.protocol.limits import MAX_SEATS
 
@@ -47,18 +48,20 @@ class Warming:
         for column in self._best(gaps, sizes, tokens).tolist():
             self._order(helper, sizes, column, rank)
 
-    def enough(self, heirs: list[Helper], sizes: Sizes, cold_tokens: float) -> None:
-        """Order what it takes to leave only so many tokens cold on every one of the heirs."""
+    def enough(self, inheriting: Heirs, sizes: Sizes, seconds: float) -> None:
+        """Order what it takes for the heirs to prefill the rest in that time."""
+        heirs, rates = inheriting.helpers, inheriting.rates
         cold = np.array([sizes.cold(helper) for helper in heirs])
         gaps = np.array([np.where(self._working(h, sizes), sizes.unordered(h), sizes.cold(h)) for h in heirs])
         least = gaps.min(axis=0)
-        if (excess := least.sum() - cold_tokens) <= 0:
+        too_long = least > inheriting.longest_text(seconds)
+        excess = least[~too_long].sum() - inheriting.tokens(seconds)
+        if excess <= 0 and not too_long.any():
             return
-        rates = np.array([helper.stock.tokens_s for helper in heirs])
         allowance = (QUEUED_S * rates - (cold - gaps).sum(axis=1)) * [helper.stock.free > 0 for helper in heirs]
         held = (sizes.whole - gaps).sum(axis=1).astype(float)
         free = np.array([helper.stock.free for helper in heirs], dtype=float)
-        for column in self._best(least, sizes, excess).tolist():
+        for column in (*np.flatnonzero(too_long).tolist(), *self._best(least * ~too_long, sizes, excess).tolist()):
             row = gaps[:, column].argmin()
             if least[column] == sizes.whole[column] or free[row] <= 0:
                 row = (held / rates + 1e6 * ((allowance <= 0) | (free < sizes.whole[column]))).argmin()

@@ -1,7 +1,8 @@
 """Random fault schedules. The seed decides the fleets, the faults and every delay.
 
 Every seed runs a small fleet, which most often meets a storm of faults. Most seeds then run a second fleet, whose
-faults come one at a time so that every wait can be judged. Some second fleets have hundreds of phones.
+faults come one at a time so that every wait can be judged. Some second fleets have hundreds of phones. A third
+fleet, in a quarter of the seeds, has verifiers with a cache.
 """
 
 import logging
@@ -48,6 +49,7 @@ ONE_AT_A_TIME = (
     *("deafen", "full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "etcd_down"),
     *("isolate", "cut_from_phones", "stutter"),
 )
+EMPTY_EVERY_CACHE = ("power_cut", "blackout")  # after which the time to resume follows the live text
 # So that a cell of a dozen phones compacts its log and catches up in chunks, as a full one does.
 SMALL_LIMITS = (
     (catch_up, "CHUNK_SESSIONS", 6),
@@ -60,6 +62,7 @@ POLICIES: tuple[PolicyName, ...] = get_args(PolicyName) + ("flow",) * 5
 PROMISING = tuple(policy for policy in POLICIES if policy not in BASELINES)
 CROWD = 200  # phones in one cell
 CROWD_JOINS_S = 3.0
+CACHED_TEXT_TOKENS = 800  # the longest prompt and reply in a fleet with a cache
 
 
 class Run(Struct, frozen=True):
@@ -67,6 +70,7 @@ class Run(Struct, frozen=True):
 
     orderly: bool
     crowded: bool = False
+    cached: bool = False  # its verifiers must prefill
     policies: tuple[PolicyName, ...] = POLICIES
 
 
@@ -75,6 +79,11 @@ SECOND_RUNS = {  # and the share of seeds that have each
     Run(orderly=True, crowded=True, policies=PROMISING): 0.06,
     Run(orderly=False, crowded=True): 0.02,
     None: 0.42,
+}
+THIRD_RUNS = {
+    Run(orderly=True, cached=True, policies=PROMISING): 0.15,
+    Run(orderly=False, cached=True): 0.10,
+    None: 0.75,
 }
 
 
@@ -122,11 +131,14 @@ class Storm:
 
     def run(self) -> None:
         self._run(Run(orderly=self._rng.random() < 0.15))
-        self._rng = random.Random(f"second/{self.outcome.seed}")  # so that changes to one run leave the other alone
-        if second := self._rng.choices(list(SECOND_RUNS), list(SECOND_RUNS.values()))[0]:
-            self.trial, self._may_forget_at = None, 0.0
-            self.say("A second fleet")
-            self._run(second)
+        for name, runs in ("second", SECOND_RUNS), ("third", THIRD_RUNS):
+            self._rng = random.Random(
+                f"{name}/{self.outcome.seed}"
+            )  # so that changes to one run leave the others alone
+            if run := self._rng.choices(list(runs), list(runs.values()))[0]:
+                self.trial, self._may_forget_at = None, 0.0
+                self.say(f"A {name} fleet")
+                self._run(run)
 
     def _run(self, run: Run) -> None:
         rng, outcome, orderly = self._rng, self.outcome, run.orderly
@@ -134,6 +146,8 @@ class Storm:
         scenario, hardware = _draw_scenario(rng, seed, orderly), _draw_hardware(rng, orderly)
         if run.crowded:
             scenario = _crowded(rng, scenario)
+        if run.cached:
+            scenario = _cached(rng, scenario)
         control = ControlSettings(policy=rng.choice(run.policies))
         lending = "lending" if scenario.lend else "no lending"
         self.say(f"{scenario.servers} servers, {scenario.standbys} standbys, cells {scenario.cells}, {lending}")
@@ -144,7 +158,7 @@ class Storm:
                 for module, name, value in SMALL_LIMITS:
                     stack.enter_context(overridden(vars(module), {name: value}))
             trial = self.trial = Trial(scenario, control, hardware, seed)
-            trial.run_for(rng.uniform(1, 3) + run.crowded * CROWD_JOINS_S)
+            trial.run_for(rng.uniform(1, 3) + run.crowded * CROWD_JOINS_S + run.cached * rng.uniform(0, 12))
             waits_from_s = self._one_at_a_time(trial) if orderly else self._all_at_once(trial)
             trial.settle()
             trial.run_to(waits_from_s)
@@ -157,8 +171,10 @@ class Storm:
 
     def _one_at_a_time(self, trial: Trial) -> float:
         """Faults that the promises of time cover in full."""
+        cached = trial.scenario.verifier.prefill_token_ms > 0
+        kinds = [kind for kind in ONE_AT_A_TIME if not (cached and kind in EMPTY_EVERY_CACHE)]
         for _ in range(2):
-            self._strike(trial, self._rng.choice(ONE_AT_A_TIME), for_s := self._rng.uniform(0.1, 4))
+            self._strike(trial, self._rng.choice(kinds), for_s := self._rng.uniform(0.1, 4), alone=cached)
             trial.run_for(for_s + 1)
             trial.settle()
             trial.run_for(self._rng.uniform(3, 5))  # for the phones to open their spare links again
@@ -183,9 +199,9 @@ class Storm:
         for number in list(self._repairs):
             self._repair(number)
         # The cells get as long as after a power cut, and then a wait may still last its 2 s.
-        return trial.now_s + RESUME_WITHIN_S + LATE_DISK_S * trial.watch.short_copies
+        return trial.now_s + RESUME_WITHIN_S + _prefill_s(trial) + LATE_DISK_S * trial.watch.short_copies
 
-    def _strike(self, trial: Trial, kind: str, for_s: float) -> None:
+    def _strike(self, trial: Trial, kind: str, for_s: float, alone: bool = False) -> None:
         rng = self._rng
         cell = rng.choice(trial.scenario.cells)
         members = trial.members(cell)
@@ -208,7 +224,7 @@ class Storm:
         self._repairs[number] = what, trial.faults.inject(kind, machine, cell)
         trial.world.after(for_s, lambda: self._repair(number))
         # A loss matters most when no running process can make up for it.
-        if kind in (*FORGETFUL, "restore_records") and rng.random() < 0.3:
+        if kind in (*FORGETFUL, "restore_records") and not alone and rng.random() < 0.3:
             self._strike(trial, "power_cut", for_s * rng.uniform(0.5, 1.5))
 
     def _move(self, trial: Trial, cell: int) -> None:
@@ -271,6 +287,32 @@ def _crowded(rng: random.Random, scenario: Scenario) -> Scenario:
     count = rng.choice((250, 250, 400, 400, 800))
     crowd = replace(first, count=count, join_s=(0, CROWD_JOINS_S), reply_tokens=((0, 1), (20, 30), (100, 300)))
     return replace(scenario, phones=(crowd, *others), verifier=replace(scenario.verifier, max_batch=64))
+
+
+def _cached(rng: random.Random, scenario: Scenario) -> Scenario:
+    """Often the live text is more than one verifier could prefill in 5 s, and sometimes more than a cache holds."""
+    verifier = replace(
+        scenario.verifier,
+        fixed_ms=rng.choice((20, 60)),
+        prefill_token_ms=rng.choice((0.1, 1, 2)),
+        jitter=rng.choice((0, 0.2)),
+        max_batch_tokens=rng.choice((None, None, 128, 512)),
+        cache_tokens=rng.choice((None, 4000, 8000)),
+    )
+    groups = [
+        replace(group, prefix=rng.choice((None, "long", "short")), prompt_bytes=(0, rng.choice((100, 2000))))
+        for group in scenario.phones
+    ]
+    return replace(scenario, verifier=verifier, phones=tuple(groups), prefix_bytes={"long": 3000, "short": 200})
+
+
+def _prefill_s(trial: Trial) -> float:
+    """How long one verifier could take to prefill a text for every phone, if a storm has emptied every cache."""
+    scenario = trial.scenario
+    tokens = (
+        sum(group.count for group in scenario.phones) * CACHED_TEXT_TOKENS + sum(scenario.prefix_bytes.values()) / 4
+    )
+    return tokens * scenario.verifier.prefill_token_ms / 1000
 
 
 def _draw_hardware(rng: random.Random, orderly: bool) -> Hardware:
