@@ -3,6 +3,7 @@
 While a phone waits for a long prefill, as in a recovery, every other session gets only the turns that it is owed.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -18,6 +19,7 @@ from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import Job, Verifier
 
 LEAVING_WEIGHT = 4  # how much more of a shared verifier a cell gets just before its handover
+LATE_S = 1.45  # past this, the longest waits go first, whatever the policies would prefer
 PREFILL_SLOTS = 1 / 8  # of a batch, that prefill may take from checks
 WARMING_BATCHES = 1.5  # the time that a batch may spend on keeping text warm, in full batches
 
@@ -43,7 +45,7 @@ class BatchPlanner:
         """A batch is `queued` behind a running one only if it fills without that one's sessions."""
         max_batch, lender = self._verifier.max_batch, self._lender
         ready = {scheduler: count for scheduler in schedulers if (count := scheduler.ready(now))}
-        rushed = self._prefill.rushed()
+        rushed = self._prefill.needed and (self._prefill.rushed() or self._waits_s(ready, now).max(initial=0) > LATE_S)
         if rushed:
             ready = {scheduler: int((scheduler.waits_at_home_s(now) > DUE_AFTER_S).sum()) for scheduler in ready}
         wanted = sum(ready.values())
@@ -104,6 +106,6 @@ class BatchPlanner:
             jobs += more
         return jobs
 
-    def _waits_s(self, schedulers: list[CellScheduler], now: float) -> Floats:
+    def _waits_s(self, schedulers: Iterable[CellScheduler], now: float) -> Floats:
         waits_s = np.concatenate([np.zeros(0), *(scheduler.waits_at_home_s(now) for scheduler in schedulers)])
         return waits_s[waits_s >= 0]

@@ -54,8 +54,8 @@ class CellScheduler:
 
     @property
     def at_home(self) -> int:
-        """The running sessions that this server's own verifier checks."""
-        return max(self.running - self.placement.away, 0) if self.placement.texts else self.running
+        """The sessions that this server's own verifier checks."""
+        return len(self.placement.texts) - self.placement.away if self.placement.texts else self.running
 
     def start(self, seat: Seat, now: float, waited_s: float) -> None:
         """Admit the seat's session, show the phone all that it lacks, and give it turns."""
