@@ -197,7 +197,7 @@ async def test_a_caller_that_goes_away_frees_the_seat_and_the_phone(stream):
         ({"data": b"{"}, 400, "truncated"),
         ({"data": b'{"messages": "\xff"}'}, 400, "UTF-8"),
         ({"data": b'{"messages": ' + b"[" * 100_000}, 400, ""),
-        ({"data": b" " * 300_000}, 413, "size"),
+        ({"data": b" " * 1_100_000}, 413, "size"),
         ({"json": {"model": "hash"}}, 400, "messages"),
         ({"json": CHAT | {"n": 2}}, 400, "n is not supported"),
         ({"json": CHAT | {"max_tokens": 0}}, 400, "max_tokens"),

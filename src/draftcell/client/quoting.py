@@ -1,7 +1,6 @@
 """Asking without uploading text that the cell has: its named prefixes, and this phone's earlier turns and replies."""
 
 import zlib
-from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -27,17 +26,18 @@ class Quoter:
 
     def __init__(self, text: Text | None) -> None:
         self.prefixes = Prefixes(0, {})
-        self.earlier: deque[Earlier] = deque(maxlen=SESSIONS_KEPT)  # the latest first
+        self.earlier: list[Earlier] = []  # the latest first
         self._text = text
 
     def remember(self, session: bytes, request: Request, tokens: Sequence[int]) -> None:
-        self.earlier.appendleft(Earlier(session, request.blocks, tokens))
+        """A turn takes the place of those that it continues, so that one conversation pushes out no other."""
+        others = [each for each in self.earlier if each.blocks != request.prefix[: len(each.blocks)]]
+        self.earlier = [Earlier(session, request.blocks, tokens), *others][:SESSIONS_KEPT]
 
     def split(self, text: str) -> tuple[tuple[str, ...], str]:
         """A prefix and a prompt for a text that may carry on an earlier one, or begin with a named prefix."""
         starts = [earlier.blocks for earlier in self.earlier] + [(named,) for named in self.prefixes.texts.values()]
-        fitting = [blocks for blocks in starts if all(blocks) and len(blocks) < MAX_BLOCKS]
-        sized = [(len(start), blocks) for blocks in fitting if text.startswith(start := "".join(blocks))]
+        sized = [(_size_at_start(blocks, text), blocks) for blocks in starts if len(blocks) <= MAX_BLOCKS]
         size, blocks = max((pair for pair in sized if LEAST_CHARS <= pair[0] < len(text)), default=(0, ()))
         return blocks, text[size:]
 
@@ -46,9 +46,7 @@ class Quoter:
         names = self.prefixes.texts if misses < 2 else {}
         if not request.prefix and not names:
             return Ask(ticket, request)
-        passages = list(
-            self._passages(request.blocks, names, list(self.earlier) if request.prefix and not misses else [])
-        )
+        passages = list(self._passages(request.blocks, names, self.earlier if request.prefix and not misses else []))
         prompt = last if isinstance(last := passages[-1], str) else None
         if prompt is not None:
             passages.pop()
@@ -88,6 +86,16 @@ class Quoter:
                 quote = Said(earlier.id, start, len(said.encode()), zlib.crc32(said.encode()))
                 return block[:at], quote, block[at + len(said) :]
         return block, None, ""
+
+
+def _size_at_start(blocks: tuple[str, ...], text: str) -> int:
+    """0 unless the text begins with them. The last is tried first, since other conversations share the first."""
+    size = end = sum(map(len, blocks))
+    for block in reversed(blocks):
+        end -= len(block)
+        if not block or not text.startswith(block, end):
+            return 0
+    return size
 
 
 def _longest_run(blocks: tuple[str, ...], sessions: list[Earlier]) -> Blocks | None:

@@ -11,6 +11,7 @@ from http import HTTPStatus
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 
 from draftcell.client import ClientError, RequestError, UnavailableError
 from draftcell.errors import UserError
@@ -23,7 +24,7 @@ from draftcell.gateway.stations import Stations
 from draftcell.models.text import Text
 from draftcell.protocol.requests import TOO_LONG, objection
 
-MAX_BODY_BYTES = 256 << 10
+MAX_BODY_BYTES = 1 << 20  # the longest prompt fits, however its JSON is escaped
 READER_PATIENCE_S = 30.0
 SEAT_WITHIN_S = 1.0  # a short refusal, as for a phone that has just sent long prompts, is not worth a 429
 SHUTDOWN_S = 1.0
@@ -151,7 +152,10 @@ class Gateway:
         prompt_tokens = self._text.count(request.text)
         if (most := self._context_tokens) is not None and prompt_tokens >= most:
             raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
-        async with self._pool.lease() as client:
+        async with self._pool.lease(request.text) as client:
+            if not request.prefix:
+                prefix, prompt = client.split(request.prompt)
+                request = replace(request, prefix=prefix, prompt=prompt)
             with client.ask(request, seat_within_s=SEAT_WITHIN_S) as reply:
                 # The status is held back until here, so that a refusal is one that the caller's library retries.
                 try:

@@ -18,7 +18,7 @@ class Pool:
         self._make = make
         self._clients = [make(0)]
         self._closed = False
-        # The phone used last goes first: its links are open and it may still have its seat.
+        # Among equals, the phone used last goes first: its links are open and it may still have its seat.
         self._idle = list(self._clients)
         self._free = asyncio.Semaphore(size)
         self._most_waiting = most_waiting
@@ -26,7 +26,8 @@ class Pool:
         self._waiting = 0
 
     @asynccontextmanager
-    async def lease(self) -> AsyncIterator[Client]:
+    async def lease(self, text: str) -> AsyncIterator[Client]:
+        """A phone can quote only its own sessions, so the idle one that has sent most of the text is taken."""
         if self._free.locked() and self._waiting >= self._most_waiting:
             raise self._busy("its queue is full")
         self._waiting += 1
@@ -38,7 +39,10 @@ class Pool:
         finally:
             self._waiting -= 1
         try:
-            client = self._idle.pop() if self._idle else self._add()
+            if not self._idle:
+                self._idle.append(self._add())
+            client = max(reversed(self._idle), key=lambda idle: idle.known_chars(text))
+            self._idle.remove(client)
             try:
                 yield client
             finally:

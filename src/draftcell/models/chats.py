@@ -1,21 +1,36 @@
 """A chat as blocks, cut so that each turn's request begins with the blocks and the prompt of the turn before."""
 
+from collections import OrderedDict
 from collections.abc import Sequence
+from hashlib import sha256
 from itertools import pairwise
+
+import msgspec
 
 from draftcell.errors import UserError
 from draftcell.models.text import ChatMessage, Text, Tool
 from draftcell.protocol.limits import MAX_BLOCKS
 
+CUTS_KEPT = 20_000
+# Where each earlier turn ended. Without these, every turn would render the chat once for each turn before it.
+_cuts: OrderedDict[bytes, int] = OrderedDict()
+
 
 def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> tuple[tuple[str, ...], str]:
     """The prefix and the prompt for the assistant's next turn. Joined, they are `text.chat_prompt(messages, tools)`."""
     whole = text.chat_prompt(messages, tools)
-    starts = [*system_blocks(text, messages[0].content, tools)] if messages and messages[0].role == "system" else []
-    replies = [place for place, message in enumerate(messages) if place and message.role == "assistant"]
-    starts += [_rendered(text, messages[:place], tools) for place in replies[: MAX_BLOCKS - 1]]
-    # A template may write a turn differently once another follows, so only the part that stayed is a block.
-    cuts = {len(start) if whole.startswith(start) else common_length(start, whole) for start in starts}
+    cuts: set[int] = set()
+    if messages and messages[0].role == "system":
+        cuts.update(_cut(start, whole) for start in system_blocks(text, messages[0].content, tools))
+    so_far = sha256(msgspec.json.encode((text.tokenizer, tools)))
+    for place, message in enumerate(messages):
+        so_far.update(msgspec.json.encode(message))
+        if place and message.role == "assistant" and len(cuts) < MAX_BLOCKS:
+            key = so_far.digest()
+            _cuts[key] = _cuts.pop(key, 0) or _cut(_rendered(text, messages[:place], tools), whole)
+            cuts.add(min(_cuts[key], len(whole)))
+    while len(_cuts) > CUTS_KEPT:
+        _cuts.popitem(last=False)
     blocks = [whole[first:end] for first, end in pairwise([0, *sorted(cuts - {0, len(whole)}), len(whole)])]
     return tuple(blocks[:-1]), blocks[-1]
 
@@ -30,6 +45,11 @@ def common_length(one: Sequence[object], other: Sequence[object]) -> int:
     """How many characters, blocks or tokens the two begin with alike."""
     pairs = enumerate(zip(one, other, strict=False))
     return next((place for place, (ours, theirs) in pairs if ours != theirs), min(len(one), len(other)))
+
+
+def _cut(start: str, whole: str) -> int:
+    """A template may write a turn differently once another follows, so only the part that stayed is a block."""
+    return len(start) if whole.startswith(start) else common_length(start, whole)
 
 
 def _rendered(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> str:
