@@ -1,12 +1,15 @@
-"""Text that has expired, or that a server no longer needs, is in none of the files of its data folder."""
+"""Text that has expired, has been erased or is no longer needed is in none of the files of a data folder."""
 
 import asyncio
+import json
+import shutil
 
 import pytest
 from msgspec.structs import replace
-from real_fleet import real_fleet, until
+from real_fleet import real_fleet, riders, until
 
 from draftcell.client import Request
+from draftcell.protocol.phone import session_id
 from draftcell.settings import ModelSettings
 
 pytestmark = pytest.mark.cluster
@@ -15,16 +18,25 @@ SECRET = "my-home-address"
 QUICK = ModelSettings(fixed_ms=5)
 
 
-def ask(fleet, phone="rider"):
+def ask(fleet):
     """Prompts that fit in a page of the file, and prompts that take several."""
 
+    requests = [Request(f"{SECRET} " * times, seed, 3) for seed, times in enumerate((1, 40, 1000) * 2)]
+
     async def replies():
-        async with fleet.client(phone) as client:
-            for seed, repeats in enumerate([1, 40, 1000] * 2):
-                async for _ in client.ask(Request(f"{SECRET} " * repeats, seed, 3)):
+        async with fleet.client("rider") as client:
+            for request in requests:
+                async for _ in client.ask(request):
                     pass
 
     asyncio.run(replies())
+    return {session_id("rider", request).hex() for request in requests}
+
+
+def saved(fleet):
+    code, lines = fleet.http("a", "/cells/0/sessions")
+    assert code == 200
+    return {json.loads(line)["session"] for line in lines.splitlines()}
 
 
 def holding(fleet, names):
@@ -71,3 +83,33 @@ def test_a_server_that_is_removed_keeps_no_prompt(tmp_path):
         fleet.kill("a")
         assert (done.returncode, holding(fleet, "a")) == (0, []), done.stderr
         assert fleet.cell("b")["sessions"] == 6
+
+
+def test_one_riders_sessions_are_erased_under_load_and_an_old_disk_does_not_bring_them_back(tmp_path):
+    with real_fleet(tmp_path, "abcd", model=QUICK) as fleet, riders(fleet, [f"other{n}" for n in range(8)]):
+        ids = ask(fleet)
+        assert ids <= saved(fleet)
+        until(lambda: any(path.name.startswith("sessions-") for path in holding(fleet, "a")))
+        until(lambda: all(holding(fleet, name) for name in "abcd"))
+        fleet.kill("c")
+        shutil.copytree(tmp_path / "c", tmp_path / "backup")
+
+        partly = fleet.run("erase", "rider", "--timeout-s", 1)
+        assert (partly.returncode, holding(fleet, "abd")) == (1, [])
+        assert partly.stdout == "sessions erased: 6; cells: 1; servers: 3\n"
+        assert partly.stderr.startswith("c: ")
+
+        fleet.start("c")
+        wholly = fleet.run("erase", "rider")
+        assert (wholly.returncode, holding(fleet, "abcd")) == (0, []), wholly.stderr
+
+        for name in "abcd":
+            fleet.kill(name)
+        shutil.rmtree(tmp_path / "c")
+        (tmp_path / "backup").rename(tmp_path / "c")
+        assert holding(fleet, "c")
+        for name in "abcd":
+            fleet.start(name)
+        until(lambda: not holding(fleet, "abcd"), within_s=60)
+        fleet.settled("a")
+        assert not ids & saved(fleet)

@@ -18,6 +18,7 @@ from draftcell.protocol.phone import FromPhone, Status, encode
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
+from draftcell.sessions.table import Erasures
 from draftcell.settings import CellSettings
 
 
@@ -229,6 +230,10 @@ class Cell:
     def expiring(self) -> None:
         if self.service is not None:
             self.service.session_manager.touch_seated()
+
+    def erasing(self, erasures: Erasures) -> None:
+        if self.service is not None:
+            self.service.session_manager.erasing(erasures, self.context.clock.time())
 
     def _links(self) -> list[PhoneConnection]:
         return [connection for links in self.connections.values() for connection in links]

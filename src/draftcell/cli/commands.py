@@ -26,6 +26,7 @@ COMMANDS = {
         "drain": "Move a server's work to the others, or undo that.",
         "reload": "Make servers read the fleet file again.",
         "recover": "Rebuild a lost cell record.",
+        "erase": "Erase one rider's sessions from every copy.",
         "switch-model": "Change the fleet's model, ending its saved sessions.",
         "adopt-store": "Move the fleet to a new record store, after the old one was lost.",
         "secret": "Make the secret that signs tokens.",

@@ -43,12 +43,12 @@ class AdminClient:
 
     @asynccontextmanager
     async def request(
-        self, method: str, server: ServerSettings, path: str, within_s: float
+        self, method: str, server: ServerSettings, path: str, within_s: float, body: bytes | None = None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """A successful response. Any failure, also while it is read, is an `AdminError`."""
         url, timeout = self._fleet.admin_url(server) + path, aiohttp.ClientTimeout(within_s)
         try:
-            async with self._http.request(method, url, timeout=timeout, allow_redirects=False) as response:
+            async with self._http.request(method, url, data=body, timeout=timeout, allow_redirects=False) as response:
                 if response.status >= 300:
                     text = " ".join((await response.content.read(SHOWN_CHARS)).decode(errors="replace").split())
                     raise AdminError(f"{server.name}: {text or response.reason}")

@@ -5,6 +5,8 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import force_setattr
 
+ERASE_WITHIN_S = 10.0  # that a server waits for its standbys, and then for its disk
+
 Role = Literal["primary", "standby", "reserve", "catching up", "spare"]
 
 
@@ -53,6 +55,18 @@ class ServerStatus(Struct):
     cells: list[CellStatus]
     concerns: list[Concern] = []  # worst first
     postponed: str = ""  # in the answer to a reload: what it will apply only later
+
+
+class Erasure(Struct, forbid_unknown_fields=True):
+    """POST /erase"""
+
+    phone: str
+    before: dict[int, int] = {}  # by cell: the second that its primary named. A primary names one if there is none.
+
+
+class Erased(Struct):
+    before: dict[int, int]  # those that were given, and those that this server named
+    sessions: int  # in the cells that it leads
 
 
 class StoredSession(Struct):

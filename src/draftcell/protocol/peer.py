@@ -127,6 +127,7 @@ class Compare(Step):
     first: int = 0  # earlier seconds are left out
     most: int = 0  # sessions to list in the answer, roughly; 0 for no limit
     clock: int = 0
+    erasures: dict[bytes, int] = {}  # all that the primary knows of
 
 
 class Holdings(Step):
@@ -136,6 +137,7 @@ class Holdings(Step):
     seconds: list[int]  # whose sums differ
     sessions: dict[bytes, tuple[int, int]]  # of those seconds: each one's length, and when it was touched
     more: bool = False  # later seconds differ too
+    erasures: dict[bytes, int] = {}
 
 
 class Fill(Step):
@@ -158,6 +160,7 @@ class Write(Step):
     clock: int
     mark: int
     pieces: list[Piece]
+    erasures: dict[bytes, int] = {}  # new ones
 
 
 class Confirm(Step):

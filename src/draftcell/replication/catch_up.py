@@ -37,8 +37,8 @@ def holdings(table: Table, whole: bool, compare: Compare) -> Holdings:
     ours, theirs = table.sums(), compare.sums
     differing = [s for s in sorted(ours.keys() | theirs) if s >= compare.first and ours.get(s) != theirs.get(s)]
     seconds, sessions = page(table, differing, compare.most)
-    standing = (whole, table.clock, table.mark)
-    return Holdings(compare.cell, compare.epoch, compare.sync, *standing, seconds, sessions, seconds != differing)
+    standing, more = (whole, table.clock, table.mark), seconds != differing
+    return Holdings(compare.cell, compare.epoch, compare.sync, *standing, seconds, sessions, more, table.erasures)
 
 
 def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
@@ -85,7 +85,7 @@ class CatchUp:
         self._live = {session.id: session.touched for session in table.touched_since(table.clock - LIVE_S)}
         first = max(self._first, table.mark)
         sums = {second: total for second, total in table.sums().items() if second >= first}
-        return Compare(*self._step, seq, sums, first, PAGE_SESSIONS, table.clock)
+        return Compare(*self._step, seq, sums, first, PAGE_SESSIONS, table.clock, table.erasures)
 
     def adopted(self, pieces: list[Piece]) -> None:
         """Another copy's pieces can move a session to any past second, even to one on which both sums agreed."""

@@ -24,6 +24,9 @@ class Copies:
     def __contains__(self, cell: int) -> bool:
         return cell in self._copies
 
+    def items(self) -> list[tuple[int, SessionLog]]:
+        return list(self._copies.items())
+
     def of(self, cell: int) -> SessionLog:
         if cell not in self._copies:
             self._copies[cell] = SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s)

@@ -20,6 +20,7 @@ from draftcell.replication.quorum import Quorum
 from draftcell.replication.streams import Streams
 from draftcell.replication.survey import Survey
 from draftcell.sessions.archive import span_s
+from draftcell.sessions.table import Erasures
 
 HEARTBEAT_S = 0.1
 FRESH_S = 1.5  # a confirmation this old no longer shows that the cell is ours
@@ -44,6 +45,9 @@ class Owner(Protocol):
 
     def expiring(self) -> None:
         """The mark is about to rise, so touch every session that must stay."""
+
+    def erasing(self, erasures: Erasures) -> None:
+        """These are about to apply, so stop serving their sessions, and write whatever is waiting."""
 
 
 class Primary:
@@ -102,6 +106,15 @@ class Primary:
         written = self._copy.save(pieces)
         if release is not None or len(self._held) < MOST_HELD_HEARTBEATS:
             self._held.append(Held(self._streams.seq, now, written, release))
+
+    def erase(self, erasures: Erasures) -> int:
+        """Apply and write those that are new. Returns how many sessions went."""
+        if not (new := self._copy.table.new_erasures(erasures)):
+            return 0
+        self._owner.erasing(new)
+        gone, self._streams.erasures = self._copy.erase(new), new
+        self.write([])
+        return len(gone)
 
     def tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now

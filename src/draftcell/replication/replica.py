@@ -14,6 +14,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.election import Election
 from draftcell.replication.primary import Primary
 from draftcell.replication.standby import Standby
+from draftcell.sessions.table import Erasures
 
 HANDOVER_WITHIN_S = 1.0
 
@@ -29,6 +30,8 @@ class Occupant(Protocol):
 
     def expiring(self) -> None: ...
 
+    def erasing(self, erasures: Erasures) -> None: ...
+
 
 class Replica:
     def __init__(self, context: Context, service: Occupant) -> None:
@@ -37,6 +40,7 @@ class Replica:
         self.election: Election | None = None
         self.adopted = service.adopted
         self.expiring = service.expiring
+        self.erasing = service.erasing
         self._service = service
         self._handover_until = 0.0
         self._closed = False

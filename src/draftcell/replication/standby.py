@@ -79,6 +79,7 @@ class Standby:
             return False
         table = self._copy.table
         self._seq = message.seq
+        self._copy.erase(message.erasures)
         carried = self._context.service_time.carry_forward(table, message.clock, self._context.clock.time())
         self._reply(sender, carried, catch_up.holdings(table, self._copy.whole, message))
         return True
@@ -89,6 +90,8 @@ class Standby:
         self._seq = write.seq
         table = self._copy.table
         table.clock = max(table.clock, write.clock)
+        if write.erasures:
+            self._copy.erase(write.erasures)
         merged = [piece for piece in write.pieces if table.merge(piece)]
         if write.in_step:
             if len(merged) < len(write.pieces):

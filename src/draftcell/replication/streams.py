@@ -16,6 +16,7 @@ from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.in_sync import InSyncSet
+from draftcell.sessions.table import Erasures
 
 CALL_EVERY_S = 0.1
 GIVE_UP_S = 2.0  # on a silent follower's stream
@@ -25,6 +26,8 @@ LONG_CATCH_UP_S, LOG_EVERY_S = 1.0, 10.0
 class Listener(Protocol):
     def adopted(self, pieces: list[Piece]) -> None:
         """These came from a follower's copy, and the table now holds them."""
+
+    def erase(self, erasures: Erasures) -> int: ...
 
     def merged(self, member: Member, holdings: peer.Holdings) -> None:
         """The table holds all that this follower's copy did."""
@@ -40,6 +43,7 @@ class Streams:
     def __init__(self, context: Context, epoch: int, in_sync: InSyncSet, listener: Listener) -> None:
         self.seq = 0  # of the last write
         self.heard_at = context.clock.time()  # from any follower
+        self.erasures: Erasures = {}  # for the next write
         self._context = context
         self._epoch = epoch
         self._in_sync = in_sync
@@ -55,12 +59,13 @@ class Streams:
     def write(self, pieces: list[Piece], record: Record, deaf: bool, now: float) -> None:
         context, table = self._context, self._table
         self.seq += 1
+        erasures, self.erasures = self.erasures, {}
         for follower in self._in_sync.followers.values():
             follower.owe(self.seq, now)
             if follower.catch_up is not None:
                 step = (context.cell, self._epoch, follower.sync, self.seq, now)
                 standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock, table.mark)
-                context.send(follower.name, peer.Write(*step, *standing, pieces if follower.fed else []))
+                context.send(follower.name, peer.Write(*step, *standing, pieces if follower.fed else [], erasures))
 
     def tick(self, now: float, record: Record, deaf: bool, to_merge: list[str]) -> None:
         context, self._to_merge = self._context, to_merge
@@ -100,6 +105,7 @@ class Streams:
             if isinstance(message, peer.Confirm):
                 self._confirmed(follower, catch_up, message, now)
             elif isinstance(message, peer.Holdings):
+                self._listener.erase(message.erasures)
                 self._adopt(self._context.service_time.carry_forward(self._table, message.clock, now))
                 catch_up.compared(message, self._table)
                 self._table.clock = max(self._table.clock, message.clock)

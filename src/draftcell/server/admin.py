@@ -20,8 +20,9 @@ from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
 from draftcell.net.gate import Gate
 from draftcell.net.security import Security
-from draftcell.protocol.admin import StoredSession
+from draftcell.protocol.admin import Erasure, StoredSession
 from draftcell.protocol.limits import HELLO_WITHIN_S
+from draftcell.server import purges
 from draftcell.server.admin_access import READERS, Access
 from draftcell.server.metrics.export import Exporter
 from draftcell.server.metrics.live import Live
@@ -30,7 +31,6 @@ CELL = r"/cells/{cell:[0-9]{1,10}}"
 IDLE_S = 11.0  # a scraper that calls every ten seconds keeps its connection
 CALLERS_FAULTS = (HttpProcessingError, ConnectionError)
 SESSIONS_A_STEP = 200  # between these, the batch loop runs
-PURGE_POLL_S = 0.02
 PAGE = {
     "/": ("index.html", "text/html"),
     "/page.css": ("page.css", "text/css"),
@@ -68,15 +68,15 @@ class Admin:
         return _json(msgspec.structs.replace(self._node.status(), postponed=postponed))
 
     async def discard(self, request: web.Request) -> web.Response:
-        self._node.discard()
-        await self._purge()
+        await purges.discard(self._node)
         return await self.status(request)
 
-    async def _purge(self) -> None:
-        copies = self._node.copies
-        purge = copies.purge()
-        while copies.purges_done < purge:
-            await asyncio.sleep(PURGE_POLL_S)
+    async def erase(self, request: web.Request) -> web.Response:
+        try:
+            erasure = msgspec.json.decode(await request.read(), type=Erasure)
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise web.HTTPBadRequest(text=f"{error}\n") from None
+        return _json(await purges.erase(self._node, erasure))
 
     async def status(self, request: web.Request) -> web.Response:
         return _json(self._node.status())
@@ -152,6 +152,7 @@ def admin_app(node: Node, credentials: Credentials, reload: Callable[[], Awaitab
             web.post(f"{CELL}/recover", admin.command(lambda request: node.recover(_cell(request)))),
             web.post("/drain", admin.command(lambda _: node.drain())),
             web.delete("/drain", admin.command(lambda _: node.undrain())),
+            web.post("/erase", access.guard(admin.erase, "admin")),
             web.delete("/sessions", access.guard(admin.discard, "admin")),
             web.post("/reload", access.guard(partial(admin.reload, reload), "admin")),
         ]

@@ -135,10 +135,12 @@ class Table:
     def erased(self, phone: str, touched: int) -> bool:
         return bool(self.erasures) and touched < self.erasures.get(owner(phone), 0)
 
+    def new_erasures(self, erasures: Erasures) -> Erasures:
+        return {name: before for name, before in erasures.items() if before > self.erasures.get(name, self.mark)}
+
     def erase(self, erasures: Erasures) -> list[Session]:
         """Take the erasures that are new, and return the sessions that they remove."""
-        new = {name: before for name, before in erasures.items() if before > self.erasures.get(name, self.mark)}
-        if not new:
+        if not (new := self.new_erasures(erasures)):
             return []
         reader = self.archive.reader
         suspects = self._with_memory([piece for name in new for piece in reader.owned_by(name)] if reader else [])

@@ -45,9 +45,14 @@ class Admission:
         return now < self._refused_until.get(phone, now)
 
     def seated(self, phone: str, session: Session | None, now: float) -> None:
-        """Charge for the tokens that the phone's last session gained, and count those of this one from here."""
+        """Charge for the tokens that the phone's last session gained, and count those of this one from here.
+
+        A session that comes back, from the archive or from another cell, is stored again and so is charged for again.
+        """
         if (last := self._seated.pop(phone, None)) is not None:
             self.charge(phone, (len(last[0].tokens) - last[1]) * TOKEN_BYTES, now)
+        if session is not None and session.tokens and (last is None or last[0] is not session):
+            self.charge(phone, len(session.head.request.prompt.encode()) + len(session.tokens) * TOKEN_BYTES, now)
         if session is not None:
             self._seated[phone] = session, len(session.tokens)
 

@@ -85,6 +85,8 @@ class Migrations:
         if not (fetched.final and fetched.migration):
             return None
         migration.final = True
+        if piece is None:  # it has expired or been erased, whatever an old disk says
+            migration.longest = None
         self.cancel(migration.connection)
         return migration
 

@@ -17,7 +17,7 @@ from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import MISSING_TEXT, Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode
 from draftcell.protocol.requests import objection, unobeyed
-from draftcell.sessions.table import Session, Table
+from draftcell.sessions.table import Erasures, Session, Table, owner
 
 REVIEW_EVERY_S = 0.1
 LINGER_S = 0.3  # after a leave, since the next ask often follows
@@ -26,6 +26,7 @@ KEPT_SHARE_WITHIN_S = 0.3  # for a phone that is expected back, since shares sta
 TOUCHED_WITHIN_S = 2
 LONGEST_CLAIMED_WAIT_S = 5.0
 NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
+ERASED = "an operator has erased this phone's sessions"
 OTHER_LINK = "another link holds this phone's seat; ask again to take it"
 
 
@@ -138,6 +139,14 @@ class SessionManager:
                 self._scheduler.touch(seat.session)
         self._scheduler.outbox.flush()
 
+    def erasing(self, erasures: Erasures, now: float) -> None:
+        for seat in list(self._seats.by_phone.values()):
+            if seat.session is not None and seat.session.touched < erasures.get(owner(seat.phone), 0):
+                if seat.connection is not None and (seat.running or seat.state is STARTING):
+                    self._scheduler.outbox.post(seat.connection, Error(seat.ticket, "unknown_session", ERASED))
+                self._free(seat, now)
+        self._scheduler.outbox.flush()
+
     def fetched(self, answer: Fetched, now: float) -> None:
         if (migration := self._migrations.answered(answer)) is not None:
             self._welcome(migration, now)
@@ -145,7 +154,9 @@ class SessionManager:
     def _welcome(self, migration: Migration, now: float) -> None:
         """Only what the rider's old cell saved is taken, never the phone's word."""
         connection, resume, piece = migration.connection, migration.resume, migration.longest
-        if piece is not None:
+        # After an erasure, only the old cell's primary is believed, since any other copy there may be from before it.
+        trusted = migration.final or owner(connection.phone) not in self._table.erasures
+        if piece is not None and trusted and not self._table.erased(connection.phone, self._table.clock):
             piece.touched = self._table.clock
             self._table.merge(piece)
             self._scheduler.outbox.add_piece(piece)
@@ -177,6 +188,8 @@ class SessionManager:
         request = message.request if isinstance(message, Ask) else None
         if not self.open or self._admission.early(connection.phone, now):
             self._deferred[connection] = message
+        elif self._table.erased(connection.phone, self._table.clock):
+            self._refuse(connection, message.ticket, (1.0, "this phone's sessions are being erased"), now)
         elif refusal := self._admission.pace(connection.phone, request, now):
             self._refuse(connection, message.ticket, refusal, now)
         elif isinstance(message, Ask):

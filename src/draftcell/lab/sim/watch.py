@@ -42,6 +42,11 @@ class Watch:
         cluster.on_machine = self._attach
         cluster.store.on_change = self._recorded
 
+    def excuse(self, session: bytes) -> None:
+        """The session is being erased, so no disk need hold it."""
+        for shown in self._shown.values():
+            shown.pop(session, None)
+
     def _attach(self, machine: Machine) -> None:
         machine.on_send = self._sent
         machine.folder.on_synced = partial(self._synced, machine)

@@ -1,0 +1,33 @@
+"""One server's part in erasing a rider's sessions."""
+
+from functools import partial
+
+from draftcell.cell.node import Node
+from draftcell.protocol.admin import Erasure
+from draftcell.replication.primary import Primary
+from draftcell.sessions.table import owner
+
+AHEAD_S = 2  # a deposed primary's disk may hold a session from the next second of the cell's clock
+
+
+class Erasing:
+    """Erases from each copy here whose cell has named a second, and names one for each cell that it serves."""
+
+    def __init__(self, node: Node, erasure: Erasure) -> None:
+        self.before = dict(erasure.before)
+        self.sessions = 0  # in the cells that this server leads
+        self.unconfirmed: set[int] = set()  # cells whose second may have been named by a deposed primary
+        name = owner(erasure.phone)
+        for number, copy in node.copies.items():
+            cell = node.cells.get(number)
+            if cell is None:  # it has left the fleet file, so its clock has stopped
+                copy.erase({name: copy.table.clock + AHEAD_S})
+            elif isinstance(primary := cell.replica.role, Primary):
+                if number not in self.before and cell.serving:
+                    self.before[number] = copy.table.clock + AHEAD_S
+                    self.unconfirmed.add(number)
+                self.sessions += primary.erase({name: self.before.get(number, 0)})
+                primary.write([], partial(self.unconfirmed.discard, number))
+            else:
+                copy.erase({name: self.before.get(number, 0)})
+            copy.save([])
