@@ -4,11 +4,14 @@ from collections import Counter
 from itertools import pairwise
 
 import msgspec
-from simulated import RIDERS, events
+import pytest
+from simulated import RIDERS, Probe, events
 
+from draftcell.engine.lending.lender import Lender
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
+from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
 
 # A tenth of a station's verifier: 1,000 tokens of prefill a second.
@@ -47,3 +50,151 @@ def longest_wait_s(sim, since_s):
         if row["tokens"]:
             times.setdefault(row["session"], []).append(row["t"] - sim.start_s)
     return max(b - a for each in times.values() for a, b in pairwise(each) if b > since_s)
+
+
+@pytest.mark.parametrize("policy", ["flow", "lockstep", "loose", "cohorts"])
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_a_warm_standby_resumes_more_text_than_could_be_prefilled_in_time(kind, policy):
+    sim = running(50, policy=policy)
+    assert live_s(sim) > 6
+    repair = sim.faults.inject(kind)
+    sim.run_for(5)
+    repair()
+    assert not events(sim, "refuse")
+    sim.conclude()
+
+
+def test_the_warm_standby_takes_over_and_not_the_one_that_has_just_restarted():
+    sim = running(50)
+    sim.faults.inject("kill", sim.machines["s1"])()
+    sim.run_for(1.5)
+    sim.run_until(sim.whole, 2, "s1 to be listed again")
+    sim.faults.inject("kill")
+    sim.run_for(3)
+    assert sim.primary().name == "s2"
+    sim.machines["s0"].start(sim.fleet)
+    sim.conclude()
+
+
+@pytest.mark.parametrize("lend", [False, True])
+def test_a_cell_goes_home_only_once_that_keeps_the_usual_waits(lend):
+    sim = running(50, lend=lend)
+    sim.faults.inject("kill")()
+    sim.run_for(5)
+    since_s = sim.now_s
+    sim.run_until(sim.at_home, 40, "the return home")
+    sim.run_for(15)
+    assert set(checkers(sim, 0, sim.now_s - 1)) == {0} or lend
+    assert longest_wait_s(sim, since_s) < 2
+    sim.conclude()
+
+
+def test_busy_neighbours_share_a_recovery_and_keep_only_part_of_the_text_warm():
+    sim = running(80, 20, 20, 20, 20, servers=5, lend=True)
+    cold_s = 4 * service(sim).guard.recovery_s  # on one verifier
+    assert 0.2 * live_s(sim) < cold_s < 0.8 * live_s(sim)
+    since_s = sim.now_s
+    repair = sim.faults.inject("pause")
+    sim.run_for(6)
+    assert set(checkers(sim, 0, since_s + 0.5)) == {1, 2, 3, 4}
+    repair()
+    assert sim.conclude().waits.longest_without_fault_s < 2
+
+
+@pytest.mark.parametrize(("kind", "after_s"), [("kill", 1), ("pause", 1.5), ("kill", 6), ("pause", 6)])
+def test_a_helper_may_be_lost_during_a_recovery_or_after_it(kind, after_s):
+    sim = running(70, *[15] * 6, servers=7, lend=True)
+    assert live_s(sim) > 8
+    repairs = [sim.faults.inject("kill")]
+    sim.run_for(after_s)
+    assert service(sim).scheduler.placement.away > 30
+    repairs.append(sim.faults.inject(kind, cell=4))
+    sim.run_for(6)
+    for repair in repairs:
+        repair()
+    sim.conclude()
+
+
+def test_a_busy_server_is_drained_within_the_usual_waits():
+    sim = running(60, 20, 20, 20, servers=4, lend=True)
+    since_s, old = sim.now_s, sim.primary()
+    old.node.drain()
+    sim.run_until(old.node.drained, 20, "the drain")
+    old.kill()
+    sim.run_for(3)
+    assert longest_wait_s(sim, since_s) < 2
+    old.start(sim.fleet)
+    sim.conclude()
+
+
+def test_without_lending_a_busy_standby_is_kept_warm_and_only_the_primary_checks():
+    sim = running(40, 10, 10)
+    assert live_s(sim) > 5
+    assert set(checkers(sim, 0, 0)) == {0}
+    repair = sim.faults.inject("pause")
+    sim.run_for(6)
+    repair()
+    sim.conclude()
+
+
+@pytest.mark.parametrize("limits", [{"cache_tokens": 4000}, {"cache_tokens": 4000, "max_batch_tokens": 32}])
+def test_a_cache_too_small_for_the_crowd_refuses_new_sessions_and_keeps_every_promise(limits):
+    sim = running(50, **limits)
+    repair = sim.faults.inject("kill")
+    sim.run_for(5)
+    repair()
+    assert events(sim, "refuse")
+    assert 2500 < max(batch["cached"] for batch in events(sim, "batch")) <= 4000
+    sim.conclude()
+
+
+def test_a_request_that_no_cache_could_hold_is_an_error_and_not_a_refusal():
+    sim = running(1, for_s=1, cache_tokens=2000)
+    probe = Probe(sim)
+    probe.send(wire.Ask(1, wire.Request("Hello", 1, max_tokens=2000)))
+    assert "cache" in probe.wait_for(wire.Error).message
+
+
+def test_a_long_prompt_is_slower_to_start_and_costs_nobody_a_turn():
+    sim = running(30, for_s=12)
+    since_s, probe = sim.now_s, Probe(sim)
+    probe.send(wire.Ask(1, wire.Request("Where? " * 2200, 1, max_tokens=10)))  # nearly 4 s of prefill
+    probe.wait_for(wire.Admit, within_s=15)
+    assert sim.now_s - since_s > 3.8
+    sim.run_until(probe.tokens, 2, "its first token")
+    assert not probe.all(wire.Refuse)
+    assert longest_wait_s(sim, since_s) < 1.7
+
+
+def test_a_prefix_is_prefilled_once_on_each_verifier():
+    sim = running(20, for_s=10)
+    prefilled = Counter()
+    for batch in events(sim, "batch"):
+        prefilled[batch["server"]] += sum(job[1] for job in batch["jobs"] if job[0] == "trips")
+    assert prefilled == {0: 200, 1: 200, 2: 200}
+
+
+def test_after_a_power_cut_every_session_resumes_once_its_text_is_prefilled():
+    sim = running(50)
+    cold_s = live_s(sim)
+    sim.faults.inject("power_cut")()
+    sim.run_for(1.5 * cold_s + 3)
+    assert not [row for row in sim.rows if row["event"] == "error"]
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+def test_the_cost_of_prefill_is_learnt_apart_from_that_of_checks():
+    cost = running(30, for_s=10, prefill_token_ms=0.3, jitter=0.2).primary().node.resources.cost
+    assert cost.prefill_token_s == pytest.approx(0.00033, rel=0.15)
+    assert cost.per_token_s == pytest.approx(0.0011, rel=0.15)
+
+
+@pytest.mark.parametrize("prefill_token_ms", [0, 0.1])
+def test_a_loan_sends_only_what_the_lender_lacks(prefill_token_ms, monkeypatch):
+    loans, borrowed = [], Lender.borrowed
+    monkeypatch.setattr(Lender, "borrowed", lambda self, *call: (loans.extend(call[1].loans), borrowed(self, *call)))
+    costs = {"fixed_ms": 30, "per_sequence_ms": 0, "per_token_ms": 0, "prefill_token_ms": prefill_token_ms}
+    running(40, lend=True, for_s=15, **costs).conclude()
+    assert len(loans) > 1000
+    assert sum(loan.excerpt.request is not None for loan in loans) < len(loans) / 10
+    assert sum(len(loan.excerpt.tokens) for loan in loans) / 4 < 10 * len(loans)
