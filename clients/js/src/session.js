@@ -27,6 +27,7 @@ export class Session extends EventTarget {
   #repeats = 0;
   #refused = false;
   #sentAt = 0;
+  #aliveAt = -Infinity;
   #progressAt = performance.now();
 
   constructor(request, ticket, drafting, quoter) {
@@ -71,7 +72,7 @@ export class Session extends EventTarget {
   tick() {
     const now = performance.now();
     if (this.#askAt !== null && now >= this.#askAt) this.ask(this.#repeats);
-    else if (this.#admitted && now - this.#sentAt >= ALIVE_MS) this.#send({ type: "Alive", ...this.chain.timing });
+    else if (this.#admitted && now - this.#sentAt >= ALIVE_MS) this.#sendAlive();
   }
 
   receive(message, fromPrimary) {
@@ -159,10 +160,17 @@ export class Session extends EventTarget {
     }
     if (fromPrimary && answered) {
       this.chain.follow(ack);
+      // Heavy drafts alone cannot tell the server a long round trip from a weak channel.
+      if (this.#links.padding > 0 && performance.now() - this.#aliveAt >= ALIVE_MS) this.#sendAlive();
       this.#sendDraft();
     }
     this.#drafting.wake();
     this.#changed();
+  }
+
+  #sendAlive() {
+    this.#aliveAt = performance.now();
+    this.#send({ type: "Alive", ...this.chain.timing });
   }
 
   #sendDraft() {

@@ -7,8 +7,8 @@ from collections.abc import Callable, Sequence
 from draftcell.client.links import Links
 from draftcell.models.base import Drafter
 from draftcell.ports import Clock
-from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.protocol.phone import Ack, Alive, Draft, Request, encode_draft
+from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_DRAFT_TOKENS
+from draftcell.protocol.phone import Ack, Alive, Draft, Request, encode, encode_draft
 
 HEAD_START_TOKENS = 8  # drafted while the phone waits to be admitted
 PACE_WINDOW_TOKENS = 32
@@ -40,7 +40,7 @@ class Drafting(ABC):
         self._request = request
         self._grew = grew
         self._stamp = 0
-        self._acked_at = 0.0
+        self._acked_at = self._alive_at = 0.0
         self._obeying = False  # the stamp is this primary's
         self._token_began_at = 0.0
 
@@ -68,6 +68,10 @@ class Drafting(ABC):
 
     def _heard(self, ack: Ack) -> None:
         self._obeying, self._stamp, self._acked_at = True, ack.stamp, self._clock.time()
+        if self.links.padding and self._acked_at >= self._alive_at:
+            # Heavy drafts alone cannot tell the server a long round trip from a weak channel.
+            self._alive_at = self._acked_at + ALIVE_EVERY_S
+            self.links.send(encode(self.alive(self._acked_at)))
 
     def _held_ms(self, now: float) -> int:
         return min(int((now - self._acked_at) * 1000), LARGEST_COUNT)

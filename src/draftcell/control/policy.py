@@ -199,10 +199,15 @@ class Policy(ABC):
         self.trust.refresh()
         return seats
 
-    def _set_shares(self, now: float, seats: Ints, shares: Floats, stretch: float = 1.0) -> None:
+    def _set_shares(self, now: float, seats: Ints, shares: Floats) -> None:
         """Hand out the whole uplink in about these proportions."""
-        least = self.least_share[seats] = self.uploads.review(now, self.share, seats, self.active)
-        shares = fill_uplink(fill_uplink(shares, stretch), stretch, least)
+        self._review_uploads(now, seats)
+        self._apply_shares(now, seats, fill_uplink(fill_uplink(shares), self.least_share[seats]))
+
+    def _review_uploads(self, now: float, seats: Ints) -> None:
+        self.least_share[seats] = self.uploads.review(now, self.share, seats, self.active)
+
+    def _apply_shares(self, now: float, seats: Ints, shares: Floats) -> None:
         if (self.share[seats] != shares).any():
             self.share[seats] = shares
             self.estimates.shared(now, self.share)

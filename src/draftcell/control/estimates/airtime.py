@@ -5,7 +5,7 @@ import numpy as np
 from draftcell.control.estimates.crowd import FLOOR, Floats, Ints
 from draftcell.protocol.limits import MAX_SEATS
 
-KEPT = 48  # changes
+KEPT = 192  # changes, which may come at every tick
 
 
 class Airtime:
@@ -23,8 +23,8 @@ class Airtime:
         self._at[row], self._shares[row] = now, shares
         self._changes += 1
 
-    def mean_share(self, seats: Ints, start: Floats, end: Floats) -> Floats:
-        return np.maximum((self._until(seats, end) - self._until(seats, start)) / (end - start), FLOOR)
+    def between(self, seats: Ints, start: Floats, end: Floats) -> Floats:
+        return self._until(seats, end) - self._until(seats, start)
 
     def _until(self, seats: Ints, when: Floats) -> Floats:
         oldest_first = (self._changes + np.arange(KEPT)) % KEPT

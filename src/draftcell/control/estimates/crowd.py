@@ -77,13 +77,13 @@ def expected_tokens(agreement: Amount, length: Ints | float) -> Amount:
     return (1 - agreement ** (length + 1)) / (1 - agreement)  # type: ignore[return-value]
 
 
-def fill_uplink(shares: Floats, stretch: float = 1.0, least: Floats | None = None) -> Floats:
-    """Scale what lies above the floor, so that the shares add up to the whole uplink, or overbook it by `stretch`.
+def fill_uplink(shares: Floats, least: Floats | None = None) -> Floats:
+    """Scale what lies above the floor, so that the shares add up to the whole uplink.
 
     `least` raises the floor for some phones, as far as it fits.
     """
     least = np.full(len(shares), FLOOR) if least is None else least
-    if (spare := (1 - float(least.sum())) * stretch) < -1e-9:
+    if (spare := 1 - float(least.sum())) < -1e-9:
         return fill_uplink(least) if FLOOR * len(least) < 1 else np.full(len(least), FLOOR)
     extra = np.maximum(shares - least, 0.0) + 1e-12
     return least + extra * (max(spare, 0.0) / max(float(extra.sum()), 1e-12))

@@ -3,8 +3,8 @@
 import numpy as np
 
 from draftcell.control.base import Outcome
-from draftcell.control.estimates.airtime import Airtime
 from draftcell.control.estimates.crowd import FRAME_BYTES, Crowd, Floats, Ints, Uplink
+from draftcell.control.estimates.links import LinkEstimates
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import STAMP_MS, Alive, Draft
 
@@ -13,17 +13,11 @@ PRIOR_TRIALS = 8.0  # how much the cell's mean counts for in a phone's agreement
 OPTIMISM = 0.3  # standard errors, so that a phone is not written off on little evidence
 MEMORY_TRIALS = 300.0
 MEMORY_S = 120.0  # so that a phone that is asked for no drafts drifts back to the prior, and is tried again
-MEMORY_MESSAGES = 30.0
 
 PRIOR_PACE_S = 0.05
 PACE_LIMITS_S = 0.002, 2.0
 STALL_MS = 20
-PRIOR_ROUND_TRIP_S, ROUND_TRIP_SPREAD_S = 0.04, 0.05
-LONG_ROUND_TRIP_S = PRIOR_ROUND_TRIP_S + 4 * ROUND_TRIP_SPREAD_S
-PRIOR_SLOWNESS, SLOWNESS_SPREAD = 1.4, 1.5  # slowness is one over the channel
-JITTER_S, UPLOAD_JITTER = 0.005, 0.1
 LONGEST_TRANSIT_S = STAMP_MS / 1000 - 1  # a longer one is a short one, rounded to below zero
-BOUND_FADE = 0.8  # at each message, since a channel may get worse
 SAMPLE_EVERY_S = 0.3  # of each phone's messages
 
 
@@ -33,18 +27,17 @@ class Estimates:
     def __init__(self, uplink: Uplink) -> None:
         self.crowd = Crowd(*np.zeros((4, MAX_SEATS)))
         self.timed = np.zeros(MAX_SEATS, dtype=bool)  # whether a draft has come from the seat
-        self.least_channel = np.zeros(MAX_SEATS)  # what a recent message proves, whatever its round trip; 0 if none
+        self._links = LinkEstimates(self.crowd)
+        self.least_channel = self._links.least_channel
         self.tree_steps = [0] * MAX_SEATS  # of the draft that is being checked, if it has a shape
         self.token_price = 0.001  # at which trees are cut
         self._uplink = uplink
-        self._airtime = Airtime()
         self._prior = PRIOR_AGREEMENT
         self._matches = np.zeros(MAX_SEATS)
         self._trials = np.zeros(MAX_SEATS)
-        self._link = np.zeros((5, MAX_SEATS))  # the normal equations of transit = round trip + upload * slowness
-        self._spread = np.full(MAX_SEATS, SLOWNESS_SPREAD)
         self._heard_at = [0.0] * MAX_SEATS
         self._sample_at = [-np.inf] * MAX_SEATS
+        self._alive_sample_at = [-np.inf] * MAX_SEATS
         self._messages: list[float] = []
         self._turns: list[int] = []
         self._refreshed_at = 0.0
@@ -52,26 +45,24 @@ class Estimates:
     def reset(self, seat: int) -> None:
         self.timed[seat], self.tree_steps[seat] = False, 0
         self._sample_at[seat] = -np.inf
-        self._matches[seat] = self._trials[seat] = self._link[:, seat] = self.least_channel[seat] = 0
+        self._matches[seat] = self._trials[seat] = 0
         self.crowd.agreement[seat] = self._prior
         self.crowd.pace_s[seat] = PRIOR_PACE_S
-        self.crowd.round_trip_s[seat] = PRIOR_ROUND_TRIP_S
-        self.crowd.channel[seat] = 1 / PRIOR_SLOWNESS
+        self._links.reset(seat)
 
     def shared(self, now: float, shares: Floats) -> None:
-        self._airtime.shared(now, shares)
+        self._links.airtime.shared(now, shares)
 
     def heard(self, seat: int, now: float, message: Draft | Alive, size: int) -> None:
-        if now >= self._sample_at[seat] and message.stamp is not None:
-            self._sample_at[seat] = now + SAMPLE_EVERY_S
+        sample_at = self._sample_at if isinstance(message, Draft) else self._alive_sample_at
+        if now >= sample_at[seat] and message.stamp is not None:
+            sample_at[seat] = now + SAMPLE_EVERY_S
             transit_ms = (now * 1000 - message.stamp - message.held_ms) % STAMP_MS
             pace_us = -1.0
             if isinstance(message, Draft):
                 # A phone cannot claim to draft faster than it has just sent, less a stall.
                 least_us = 0 if message.follows else (message.held_ms - STALL_MS) * 1000 / (len(message.tokens) or 1)
                 pace_us = max(message.pace_us, least_us)
-            else:
-                self._sample_at[seat] = now  # a draft that follows is needed for its pace
             self._messages += seat, now, transit_ms, now - self._heard_at[seat], size, pace_us
         self._heard_at[seat] = now
 
@@ -110,26 +101,9 @@ class Estimates:
         self.timed[seats[drafts]] = True
         self.crowd.pace_s[seats[drafts]] = np.clip(pace_us[drafts] / 1e6, *PACE_LIMITS_S)
 
-        transit_s = transit_ms / 1000
-        # A message that queued behind the one before shows the channel alone, in the gap between the two.
-        alone = transit_s - self.crowd.round_trip_s[seats] < gap_s
-        took_s = np.where(alone, transit_s, gap_s)
-        share = self._airtime.mean_share(seats, heard_at - took_s.clip(1e-3, LONGEST_TRANSIT_S), heard_at)
-        upload_s = self._uplink.airtime_s(size + FRAME_BYTES) / share
-        weight = (transit_s < LONGEST_TRANSIT_S) / (JITTER_S**2 + (UPLOAD_JITTER * took_s) ** 2)
-        # No round trip explains a very slow message, so it loosens the prior that the channel is good.
-        self._spread[seats] = SLOWNESS_SPREAD + np.maximum(took_s - LONG_ROUND_TRIP_S, 0) / upload_s
-        bound = np.minimum(upload_s / (np.minimum(transit_s, gap_s) + JITTER_S), 1.0)
-        self.least_channel[seats] = np.maximum(BOUND_FADE * self.least_channel[seats], bound)
-        terms = (alone, alone * upload_s, upload_s**2, alone * took_s, upload_s * took_s)
-        self._link *= np.exp(-np.bincount(seats, minlength=MAX_SEATS) / MEMORY_MESSAGES)
-        self._link += [np.bincount(seats, weight * term, MAX_SEATS) for term in terms]
-
-        ones, cross, squares, times, products = self._link
-        ones, times = ones + ROUND_TRIP_SPREAD_S**-2, times + PRIOR_ROUND_TRIP_S * ROUND_TRIP_SPREAD_S**-2
-        squares, products = squares + self._spread**-2, products + PRIOR_SLOWNESS * self._spread**-2
-        # Whatever else held a message up, such as a handshake on another link, the quickest shows what is possible.
-        slowest = 1 / np.maximum(BOUND_FADE * self.least_channel, 1e-6)
-        slowness = np.clip((ones * products - cross * times) / (ones * squares - cross**2), 1, slowest)
-        self.crowd.channel[:] = 1 / slowness
-        self.crowd.round_trip_s[:] = np.clip((times - cross * slowness) / ones, 0.0, 2.0)
+        transit_s, airtime_s = transit_ms / 1000, self._uplink.airtime_s(size + FRAME_BYTES)
+        left = np.flatnonzero(transit_s < LONGEST_TRANSIT_S)
+        while len(left):  # the filter takes each seat's messages one at a time
+            first = np.unique(seats[left], return_index=True)[1]
+            taken, left = left[first], np.delete(left, first)
+            self._links.observe(seats[taken], heard_at[taken], transit_s[taken], gap_s[taken], airtime_s[taken])

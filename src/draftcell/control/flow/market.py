@@ -21,6 +21,8 @@ TOLERABLE_IDLE = 0.03
 MESSAGE_GAIN = 2.0  # tokens for each second that the verifier idles
 DEAREST_MESSAGE = 0.5
 FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
+FLOOR_MATCHES = 0.7  # the most of the matched tokens that it may count on
+MATCHED_SMOOTHING = 0.012  # at each batch
 
 
 class Market:
@@ -42,6 +44,7 @@ class Market:
         self.floor_tokens_s = self._wanted_floor = floor_tokens_s
         self._cost = cost
         self._token_cutoff = 0.0
+        self._matched = 0.0  # drafted tokens, in a turn
         self._size = float(cost.max_batch)
         self._wait_s = LONGEST_WAIT_S
         self._padded = padded
@@ -84,7 +87,9 @@ class Market:
         """The best token that a batch had no room for was worth this much."""
         self._token_cutoff += 0.05 * (worth - self._token_cutoff)
 
-    def turned(self, seconds: float) -> None:
+    def turned(self, seconds: float, tokens: float) -> None:
+        """A batch took this long from its picking to its verdicts, and yielded this many tokens a sequence."""
+        self._matched += MATCHED_SMOOTHING * (tokens - 1 - self._matched)
         self.turn_s += 0.1 * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
 
     def settle(self) -> None:
@@ -120,9 +125,9 @@ class Market:
         step = MESSAGE_GAIN * elapsed_s * (min(idle, 0.2) - TOLERABLE_IDLE)
         self.message_price = min(max(self.message_price + step, 0.0), DEAREST_MESSAGE)
 
-    def price_uplink(self, wanted: Floats, stretch: float) -> None:
+    def price_uplink(self, wanted: Floats) -> None:
         floors = FLOOR * len(wanted)
-        excess = (float(wanted.sum()) - floors + 1e-4) / ((1 - floors) * stretch + 1e-4)
+        excess = (float(wanted.sum()) - floors + 1e-4) / (1 - floors + 1e-4)
         self.uplink_price = min(max(self.uplink_price * min(max(excess**0.3, 0.7), 1.4), 1e-3), 1e6)
 
     def planned(self, choice: Choice, active: Flags, filler: Flags) -> None:
@@ -137,6 +142,9 @@ class Market:
             self._wait_s = min(SHORTEST_WAIT_S + WAIT_ROUNDS * len(active) / self.slots_s, LONGEST_WAIT_S)
         affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / choice.tokens))
         self.floor_tokens_s += SMOOTHING * (min(self._wanted_floor, affordable) - self.floor_tokens_s)
+        # Plans promise more than an uplink may carry. If all fell behind the floor, no draft would be waited for.
+        measured = (FLOOR_SLOTS + FLOOR_MATCHES * self._matched) * slots_s / len(active)
+        self.floor_tokens_s = min(self.floor_tokens_s, measured)
         self._derive()
 
     def _derive(self) -> None:

@@ -52,34 +52,55 @@ class Options:
     def demand(self, uplink_price: float) -> Floats:
         """The share that each phone would buy, at this many tokens a second for the whole uplink."""
         profit = np.maximum(self._profit, 0) / uplink_price
-        time_s = 0.95 * self._terms.longest_cycle_s - self._away_s
-        best, least = [], []
-        for drafting_s, airtime_s in zip(self._drafting_s, self._airtime_s, strict=True):
-            best.append((np.sqrt(profit * airtime_s) - airtime_s) / (drafting_s + self._lost_s))
-            least.append(airtime_s / np.maximum(time_s - drafting_s, 1e-6))
+        best = [
+            (np.sqrt(profit * airtime_s) - airtime_s) / (drafting_s + self._lost_s)
+            for drafting_s, airtime_s in zip(self._drafting_s, self._airtime_s, strict=True)
+        ]
         # Which of the two governs depends on whether the share uploads a piece as fast as the next is drafted.
         keeps_up = self._airtime_s[0] / self._drafting_s[1]
-        shares = np.maximum(np.where(best[1] < keeps_up, best[1], np.maximum(best[0], keeps_up)), np.maximum(*least))
+        shares = np.maximum(np.where(best[1] < keeps_up, best[1], np.maximum(best[0], keeps_up)), self._in_time())
         shares = shares.clip(FLOOR, max(MOST_SHARES / len(self._phones), FLOOR))
         value = self._value(shares)[0] - uplink_price * (shares - FLOOR)
         chosen = value.argmax(axis=0), self._phones
         return np.where(value[chosen] > self._undrafted(), shares[chosen], FLOOR)
 
-    def choose(self, shares: Floats) -> Choice:
-        value, cycle_s = self._value(shares)
+    def granted(self, quickest: Floats, airtime_price: float) -> tuple[Floats, Floats, Floats]:
+        """For phones that pay for airtime only while they upload, and so choose between the quickest and the slowest.
+
+        Returns the share that each chooses, the least on which its draft is in time, and the price at which it is torn.
+        """
+        steady = self._in_time().clip(FLOOR, quickest)
+        slowly, quickly = self._value(steady, airtime_price)[0], self._value(quickest, airtime_price)[0]
+        chosen = np.maximum(slowly, quickly).argmax(axis=0), self._phones
+        # Each further cycle also leaves the floor idle for a while.
+        idle_s = FLOOR * (self._lost_s[chosen] + self._drafting_s[1][chosen])
+        worth = np.maximum(self._profit[chosen], 0) / (self._airtime_s[1][chosen] + idle_s)
+        return np.where(quickly[chosen] > slowly[chosen], quickest, steady[chosen]), steady[chosen], worth
+
+    def choose(self, shares: Floats, airtime_price: float = 0.0) -> Choice:
+        """The profit leaves out the airtime, which is spent whether or not the draft is waited for."""
+        value, cycle_s = self._value(shares, airtime_price)
         chosen = value.argmax(axis=0), self._phones
         drafts = value[chosen] > self._undrafted()
         profit = np.maximum(self._profit[chosen], 0) / cycle_s[chosen] * drafts
         return Choice((chosen[0] + 1) * drafts, cycle_s[chosen], np.where(drafts, self._tokens[chosen], 1), profit)
 
-    def _value(self, shares: Floats) -> tuple[Floats, Floats]:
-        terms = self._terms
+    def _in_time(self) -> Floats:
+        """The least shares on which drafts arrive before their turns are due."""
+        time_s = 0.95 * self._terms.longest_cycle_s - self._away_s
+        last, first = (np.maximum(time_s - drafting_s, 1e-6) for drafting_s in self._drafting_s)
+        return np.maximum(self._airtime_s[0] / last, self._airtime_s[1] / first)
+
+    def _value(self, shares: Floats, airtime_price: float = 0.0) -> tuple[Floats, Floats]:
+        terms, profit = self._terms, self._profit
+        if airtime_price:
+            profit = profit - self._airtime_s[1] * (airtime_price * (1 - FLOOR / shares))
         sent_s = np.maximum(
             self._drafting_s[0] + self._airtime_s[0] / shares, self._drafting_s[1] + self._airtime_s[1] / shares
         )
         cycle_s = sent_s + self._lost_s
         # A phone that cannot pay for its slot is served only when it is due.
-        value = self._profit / np.where(self._profit > 0, cycle_s, np.maximum(cycle_s, self._due_s))
+        value = profit / np.where(profit > 0, cycle_s, np.maximum(cycle_s, self._due_s))
         # One that drafts too slowly for the floor makes up the rest with turns that have no draft.
         value -= max(terms.slot_price - 1, 0) * np.maximum(terms.floor_tokens_s - self._tokens / cycle_s, 0)
         value[sent_s > terms.longest_cycle_s - self._away_s] = -np.inf

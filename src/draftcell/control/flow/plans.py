@@ -28,7 +28,6 @@ class Plan(Struct, gc=False):
     agreement: float = 0.5
     pace_s: float = 1.0
     token_s: float = 1.0  # between the arrivals of tokens, which the upload may slow
-    starts_s: float = 0.0  # from the ack until it begins to upload
     arrives_s: float = 0.0  # from the ack until the planned length is in hand
     slow: bool = False  # a stale upload would hold up the next
     probe: bool = False  # its draft is waited for, so that it can be timed
@@ -36,8 +35,9 @@ class Plan(Struct, gc=False):
 
 
 def make_plans(
-    crowd: Crowd, timed: Flags, uplink: Uplink, shares: Floats, choice: Choice, market: Market
+    crowd: Crowd, timed: Flags, uplink: Uplink, shares: Floats, choice: Choice, market: Market, granted: bool
 ) -> list[Plan]:
+    """With `granted` shares, a phone sends just what it is ordered to, so that its upload can be foreseen."""
     pace_s, beat_s, away_s = crowd.pace_s, market.beat_s, crowd.round_trip_s + market.turn_s
 
     def upload_s(tokens: Ints) -> Floats:
@@ -51,7 +51,7 @@ def make_plans(
     step = np.where(piece < length, piece, np.minimum(step, uplink.piece_tokens))
     step_s, piece_s = upload_s(step), upload_s(piece)
     token_s = np.maximum(pace_s, step_s / step)
-    tops_up = timed & (step_s < away_s)
+    tops_up = timed & (step_s < away_s) & (not granted)
     top_ups = _whole(np.rint(TOP_UP_BEATS * beat_s / (step * token_s))) * tops_up
     send_max = np.minimum(length + top_ups * step, useful)
     ahead = 2 + _whole((away_s + 3 * beat_s) / pace_s)
@@ -67,8 +67,7 @@ def make_plans(
     filler_orders = np.where(outruns, racing, orders * (~timed | ~slow & (step_s < beat_s)))
 
     arrives_s = crowd.round_trip_s + np.maximum(length * pace_s + piece_s, piece * pace_s + piece_s * length / piece)
-    starts_s = crowd.round_trip_s / 2 + send_at * pace_s
-    columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, starts_s, arrives_s, slow, probe
+    columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, arrives_s, slow, probe
     both = map(_order, *orders.tolist()), map(_order, *filler_orders.tolist())
     return list(map(Plan, *both, *(column.tolist() for column in (*columns, choice.tokens))))
 

@@ -12,10 +12,10 @@ import numpy as np
 
 from draftcell.control.base import OWN_VERIFIER, Outcome, Room
 from draftcell.control.estimates.cost import VerifierCost
-from draftcell.control.estimates.crowd import FLOOR, Ints, fill_uplink
+from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, fill_uplink
 from draftcell.control.flow.auction import Auction
 from draftcell.control.flow.bidder import Bidder
-from draftcell.control.flow.idle_shares import IdleShares
+from draftcell.control.flow.grants import Grants
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.options import Options
 from draftcell.control.flow.plans import make_plans
@@ -40,7 +40,7 @@ class Flow(Policy):
         self.market = Market(cost, settings.floor_tokens_s, self.uplink.padded)
         self.bidders: dict[int, Bidder] = {}
         self._auction = Auction()
-        self._idle_shares = IdleShares(self.uplink)
+        self._grants = Grants(self.uplink, self.estimates.crowd)
         self._planned_at = self._ticked_at = -np.inf
         self._planning: Iterator[None] = iter(())
         self._longest = 4 * SPARE_LENGTHS
@@ -52,7 +52,7 @@ class Flow(Policy):
     def seat(self, seat: int, phone: str, now: float) -> None:
         super().seat(seat, phone, now)
         self.bidders[seat] = Bidder(seat, now, self.market, self._auction, self.drafts[seat])
-        self._idle_shares.sends_at[seat] = -np.inf
+        self._grants.forecast.ordered(seat, 0, now)
 
     def stop(self, seat: int, now: float) -> None:
         super().stop(seat, now)
@@ -63,8 +63,9 @@ class Flow(Policy):
         bidder = self.bidders[seat]
         if self.waiting[seat]:
             bidder.bid(now, held)
-        if self._idle_shares.on and bidder.plan.slow and seat not in self.uploads.pending:
-            self._idle_shares.sends_at[seat] = np.inf
+        if self._grants.on:
+            upload = self.uploads.pending.get(seat)
+            self._grants.forecast.heard(seat, draft, upload.tokens if upload else 0)
 
     def returned(self, seats: list[int], now: float) -> None:
         super().returned(seats, now)
@@ -82,16 +83,8 @@ class Flow(Policy):
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
         if outcomes:
             picked_at, self._batch = self._picked[outcomes[0].seat].tolist()
-            self.market.turned(now - picked_at)
+            self.market.turned(now - picked_at, sum([outcome.gained for outcome in outcomes]) / len(outcomes))
         return super().verified(now, outcomes)
-
-    def plan(self, now: float) -> None:
-        super().plan(now)
-        if self._idle_shares.on:
-            seats = np.flatnonzero(self.seated)
-            channel, least = self.estimates.crowd.channel[seats], self.least_share[seats]
-            shares = self._idle_shares.shares(now, seats, self.share[seats], channel, least)
-            self._new_shares = dict(zip(seats.tolist(), shares.tolist(), strict=True))
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         market, auction, home = self.market, self._auction, room.verifier == OWN_VERIFIER
@@ -145,7 +138,10 @@ class Flow(Policy):
         seat = outcome.seat
         self._auction.latest_at[seat] = now + self.market.patience_s
         self.bidders[seat].served(now, self._batch, outcome.checked, outcome.gained)
-        return self._order(seat, now, outcome.held, outcome.remaining)
+        order = self._order(seat, now, outcome.held, outcome.remaining)
+        if self._grants.on and order.send_at and outcome.gained > outcome.checked > 0:
+            self._grants.matched(seat, self.bidders[seat].plan.profit)
+        return order
 
     def _order(self, seat: int, now: float, held: int, remaining: int) -> Order:
         bidder, uploads = self.bidders[seat], self.uploads
@@ -157,8 +153,8 @@ class Flow(Policy):
         )
         if slow:
             uploads.ordered(seat, bidder.wanted - held, now, in_pieces=True)
-        if self._idle_shares.on and order.send_at:
-            self._idle_shares.sends_at[seat] = min(self._idle_shares.sends_at[seat], now + bidder.plan.starts_s)
+        if self._grants.on and (order.send_at or seat not in uploads.pending):
+            self._grants.forecast.ordered(seat, max(bidder.wanted - held, 0), now)
         return order
 
     def _tick(self, now: float) -> None:
@@ -167,6 +163,9 @@ class Flow(Policy):
         if next(self._planning, True) and now >= self._planned_at + every_s:
             self._planned_at = now
             self._planning = self._plan_steps(now)
+        if self._grants.on:
+            seats = np.flatnonzero(self.seated)
+            self._apply_shares(now, seats, self._grants.grant(now, seats, self.least_share)[seats])
 
     def _plan_steps(self, now: float) -> Iterator[None]:
         """One step at each tick, since a fast verifier would run dry during all of them together."""
@@ -177,25 +176,16 @@ class Flow(Policy):
             return
         # A seat that changes hands meanwhile has a new bidder, which this plan does not reach.
         bidders = [self.bidders[seat] for seat in seats.tolist()]
-        crowd, timed, shares = self.estimates.crowd[seats], self.estimates.timed[seats], self.share[seats]
+        crowd, timed = self.estimates.crowd[seats], self.estimates.timed[seats]
         yield
         options = Options(crowd, self.uplink, market.terms(), self._longest)
-        now = self._ticked_at
-        if self.settings.equal_shares:
-            self._set_shares(now, seats, np.full(len(seats), FLOOR))
-        else:
-            wanted = np.where(self.uploads.unheard(now)[seats], FLOOR, options.demand(market.uplink_price))
-            self._idle_shares.review(len(seats))
-            stretch = self._idle_shares.stretch
-            market.price_uplink(wanted, stretch)
-            self._set_shares(now, seats, shares + SHARE_SMOOTHING * (fill_uplink(wanted, stretch) - shares), stretch)
-        shares = self.share[seats]
+        shares = self._plan_shares(self._ticked_at, seats, options)
         yield
-        choice = options.choose(shares)
+        choice = options.choose(shares, self._grants.price * self._grants.on)
         self._longest = min(int(choice.lengths.max()) + SPARE_LENGTHS, MAX_DRAFT_TOKENS)
         market.planned(choice, self.active[seats], np.array([bidder.filler for bidder in bidders]))
         yield
-        plans = make_plans(crowd, timed, self.uplink, shares, choice, market)
+        plans = make_plans(crowd, timed, self.uplink, shares, choice, market, self._grants.on)
         # Where each token takes long to upload, a phone keeps to a chain, and its confidences only decide the checks.
         if not self.uplink.padded and (trees := self.trust.ranked[seats] & timed).any():
             yield
@@ -204,3 +194,19 @@ class Flow(Policy):
         for bidder, plan in zip(bidders, plans, strict=True):
             bidder.plan = plan
         self._useful[seats] = [plan.useful for plan in plans]
+
+    def _plan_shares(self, now: float, seats: Ints, options: Options) -> Floats:
+        """Returns the share that each phone can expect while it uploads."""
+        market, grants, shares = self.market, self._grants, self.share[seats]
+        if self.settings.equal_shares:
+            self._set_shares(now, seats, np.full(len(seats), FLOOR))
+            return self.share[seats]
+        grants.review(seats, market.slot_price)
+        if grants.on:
+            self._review_uploads(now, seats)
+            shares, grants.steady[seats], grants.worth[seats] = options.granted(grants.quickest(seats), grants.price)
+            return shares
+        wanted = np.where(self.uploads.unheard(now)[seats], FLOOR, options.demand(market.uplink_price))
+        market.price_uplink(wanted)
+        self._set_shares(now, seats, shares + SHARE_SMOOTHING * (fill_uplink(wanted) - shares))
+        return self.share[seats]
