@@ -12,6 +12,7 @@ PRIOR_SLOWNESS, SLOWNESS_SPREAD = 1.4, 1.5  # slowness is one over the channel
 ROUND_TRIP_DRIFT_S, SLOWNESS_DRIFT = 0.002, 0.15  # within a second, the latter as a fraction
 JITTER_S, UPLOAD_JITTER = 0.005, 0.05
 HELD_UP = 0.3  # the doubt about a delay, since much else can hold a message up and nothing can hasten it
+CAUTION = 0.5  # standard errors
 EDGE_S = 0.01  # a share is read over this long on each side of an upload's start and end
 BOUND_FADE = 0.8  # at each message, since a channel may get worse
 
@@ -32,6 +33,11 @@ class LinkEstimates:
         self.least_channel[seat] = 0.0
         self._updated_at[seat] = np.inf
 
+    def cautious_slowness(self, seats: Ints) -> Floats:
+        """Somewhat more than is likeliest, since part of a delay may have been put down to the round trip."""
+        slowness: Floats = 1 / self._crowd.channel[seats] + CAUTION * np.sqrt(self._covariance[2, seats].clip(0))
+        return slowness
+
     def observe(self, seats: Ints, heard_at: Floats, transit_s: Floats, gap_s: Floats, airtime_s: Floats) -> None:
         """Take one message from each of these seats. `gap_s` is the time since the one before."""
         crowd, airtime = self._crowd, self.airtime
@@ -47,6 +53,7 @@ class LinkEstimates:
 
         most_s = airtime.between(seats, heard_at - transit_s - JITTER_S, heard_at)
         bound = np.minimum(airtime_s / np.where(alone, most_s, np.minimum(most_s, had_s + edges * JITTER_S)), 1.0)
+        first = self.least_channel[seats] == 0
         least_channel = self.least_channel[seats] = np.maximum(BOUND_FADE * self.least_channel[seats], bound)
 
         trip, both, slow = self._covariance[:, seats]
@@ -55,6 +62,7 @@ class LinkEstimates:
         error_s = had_s - slowness * airtime_s
         # No round trip explains a very slow message, so it loosens the belief that the channel is good.
         surprise = (error_s - by_round_trip * LONG_ROUND_TRIP_S).clip(0) / airtime_s * alone
+        surprise *= np.where(first, 1.0, HELD_UP)
         trip = trip + ROUND_TRIP_DRIFT_S**2 * elapsed_s
         slow = slow + (SLOWNESS_DRIFT * slowness) ** 2 * elapsed_s + surprise**2
         trip_gain, slow_gain = trip * by_round_trip + both * airtime_s, both * by_round_trip + slow * airtime_s

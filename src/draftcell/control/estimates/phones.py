@@ -27,8 +27,8 @@ class Estimates:
     def __init__(self, uplink: Uplink) -> None:
         self.crowd = Crowd(*np.zeros((4, MAX_SEATS)))
         self.timed = np.zeros(MAX_SEATS, dtype=bool)  # whether a draft has come from the seat
-        self._links = LinkEstimates(self.crowd)
-        self.least_channel = self._links.least_channel
+        self.links = LinkEstimates(self.crowd)
+        self.least_channel = self.links.least_channel
         self.tree_steps = [0] * MAX_SEATS  # of the draft that is being checked, if it has a shape
         self.token_price = 0.001  # at which trees are cut
         self._uplink = uplink
@@ -48,10 +48,10 @@ class Estimates:
         self._matches[seat] = self._trials[seat] = 0
         self.crowd.agreement[seat] = self._prior
         self.crowd.pace_s[seat] = PRIOR_PACE_S
-        self._links.reset(seat)
+        self.links.reset(seat)
 
     def shared(self, now: float, shares: Floats) -> None:
-        self._links.airtime.shared(now, shares)
+        self.links.airtime.shared(now, shares)
 
     def heard(self, seat: int, now: float, message: Draft | Alive, size: int) -> None:
         sample_at = self._sample_at if isinstance(message, Draft) else self._alive_sample_at
@@ -106,4 +106,4 @@ class Estimates:
         while len(left):  # the filter takes each seat's messages one at a time
             first = np.unique(seats[left], return_index=True)[1]
             taken, left = left[first], np.delete(left, first)
-            self._links.observe(seats[taken], heard_at[taken], transit_s[taken], gap_s[taken], airtime_s[taken])
+            self.links.observe(seats[taken], heard_at[taken], transit_s[taken], gap_s[taken], airtime_s[taken])

@@ -41,7 +41,7 @@ class Reserves:
     def review(self, seats: Ints) -> Floats:
         """The share to hold for each seat. A phone can feign a weak channel, so what one can claim is bounded."""
         known = self._estimates.least_channel[seats] > 0
-        needed = np.maximum(self._perfect_share / self._estimates.crowd.channel[seats], FLOOR)
+        needed = np.maximum(self._perfect_share * self._estimates.links.cautious_slowness(seats), FLOOR)
         counted = np.minimum(needed, max(MOST_SHARES * FLOOR, MOST_SHARES * self._perfect_share))
         newcomer = max(self._newcomer, float(counted[known].mean()) if known.any() else 0.0)
         left = self._seated_share - float(np.where(known, counted, newcomer).sum())

@@ -44,7 +44,7 @@ class Market:
         self.floor_tokens_s = self._wanted_floor = floor_tokens_s
         self._cost = cost
         self._token_cutoff = 0.0
-        self._matched = 0.0  # drafted tokens, in a turn
+        self._matched = 0.5  # drafted tokens, in a turn
         self._size = float(cost.max_batch)
         self._wait_s = LONGEST_WAIT_S
         self._padded = padded
@@ -142,9 +142,9 @@ class Market:
             self._wait_s = min(SHORTEST_WAIT_S + WAIT_ROUNDS * len(active) / self.slots_s, LONGEST_WAIT_S)
         affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / choice.tokens))
         self.floor_tokens_s += SMOOTHING * (min(self._wanted_floor, affordable) - self.floor_tokens_s)
-        # Plans promise more than an uplink may carry. If all fell behind the floor, no draft would be waited for.
-        measured = (FLOOR_SLOTS + FLOOR_MATCHES * self._matched) * slots_s / len(active)
-        self.floor_tokens_s = min(self.floor_tokens_s, measured)
+        if self._padded:  # plans may promise more than the uplink carries, and nobody waits for a draft while behind
+            measured = (FLOOR_SLOTS + FLOOR_MATCHES * self._matched) * slots_s / len(active)
+            self.floor_tokens_s = min(self.floor_tokens_s, measured)
         self._derive()
 
     def _derive(self) -> None:
