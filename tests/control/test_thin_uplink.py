@@ -11,7 +11,7 @@ from draftcell.control.estimates.crowd import FLOOR
 from draftcell.control.policies import make_controller
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.limits import MAX_ADMITTED
 from draftcell.protocol.phone import Alive, stamp
 from draftcell.settings import CellSettings, ControlSettings
 
@@ -46,13 +46,13 @@ def test_every_phone_holds_a_share_on_which_it_could_reconnect_in_time(policy, m
 
 @pytest.mark.parametrize("tls", [False, True])
 def test_an_ample_uplink_has_all_its_seats(tls):
-    control = measured(np.linspace(0.07, 1, MAX_SEATS), 40, tls)
-    assert control.most_seats() == MAX_SEATS
+    control = measured(np.linspace(0.07, 1, MAX_ADMITTED), 40, tls)
+    assert control.most_seats() == MAX_ADMITTED
     assert control.share == pytest.approx(FLOOR)
 
 
 def test_a_phone_that_feigns_a_dead_channel_takes_few_seats():
-    assert measured(np.r_[0.0005, np.ones(499)], 40).most_seats() >= MAX_SEATS - 30
+    assert measured(np.r_[0.0005, np.ones(499)], 40).most_seats() >= MAX_ADMITTED - 30
 
 
 def test_a_kill_and_the_return_home_keep_every_promise_on_a_scarce_uplink(tmp_path):

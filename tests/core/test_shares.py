@@ -1,12 +1,12 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from draftcell.protocol.limits import FLOOR_SHARE, MAX_SEATS, WHOLE_UPLINK
+from draftcell.protocol.limits import FLOOR_SHARE, MAX_ADMITTED, WHOLE_UPLINK
 from draftcell.uplink.shares import allot
 
 
 @settings(derandomize=True, deadline=None)
-@given(st.integers(1, MAX_SEATS), st.lists(st.floats(0, 2), min_size=1, max_size=20), st.floats(0, 1))
+@given(st.integers(1, MAX_ADMITTED), st.lists(st.floats(0, 2), min_size=1, max_size=20), st.floats(0, 1))
 def test_whatever_is_wished_everyone_has_the_floor_and_the_total_fits(phones, pattern, returning):
     wishes = {str(n): pattern[n % len(pattern)] for n in range(phones)}
     shares = allot(wishes, list(wishes)[: int(returning * phones)])

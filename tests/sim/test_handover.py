@@ -142,3 +142,17 @@ def test_a_planned_handover_waits_until_its_successor_is_ready(monkeypatch):
     sim.run_until(lambda: sim.primary() is not old, 1, "a handover")
     assert {sim.primary().name} == set(asked)
     sim.conclude()
+
+
+def test_a_primary_whose_verifier_becomes_slow_hands_over_and_takes_no_cell_until_it_is_quick():
+    sim = running({"count": 80, "reply_tokens": 3000})
+    slow, usual = sim.primary(), sim.primary().verifier._settings
+    slow.verifier._settings = replace(usual, fixed_ms=400)
+    sim.run_until(lambda: sim.primary() is not slow, 3, "a handover")
+    sim.run_for(40)
+    assert epochs(sim) == 2
+    assert "s0 is not ready: its verifier is slow" in sim.primary().node.cells[0].service.handover.held
+    slow.verifier._settings = usual
+    since_s = sim.now_s
+    sim.settle()
+    sim.conclude(waits_from_s=since_s)

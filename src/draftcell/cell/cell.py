@@ -160,7 +160,10 @@ class Cell:
 
         The primary asks ten times a second for as long as it wants to hand over, and goes ahead once nothing is.
         """
-        role = self.replica.role
+        role, runner = self.replica.role, self._resources.loop.runner
+        if runner.slow:
+            runner.probe_again(now)
+            return "its verifier is slow"
         return "" if isinstance(role, Primary) or role.in_step else "it is catching up"
 
     def _answer_finally(self, service: Service, sender: Member, fetch: peer.Fetch) -> None:

@@ -101,16 +101,17 @@ class Node:
         self._peers.greeting.fleet = f"fleet {fleet}.{generation}, with its records {records}"
         self.resources.generation = generation
 
-    def drain(self) -> None:
+    def drain(self, stopping: bool = False) -> None:
         """Move this server's work to the others. `drained` says when that is done."""
         if not self.resources.draining:
             logger.info("%s: draining", self.me.name)
         self.resources.draining = True
+        self.resources.stopping |= stopping
 
     def undrain(self) -> None:
         if self.resources.draining:
             logger.info("%s: no longer draining", self.me.name)
-        self.resources.draining = False
+        self.resources.draining = self.resources.stopping = False
 
     def drained(self) -> bool:
         hosting = self.resources.prefill.needed and self.lender.texts.live(self._clock.time())

@@ -21,6 +21,7 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.recovery.guard import RecoveryGuard, Surroundings
 from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.scheduler import CellScheduler
+from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import Contests
@@ -60,11 +61,15 @@ class Resources:
     lender: Lender
     prefixes: NamedPrefixes
     draining: bool = False
+    stopping: bool = False  # the drain has a deadline
     generation: int = 0  # of the fleet's model
     pace: Pace = field(default_factory=Pace)
 
     def seats(self) -> int:
         return sum(len(scheduler.seats) for scheduler in self.loop.schedulers)
+
+    def has_other_cells(self) -> bool:
+        return len(self.fleet.cells) > 1
 
     def holders(self, cell: int) -> list[str]:
         return next((self.fleet.candidates(settings) for settings in self.fleet.cells if settings.id == cell), [])
@@ -107,7 +112,9 @@ class Service:
             Contests(links.__getitem__),
             composer,
             self.guard,
-            self._most_seats,
+            Capacity(
+                controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.has_other_cells
+            ),
         )
         self.reach = Reach(links, self._owed, primary.epoch, clock.time())
         self.successors = Successors(context, primary)
@@ -162,7 +169,9 @@ class Service:
             self.reach.look(now)
         else:
             self.reach.reset(now)
-        self._lull.look(now, self.scheduler.controller.linking(now), own.draining, self.handover.homeward)
+        handover = self.handover
+        handover.stopping = self._resources.stopping
+        self._lull.look(now, self.scheduler.controller.linking(now), handover.too_slow, own.draining, handover.homeward)
         self.handover.consider(now, home, own, self.scheduler.running, self._trouble(now), self._lull.obstacle)
 
     def _trouble(self, now: float) -> Trouble | None:
@@ -177,6 +186,8 @@ class Service:
         pace = resources.pace
         if pace.stalling(now) and (pace.lost_share(now) > CRAWLING_SHARE or self.longest_wait_s(now) > LATE_WAIT_S):
             return Trouble(Cause.SLOW, "its process keeps stalling")
+        if resources.loop.runner.slow and self.longest_wait_s(now) > LATE_WAIT_S:
+            return Trouble(Cause.SLOW, "its verifier has become slow")
         return None
 
     def _owed(self) -> dict[str, float]:
@@ -191,7 +202,8 @@ class Service:
         scheduler, cost = self.scheduler, self._resources.cost
         others = self._resources.loop.running() - scheduler.running
         batches = (scheduler.running + others / (LEAVING_WEIGHT if self._takes_more() else 1)) / cost.max_batch
-        return min(batches * cost.predict(cost.max_batch, 0), LONGEST_SWEEP_S)
+        batch_s = cost.predict(cost.max_batch, 0)
+        return max(min(batches * batch_s, LONGEST_SWEEP_S), 2 * batch_s)  # the batch that is running may be lost
 
     def _hurry(self, now: float) -> None:
         self.scheduler.hurry(now)
@@ -212,9 +224,8 @@ class Service:
         sessions = sum(scheduler.at_home for scheduler in loop.schedulers)
         return Surroundings(standbys, lenders, me == self._home, others_s, sessions)
 
-    def _most_seats(self) -> int:
-        others = self._resources.seats() - len(self.scheduler.seats)
-        return min(self.scheduler.controller.most_seats(), self._resources.cost.seats() - others)
+    def _seats_elsewhere(self) -> int:
+        return self._resources.seats() - len(self.scheduler.seats)
 
     def _shares_applied(self) -> None:
         self.session_manager.start_shared(self._context.clock.time())

@@ -19,7 +19,7 @@ from draftcell.models.load import STAND_IN
 from draftcell.net.credentials import is_loopback
 from draftcell.net.process import prepare, stop_signal
 from draftcell.net.tls import server_context
-from draftcell.protocol.limits import MAX_REPLY_TOKENS, MAX_SEATS
+from draftcell.protocol.limits import MAX_ADMITTED, MAX_REPLY_TOKENS
 from draftcell.settings import Origin, TlsSettings
 
 PHONES = 256
@@ -37,7 +37,7 @@ def gateway(
     key: Path | None = None,
     plaintext: Annotated[bool, Parameter(negative=())] = False,
     station: Annotated[list[str] | None, Parameter(negative=())] = None,
-    phones: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MAX_SEATS))] = None,
+    phones: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MAX_ADMITTED))] = None,
     queue: Annotated[int, Parameter(validator=validators.Number(gte=0))] = 256,
     max_tokens: Annotated[int, Parameter(validator=validators.Number(gte=1, lte=MAX_REPLY_TOKENS))] = 256,
     drain_s: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=86_400))] = 60.0,
@@ -82,7 +82,7 @@ def gateway(
             raise UserError(f"--host {host}: must be a loopback address, unless --api-key is set")
         if not (tls or plaintext):
             raise UserError(f"--host {host}: keys and prompts would travel unencrypted; give --cert, or --plaintext")
-    most = len(source.tokens) if source.tokens else MAX_SEATS
+    most = len(source.tokens) if source.tokens else MAX_ADMITTED
     usual = PHONES if source.drafter in (STAND_IN, "none") else PHONES_WITH_REAL_DRAFTER
     count = phones or (most if source.tokens else usual)
     if count > most:

@@ -1,6 +1,9 @@
 """Running batches on the verifier, and learning what they cost."""
 
+from collections import deque
 from collections.abc import Callable
+from math import inf
+from statistics import median
 
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.meter import BatchMeter
@@ -8,6 +11,10 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.probe import probes
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.ports import Clock
+
+SLOW = 2.0  # times as long as was predicted, for most of the last few batches
+RECENT_BATCHES = 5
+PROBE_AGAIN_S = 2.0
 
 OnBatch = Callable[[list[Job], Verified], object]
 
@@ -30,11 +37,24 @@ class BatchRunner:
         self._last_s = 0.0  # how long the last batch submitted should take
         self._probes = probes(verifier, prefill, clock.time())
         self._warmed_up = False
+        self._recent = deque([1.0] * RECENT_BATCHES, maxlen=RECENT_BATCHES)  # times taken over times predicted
+        self._probing_again = False
+        self._probed_at = -inf
         self._probe(None)
 
     @property
     def idle(self) -> bool:
         return self.measured and not self.batches
+
+    @property
+    def slow(self) -> bool:
+        return median(self._recent) > SLOW
+
+    def probe_again(self, now: float) -> None:
+        """See whether an idle verifier is still slow. These batches leave the fit alone, or slow would become usual."""
+        if self.idle and now > self._probed_at + PROBE_AGAIN_S:
+            self._probes, self._probing_again = probes(self._verifier, self._prefill, now), True
+            self._probe(None)
 
     def hung(self, now: float) -> bool:
         return self.measured and self.batches > 0 and now > self.due_at + self._verifier.patience_s
@@ -47,7 +67,9 @@ class BatchRunner:
         def done(verified: Verified) -> None:
             self.batches -= 1
             self.due_at = verified.end + (self._last_s if self.batches else 0.0)
-            if self._warmed_up and verified.typical:
+            if self.measured and verified.typical:
+                self._recent.append((verified.end - verified.start) / predicted_s)
+            if self._warmed_up and verified.typical and not self._probing_again:
                 self._cost.observe(len(jobs), drafted, verified.end - verified.start, prefilled)
             self._warmed_up = True
             if self._prefill.needed:
@@ -58,13 +80,13 @@ class BatchRunner:
                 self._on_batch(jobs, verified)
             then(verified)
 
-        self._last_s = self._cost.predict(len(jobs), drafted, prefilled)
+        predicted_s = self._last_s = self._cost.predict(len(jobs), drafted, prefilled)
         self.due_at = max(self.due_at, self._clock.time()) + self._last_s
         self.batches += 1
         self._verifier.submit(jobs, done)
 
     def _probe(self, last: Verified | None) -> None:
         if (batch := next(self._probes, None)) is None:
-            self.measured = True
+            self.measured, self._probing_again, self._probed_at = True, False, self._clock.time()
         else:
             self.submit(*batch, self._probe)

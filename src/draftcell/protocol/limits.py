@@ -1,8 +1,9 @@
 """The limits that every server holds phones to."""
 
-MAX_SEATS = 1000
+MAX_ADMITTED = 1000  # phones that hold a share of a cell's uplink
+MAX_SEATS = 1200  # with sessions that resumed in a full cell, and get tokens while they wait for a share
 WHOLE_UPLINK = 1_000_000  # shares are counted in millionths, so that they add up exactly
-FLOOR_SHARE = WHOLE_UPLINK // MAX_SEATS
+FLOOR_SHARE = WHOLE_UPLINK // MAX_ADMITTED
 
 MAX_PROMPT_BYTES = 131_072  # with the prefix
 MAX_BLOCKS = 255  # of a prefix

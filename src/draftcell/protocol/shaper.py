@@ -17,7 +17,7 @@ class Shares(Struct, array_like=True):
 class Applied(Struct, array_like=True):
     serial: int
     refusal: str = ""  # why nothing was applied
-    before: dict[str, int] = {}  # the shares above the floor that an epoch's first table replaced
+    before: dict[str, int] = {}  # the shares that an epoch's first table replaced
 
 
 shares_decoder = msgspec.msgpack.Decoder(Shares)

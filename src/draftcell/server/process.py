@@ -184,7 +184,7 @@ async def _until_stopped(node: Node, reloader: Reloader) -> None:
         if deadline < float("inf"):
             stop.set()
         deadline = loop.time() + DRAIN_WITHIN_S
-        node.drain()
+        node.drain(stopping=True)
 
     loop.add_signal_handler(signal.SIGHUP, lambda: loop.create_task(reload()))
     loop.add_signal_handler(signal.SIGTERM, drain)

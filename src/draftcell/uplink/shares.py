@@ -75,7 +75,8 @@ class ShareTable:
     def replace(self, shares: dict[str, int]) -> None:
         """Set the share of every seated phone."""
         before, self.shares = self.shares, shares
-        if changes := {phone: share for phone, share in shares.items() if before.get(phone) != share}:
+        changes = {phone: share for phone, share in shares.items() if before.get(phone) != share}
+        if changes := changes | dict.fromkeys(sorted(before.keys() - shares.keys()), 0):
             self._send(changes)
 
     def tick(self, now: float) -> None:

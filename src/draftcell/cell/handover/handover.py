@@ -46,6 +46,8 @@ class Handover:
         self.held = ""  # why a planned handover is not being made
         self.held_since = 0.0
         self.homeward = False
+        self.too_slow = False  # a planned handover would itself break the 2 s
+        self.stopping = False  # the server will stop soon, drained or not
         self.asked_for: Trouble | None = None  # the trouble for which a standby was last asked to take the cell
         self._primary = primary
         self._successors = successors
@@ -66,7 +68,7 @@ class Handover:
     ) -> None:
         """`obstacle` is a reason, from outside, to put a planned handover off."""
         self.held_since = self.held_since if self.held else now
-        self._look_at, self.held = now + LOOK_EVERY_S, ""
+        self._look_at, self.held, self.too_slow = now + LOOK_EVERY_S, "", False
         self._watch(now, own)
         fit = self._successors.fit(now, home, sessions, stalling=trouble is not None and trouble.cause is Cause.SLOW)
         trouble = trouble or self._reach.trouble(now, max((s.joined_at for s in fit), default=-inf))
@@ -114,13 +116,17 @@ class Handover:
     def _cleared(self, successor: Successor, own: Condition, sessions: int, now: float) -> bool:
         """Ask the successor to get ready, and say whether the handover would now keep every promise.
 
-        A drain goes ahead in the end regardless, since the server is about to stop and a crash would be worse.
+        A drain goes ahead in the end without its successor being ready. One that is sure to break the promise goes
+        ahead only if the server is about to stop, since a crash would be worse.
         """
         gap_s = self._sweep_s() + GAP_TRIPS * successor.round_trip_s + GAP_S
-        out_of_patience = now - (self._draining_since or now) > DRAIN_PATIENCE_S
+        self.too_slow = sessions > 0 and gap_s > PROMISED_WAIT_S
+        out_of_patience = now - (self._draining_since or now) > DRAIN_PATIENCE_S and (
+            self.stopping or not self.too_slow
+        )
         if self._primary.membership.trouble:
             self.held = "the record store does not answer"
-        elif sessions and gap_s > PROMISED_WAIT_S:
+        elif self.too_slow:
             self.held = _too_long(successor, gap_s)
         if own.draining or not self.held:
             self._successors.prepare(successor, self._reach.sample, planned=True)

@@ -1,6 +1,6 @@
 """A planned handover that the newest sessions could not survive waits for a lull, and closes the cell to make one.
 
-On a thin uplink, a newcomer has yet to open its spare links.
+On a thin uplink, a newcomer has yet to open its spare links. Between far stations, a drain lets the replies run out.
 """
 
 from math import inf
@@ -16,9 +16,9 @@ class Lull:
         self._closed_at = -inf
         self._emptying = False  # for a drain
 
-    def look(self, now: float, linking: bool, draining: bool, homeward: bool) -> None:
+    def look(self, now: float, linking: bool, too_slow: bool, draining: bool, homeward: bool) -> None:
         self.obstacle = "new phones are still opening spare links" if linking else ""
-        self._emptying = draining and (self._emptying or linking)
+        self._emptying = draining and (self._emptying or linking or too_slow)
         if homeward and self.obstacle and now >= self._closed_at + CLOSE_EVERY_S:
             self._closed_at = now
 

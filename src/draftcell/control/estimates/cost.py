@@ -7,7 +7,9 @@ REFIT_EVERY = 16
 GUESS_S = 0.03  # until the first batch ends
 LEAST_PREFILL_S = 1e-7
 ROUND_ROBIN_S = 1.2  # serving every seat once may take this long, which leaves slack for a fault
-LONGEST_BATCH_S = 0.8  # a newcomer waits for the running batch and then for its own
+LONGEST_BATCH_S = 0.8  # if a smaller batch would be quicker
+NEARLY = 1.1  # as quick as a batch of one
+SLACK_FROM_S, SLACK_TO_S = 1.4, 1.9  # batches between these leave ever less of the 2 s for a fault
 
 
 class VerifierCost:
@@ -40,17 +42,19 @@ class VerifierCost:
         checks_s = self.fixed_s + self.per_sequence_s * sequences + self.per_token_s * drafted
         return checks_s + self.prefill_token_s * prefilled
 
-    def seats(self) -> int:
+    def seats(self, round_s: float = ROUND_ROBIN_S) -> int:
         """How many phones this verifier can keep the promises for.
 
         No batch is assumed to hold more than the largest yet run, so a cold burst cannot outrun the measurement.
         """
         if not self._largest:
             return self.max_batch
-        size = self._largest
-        while size > 1 and self.predict(size, 0) > LONGEST_BATCH_S:
+        size, longest_s = self._largest, max(LONGEST_BATCH_S, NEARLY * self.predict(1, 0))
+        while size > 1 and self.predict(size, 0) > longest_s:
             size -= 1
-        return size * max(1, int(ROUND_ROBIN_S / self.predict(size, 0)))
+        batch_s = self.predict(size, 0)
+        slack = min((SLACK_TO_S - batch_s) / (SLACK_TO_S - SLACK_FROM_S), 1.0)
+        return max(1, int(size * slack)) * max(1, int(round_s / batch_s))
 
     def _refit(self) -> None:
         rows = np.array(self._fresh)

@@ -4,7 +4,7 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import FLOOR, MOST_SHARES, Floats, Ints, Uplink
 from draftcell.control.estimates.phones import Estimates
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.limits import MAX_ADMITTED
 
 # A WebSocket's opening, a hello and a resume; and the same with a TLS handshake and a signed token.
 PLAIN_RECONNECT, TLS_RECONNECT = (200, 3), (640, 5)  # bytes and packets
@@ -51,4 +51,4 @@ class Reserves:
 
 
 def _whole_seats(seats: float) -> int:
-    return min(max(int(seats + 1e-6), 1), MAX_SEATS)
+    return min(max(int(seats + 1e-6), 1), MAX_ADMITTED)

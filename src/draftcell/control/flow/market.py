@@ -127,7 +127,7 @@ class Market:
 
     def price_uplink(self, wanted: Floats) -> None:
         floors = FLOOR * len(wanted)
-        excess = (float(wanted.sum()) - floors + 1e-4) / (1 - floors + 1e-4)
+        excess = (float(wanted.sum()) - floors + 1e-4) / (max(1 - floors, 0.0) + 1e-4)
         self.uplink_price = min(max(self.uplink_price * min(max(excess**0.3, 0.7), 1.4), 1e-3), 1e6)
 
     def planned(self, choice: Choice, active: Flags, filler: Flags) -> None:

@@ -1,8 +1,8 @@
 """Whether a request may have a seat."""
 
 import zlib
-from collections.abc import Callable
 
+from draftcell.engine.seating.capacity import Capacity
 from draftcell.protocol.phone import Request, encode
 from draftcell.sessions.table import TOKEN_BYTES, Session
 
@@ -25,8 +25,8 @@ def full(phone: str, now: float) -> Refusal:
 class Admission:
     """Sessions that resume go ahead of new ones. While a cell is full, its phones take turns at the seats."""
 
-    def __init__(self, most_seats: Callable[[], int]) -> None:
-        self._most_seats = most_seats
+    def __init__(self, capacity: Capacity) -> None:
+        self._capacity = capacity
         self._busy_until: dict[str, float] = {}
         self._resuming: dict[str, float] = {}
         self._refused_until: dict[str, float] = {}
@@ -69,7 +69,7 @@ class Admission:
 
     def resume(self, phone: str, others: int, now: float) -> Refusal | None:
         """For a phone without a seat. `others` is the number of seats that other phones hold."""
-        if others >= self._most_seats():
+        if others >= self._capacity.for_resumes():
             self._resuming[phone] = now + LINE_KEPT_S
             return RETRY_RESUME_S, "the cell is full; the next free seat is for sessions that resume"
         self._resuming.pop(phone, None)
@@ -77,7 +77,7 @@ class Admission:
 
     def ask(self, phone: str, seated: bool, others: int, now: float) -> Refusal | None:
         self._resuming.pop(phone, None)
-        free = self._most_seats() - others - len(self._resuming)
+        free = self._capacity.for_new() - others - len(self._resuming)
         if free > (seated and now < self._line_until):
             return None
         if not seated:

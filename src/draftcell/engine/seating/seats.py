@@ -1,11 +1,14 @@
-"""Who is admitted to a cell. A seat holds a share of the uplink and one session at a time."""
+"""Who is admitted to a cell. A seat holds a share of the uplink and one session at a time.
+
+Sessions that resume in a full cell get seats without shares, and then the next shares that come free.
+"""
 
 from collections.abc import Mapping
 from math import inf
 
 from draftcell.control.base import Controller
 from draftcell.engine.seating.seat import Seat
-from draftcell.protocol.limits import FLOOR_SHARE, MAX_SEATS, SEAT_KEPT_S, WHOLE_UPLINK
+from draftcell.protocol.limits import FLOOR_SHARE, MAX_ADMITTED, MAX_SEATS, SEAT_KEPT_S, WHOLE_UPLINK
 from draftcell.uplink.shares import HEADROOM_SEATS, ShareTable, allot
 
 RETURN_WITHIN_S = 5.0  # a phone that has lost its link gets the spare uplink for this long
@@ -22,6 +25,7 @@ class Seats:
         self.table = table
         self._controller = controller
         self._free = list(reversed(range(MAX_SEATS)))
+        self._unshared: dict[str, Seat] = {}  # in the order that they came
         self._wishes: Mapping[int, float] = {}
         self._returning: list[str] = []
         self._lost: dict[Seat, float] = {}  # as of the last review
@@ -36,20 +40,28 @@ class Seats:
         seat = self.by_phone[phone] = Seat(self._free.pop(), phone, self.served_s + SEAT_KEPT_S)
         self.by_number[seat.number] = seat
         self._controller.seat(seat.number, phone, now)
+        if len(self) - len(self._unshared) > MAX_ADMITTED:
+            self._unshared[phone] = seat
         return seat
 
     def take(self, phone: str, now: float) -> Seat:
         seat = self.reserve(phone, now)
+        if phone not in self._unshared:
+            self._give_floor(phone)
+            seat.share_serial = self.table.serial
+        return seat
+
+    def _give_floor(self, phone: str) -> None:
         if not self.table.add(phone):
             self.share_out(WHOLE_UPLINK - HEADROOM_SEATS * FLOOR_SHARE)
-        seat.share_serial = self.table.serial
-        return seat
 
     def free(self, seat: Seat, now: float) -> None:
         del self.by_phone[seat.phone], self.by_number[seat.number]
         self._free.append(seat.number)
         self._controller.unseat(seat.number, now)
         self.table.remove(seat.phone)
+        if self._unshared.pop(seat.phone, None) is None and self._unshared:
+            self._give_floor(self._unshared.pop(next(iter(self._unshared))).phone)
 
     def review(self, now: float) -> list[Seat]:
         """Move the spare uplink to the phones that are not back yet. Returns the seats whose time is up."""
@@ -59,11 +71,18 @@ class Seats:
             self._crowd_back_at = now  # the radio is back, so the others' time starts now
         due_s = now - RETURN_WITHIN_S
         returning = [seat.phone for seat, lost_at in self._lost.items() if max(lost_at, self._crowd_back_at) > due_s]
+        if self._unshared and self._inherited is not self.table.inherited:
+            self._return_shares(self.table.inherited)
         if returning != self._returning or self._inherited is not self.table.inherited:
             self._returning, self._inherited = returning, self.table.inherited
             self.share_out()
         due = [seat for seat in seats if seat.until <= self.served_s]
         return [seat for seat in due if seat.until + self._excused_s(seat) <= self.served_s]
+
+    def _return_shares(self, before: Mapping[str, int]) -> None:
+        """A new primary learns only from the shaper which phones of an overfull cell held its shares."""
+        lacking = sorted(self.by_phone, key=lambda phone: (phone in before, phone not in self._unshared))
+        self._unshared = {phone: self.by_phone[phone] for phone in lacking[: len(self._unshared)]}
 
     def follow_controller(self) -> None:
         if (wishes := self._controller.shares()) is not None:
@@ -75,6 +94,8 @@ class Seats:
 
     def share_out(self, capacity: int = WHOLE_UPLINK) -> None:
         wishes = {phone: self._wishes.get(seat.number, 0.0) for phone, seat in self.by_phone.items()}
+        for phone in self._unshared:
+            del wishes[phone]
         returning = [phone for phone in self._returning if phone in wishes]
         if self.served_s < RETURN_WITHIN_S and self._inherited:
             wishes |= {phone: self._inherited.get(phone, 0) / WHOLE_UPLINK for phone in returning}

@@ -1,19 +1,19 @@
 """A primary's answers to asks and resumes, and the life of the seats that they take."""
 
-from collections.abc import Callable
 from functools import partial
 from math import inf
 
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full
+from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import ASK_AGAIN_S, Contests
 from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.models.base import Verifier
-from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
+from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import MISSING_TEXT, Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode
 from draftcell.protocol.requests import objection, unobeyed
@@ -42,7 +42,7 @@ class SessionManager:
         contests: Contests,
         composer: Composer,
         guard: RecoveryGuard,
-        most_seats: Callable[[], int],
+        capacity: Capacity,
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
         self.closing = False  # new sessions are refused
@@ -54,7 +54,8 @@ class SessionManager:
         self._contests = contests
         self._composer = composer
         self._guard = guard
-        self._admission = Admission(most_seats)
+        self._capacity = capacity
+        self._admission = Admission(capacity)
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
         self._starting: dict[Seat, tuple[float, float]] = {}  # since when, and until when the shaper is awaited
         self._inherited = False
@@ -119,9 +120,13 @@ class SessionManager:
             if seat.share_serial > self._seats.table.applied and now <= until:
                 continue
             seat.until = self._seats.served_s + SEAT_KEPT_S
-            if self._guard.admit(seat.number):
+            if self._may_start(seat, now):
                 del self._starting[seat]
                 self._scheduler.start(seat, now, now - since)
+
+    def _may_start(self, seat: Seat, now: float) -> bool:
+        begun = seat.session is not None and len(seat.session.tokens) > 0
+        return (begun or self._capacity.in_time(now)) and self._guard.admit(seat.number)
 
     def adopted(self, pieces: list[Piece], now: float) -> None:
         for session in filter(None, (self._table.get(piece.session) for piece in pieces)):
@@ -176,7 +181,9 @@ class SessionManager:
         for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
             # Most of those phones have given up their seats, and a thin uplink has no shares to spare for them.
             long_over = session.finish and session.touched < clock - TOUCHED_WITHIN_S
-            most_seats = self._scheduler.controller.most_seats() if long_over else MAX_SEATS
+            most_seats = (
+                self._scheduler.controller.most_seats() if long_over else MAX_ADMITTED if session.finish else MAX_SEATS
+            )
             if session.head.phone not in seats.by_phone and len(seats) < most_seats:
                 seat = seats.reserve(session.head.phone, now)
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
@@ -290,7 +297,7 @@ class SessionManager:
         within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
         self._admission.seated(connection.phone, session, now)
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
-        if seat.share_serial <= seats.table.applied and self._guard.admit(seat.number):
+        if seat.share_serial <= seats.table.applied and self._may_start(seat, now):
             self._scheduler.start(seat, now, waited_s)
         else:
             self._scheduler.touch(session)

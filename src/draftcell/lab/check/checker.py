@@ -204,7 +204,7 @@ class Checker:
         """The new cell has as long as a failover to take the session up."""
         if reply := self._waiting.get(move.phone):
             self._shares.release(move.phone, move.t)
-            self._shares.admit(move.phone, move.cell, move.t + RESUME_WITHIN_S)
+            self._shares.admit(move.phone, move.cell, move.t + RESUME_WITHIN_S, moved=True)
             self.tally.seat(reply.cell, move.t, -1)
             self.tally.seat(move.cell, move.t, 1)
             reply.cell, reply.moved_s = move.cell, move.t

@@ -23,6 +23,7 @@ class ShareTables:
         self._tables: defaultdict[int, dict[str, float]] = defaultdict(dict)
         self._epochs: dict[int, int] = {}
         self._admitted: dict[str, int] = {}  # phone to cell
+        self._moved: set[str] = set()  # during their current reply
         self._short_since_s: dict[str, float] = {}
 
     def apply(self, shares: Shares) -> None:
@@ -51,8 +52,9 @@ class ShareTables:
         self._epochs.pop(cell, None)
         self._short_since_s.update((phone, t + RESUME_WITHIN_S) for phone, at in self._admitted.items() if at == cell)
 
-    def admit(self, phone: int, cell: int, t: float) -> None:
+    def admit(self, phone: int, cell: int, t: float, moved: bool = False) -> None:
         name = str(phone)
+        (self._moved.add if moved else self._moved.discard)(name)
         self._admitted[name] = cell
         if self._tables[cell].get(name, 0) < FLOOR - ROUNDING:
             self._short_since_s.setdefault(name, t)
@@ -66,6 +68,8 @@ class ShareTables:
     def _end_shortage(self, phone: str, t: float) -> None:
         since_s, cell = self._short_since_s.pop(phone), self._admitted[phone]
         too_long = t - max(since_s, self._waits.from_s) > self._grace_s
-        if too_long and self._waits.cut_off_s(cell, since_s, t) <= SEAT_AT_RISK_S:
+        # A rider who moves into a cell whose every share is held must wait for one, but not for tokens.
+        none_left = phone in self._moved and (len(self._tables[cell]) + 1) * FLOOR >= 1 - ROUNDING
+        if too_long and not none_left and self._waits.cut_off_s(cell, since_s, t) <= SEAT_AT_RISK_S:
             what = f"admitted phone {phone} in cell {cell} had under 0.1% of the uplink for {t - since_s:.3f} s"
             self._verdicts.broken("fair", since_s, what)

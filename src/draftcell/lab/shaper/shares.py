@@ -6,7 +6,7 @@ import msgspec
 
 from draftcell.lab.shaper.uplink import Uplink
 from draftcell.ports import Link
-from draftcell.protocol.limits import FLOOR_SHARE, WHOLE_UPLINK
+from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.protocol.shaper import Applied, Shares, shares_decoder
 
 # Called with the epoch, each phone's new share as a fraction of 1, and whether that is a whole table.
@@ -68,8 +68,7 @@ class _Control:
             self._link.close(f"not a share change: {error}")
             return
         table = self._table
-        replaced = table.shares if message.epoch > table.epoch and message.whole else {}
-        before = {phone: share for phone, share in replaced.items() if share > FLOOR_SHARE}
+        before = table.shares if message.epoch > table.epoch and message.whole else {}
         refusal = table.apply(message, self._link)
         self._link.send(msgspec.msgpack.encode(Applied(message.serial, refusal, {} if refusal else before)))
 

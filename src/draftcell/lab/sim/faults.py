@@ -133,7 +133,7 @@ class Faults:
                 machine.kill()
             passed()
 
-        self._cluster.call(machine, node.drain)
+        self._cluster.call(machine, partial(node.drain, stopping=True))
         look()
         return passed
 
