@@ -1,0 +1,30 @@
+# Saying what would make the next failover fail
+
+## The problem
+
+With etcd dead, every phone denied, or one server on another secret, `status` said "serving" and no metric moved. All were true of the
+present: a healthy cell uses neither etcd nor the links between its standbys. Each fault would have shown at the next failover.
+
+## Decisions
+
+**Try it first.** Every server reads a record every 5 s. A standby calls the other standbys every 2 s, and the shaper every 10 s. The calls reuse
+messages that change nothing, a pre-vote that no election counts and a share change of epoch 0, so released servers and shapers answer them.
+Fleet files are compared by a checksum of each part, which rides on a link's echo when it changes. Paths and the model's local settings are left out.
+
+**One list, ranked.** The page, `status`, `/health` and the metrics each had their own idea of health. They now read one list of concerns. The
+metric's label is the cause and never the text, so its series are fixed.
+
+**`/health` stays narrow.** Failing it for a dead etcd would take every server out of a load balancer at once. Failing it for denials would let any
+stranger with a bad token do so to a quiet server. It fails only while phones are not being served.
+
+**The certificate in use is checked, not the file.** A handshake in memory gives its dates, and needs no X.509 library. That misses intermediate
+authorities and the client certificate for etcd. The second shows as `records`, but only once it has ended.
+
+## The false outage
+
+A primary that woke from a 6 s pause exported a 6 s wait, which paged, though its phones had moved on after a second. Dropping long waits would hide
+real ones. A wait is now measured up to the last write that the standbys confirmed, and a slow save's times are held until a later write is
+confirmed. A deposed primary never gets that confirmation. The price is that a real stall shows as a wait only when it ends; until then it is `waiting`.
+
+The first version compared the page's clock with the core's, which differ by the start of 1970. The simulator has one clock, so only the test
+on real processes caught it.

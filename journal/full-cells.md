@@ -1,0 +1,33 @@
+# Full cells and slow verifiers
+
+## Riders who move into a full cell
+
+Twenty riders moved into a cell whose 1,000 seats held long replies, and all waited over 5 s, up to 15.7. A resume had priority for the next
+free seat, but nothing made one come free.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep seats back | Used, one in fifty, but any number can be exceeded |
+| Take a seat from a running session | That breaks the same promise for someone else |
+| A second small scheduler for the overflow | It would need its own placement, meters and recovery |
+| Seats without a share | Used. A token needs only the downlink, and a phone without a share can still use idle airtime. |
+
+The limit of 1,000 comes from the 0.1% floor, so the shares stay at 1,000 and the seats go to 1,200. The verifier must still serve everyone
+in 1.45 s. A rider without a share cannot have the floor, by arithmetic, so the checker excuses that for a moved rider while the table is full.
+
+Two things went wrong. `flow` priced the uplink with a negative remainder, took its root, and stopped the server with a complex number. And
+after a failover the new primary gave the shares to a different thousand, so a phone that had been admitted lost its floor for 6 s. It now asks
+the shaper who held them. With 1,170 seats in the simulator, with and without padding, the four policies that promise the 2 s had a longest
+wait of 1.53 s. `fifo` and `tetris` wait for drafts, and with padding broke the 5 s for riders without a share.
+
+## A verifier with slow batches
+
+With `fixed_ms = 900` a cell had one seat, and with 800 it had 64. Batches were shrunk until they took 0.8 s, because a newcomer waits for the
+running batch and then its own. But a fixed cost does not shrink, so the loop ran down to one.
+
+A gentler slope was the obvious mend and would have been wrong: at 1 s a batch, two seats break the promise as surely as 64. The wait counts
+from admission, so a newcomer is now admitted as the running batch ends. Its first token comes no later. A whole batch is seated up to 1.4 s.
+From there to 1.9 s the seats fall in a line to one, as the slack for a standby's fault runs out, and `status` says so.
+
+Between 0.3 and 0.6 s the seats still fall in steps of one batch. A round is a whole number of batches, and smoothing those steps would
+only give up seats.

@@ -1,0 +1,58 @@
+# Judging a primary by what its phones get
+
+## The problem
+
+A primary kept its cell for as long as the standbys heard it. Trials showed three ways in which that is the wrong test:
+
+| Trial | Before | Now |
+| --- | --- | --- |
+| Phones reach only the standbys, and there is no shaper | No takeover in 20 s | A handover after about 2.4 s (simulated) |
+| The primary runs for 50 ms in every 750 | 4,520 waits over 2 s | A handover after 1.5 s (real processes, 800 phones, one run) |
+| The shaper is stopped for 21 s | 13 changes of primary | None, and `status` names the shaper (the same run) |
+
+The first and the last look the same from the primary: it hears nobody. Counting a standby's links cannot tell them apart, since a frozen
+shaper closes none. That count was what caused the 13 changes.
+
+## Evidence that a handover would help
+
+| Option | Why not, or why |
+| --- | --- |
+| Hand over once, and see | One futile handover for every departing train, and the cell then goes home to the server that nobody reaches |
+| Phones complain on their spare links | Released phones send nothing there |
+| A standby asks the shaper | Many cells have none |
+| WebSocket pings | Chosen. Every client answers them, and the standby can ping the very phones that the primary has lost. |
+
+The primary keeps a sample of nine phones, and pings only when most have been quiet for 0.5 s. A busy cell sends no pings at all.
+
+A pong queues behind its phone's draft, while one on a spare link does not, so a slow upload can look like a cut. I first excused silence
+for as long as the controller does, which assumes the floor share. For an untimed phone that is 120 s, and no handover ever came. The
+excuse now applies only to padded drafts, at the phone's real share, and for 6 s at most. When some phones are still heard, the
+primary waits those 6 s, so a cut of most phones but not all is mended later than the promised 5 s. A cut of a minority is not detected.
+
+## Slowness
+
+Waits alone are no evidence, since a standby's fault or a cold cache lengthens them too, and a handover would make those worse. So the cause
+must be the server's own: ticks that come late, or batches that take twice their prediction.
+
+The first window for stalls was 3 s, which took three stalls. In 2 of 400 seeds a wait that began after the first stall then passed 2 s.
+It is now 1.6 s, and one stall counts for 0.7 s at most, so two are needed and a single pause or clock jump is not enough.
+
+A server that was slow only from its own load looks well once it has handed over. It therefore rests for 15 s, doubling each time. A slow
+verifier is probed again before its cell returns, and those probes stay out of the cost model, or slow would become usual.
+
+## Far stations
+
+`far-stations` broke the 2 s 780 times at the return home. I estimated the gap as five round trips and found twelve: the catch-up took several
+rounds of 250 sessions, between copies that already agreed. With [that mended](catch-up.md), five is right. These are simulated, with 800 phones:
+
+| Round trip, ms | 100 | 200 | 300 | 400 | 500 | 600 | 800 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Longest wait in a forced planned handover, s | 1.26 | 1.48 | 2.23 | 2.60 | 3.59 | 4.09 | 4.25 |
+| Resume after a paused primary, s | 1.87 | 2.45 | 2.89 | 3.35 | 3.81 | 4.26 | 5.05 |
+| Resume after a power cut, s | 2.09 | 2.75 | 3.54 | 4.15 | 4.87 | 5.60 | 6.85 |
+
+So a planned move is made only if a sweep, five round trips and 0.5 s fit in 2 s. Otherwise the cell stays away, which costs only balance,
+and a drain lets the replies run out. The limit named for failovers is 450 ms, which leaves a little for a real process's start.
+
+The random runs also found that a leaving cell's fourfold claim on a shared verifier starved a small neighbour (2.19 s). A cell that has
+two thirds of the sessions gains little from the claim, and no longer makes it.
