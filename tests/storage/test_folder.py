@@ -195,6 +195,7 @@ def test_damage_that_the_start_did_not_reach_restarts_the_server_empty(tmp_path,
     asyncio.run(run())
     assert reopened(tmp_path) == {}
     assert len(list(tmp_path.glob("corrupt-*/sessions-*"))) == 1
+    assert "its files were moved to corrupt-" in started(tmp_path)[2]
 
 
 def crashed(tmp_path):

@@ -20,14 +20,13 @@ class Erasing:
         name = owner(erasure.phone)
         for number, copy in node.copies.items():
             cell = node.cells.get(number)
-            if cell is None:  # it has left the fleet file, so its clock has stopped
-                copy.erase({name: copy.table.clock + AHEAD_S})
-            elif isinstance(primary := cell.replica.role, Primary):
+            if cell is not None and isinstance(primary := cell.replica.role, Primary):
                 if number not in self.before and cell.serving:
                     self.before[number] = copy.table.clock + AHEAD_S
                     self.unconfirmed.add(number)
                 self.sessions += primary.erase({name: self.before.get(number, 0)})
                 primary.write([], partial(self.unconfirmed.discard, number))
-            else:
-                copy.erase({name: self.before.get(number, 0)})
-            copy.save([])
+            elif copy.table:
+                # A cell that has left the fleet file has no primary, and its clock has stopped.
+                copy.erase({name: self.before.get(number, 0) if cell else copy.table.clock + AHEAD_S})
+                copy.save([])

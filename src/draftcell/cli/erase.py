@@ -7,6 +7,7 @@ import time
 import msgspec
 
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
+from draftcell.errors import UserError
 from draftcell.net.admin_client import AdminClient, AdminError
 from draftcell.protocol.admin import ERASE_WITHIN_S, Erased, Erasure
 from draftcell.settings import Fleet, ServerSettings, load_fleet
@@ -28,6 +29,8 @@ def erase(phone: str, /, *, fleet: FleetFile = LOCAL_FLEET, timeout_s: Seconds =
     timeout_s
         How long to keep trying a server that does not answer, or a cell that has no primary.
     """
+    if not phone or phone != phone.encode(errors="replace").decode():
+        raise UserError("PHONE: give the name that is in the rider's tokens")
     sys.exit(0 if asyncio.run(_erase(load_fleet(fleet), phone, time.monotonic() + timeout_s)) else 1)
 
 

@@ -152,6 +152,7 @@ class Table:
     def clear(self) -> None:
         self.sessions.clear()
         self._lent.clear()
+        self.erasures = {}
         self.archive.restore({})
 
     def sums(self) -> dict[int, int]:

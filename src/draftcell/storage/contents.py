@@ -58,11 +58,22 @@ class Contents:
             self._checks = self._check_all(checker)
             if self._path.stat().st_size < CHECKED_AT_START_BYTES:
                 self.check(CHECKED_AT_START_BYTES)
-            intact = self._note_losses()
+            intact = self.note_losses()
             # The last process may have died between a write and its sync. This makes all of its writes durable.
             self.scrub()
         self._segments.tidy()
         return {cell: Stored(entries, intact) for cell, entries in logs.items()}
+
+    def note_losses(self) -> bool:
+        """False if writes that had been synced are gone. A power cut can tear only the last."""
+        with checking():
+            _, frames, _ = self._file.db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
+        lost = None if self._commits is None else sum(frame > frames for frame in self._commits)
+        if lost == 1:
+            log.warning("%s-wal: its last write is incomplete or damaged, as after a power cut", self._path)
+        elif lost != 0:
+            self.lost = f"{self._path}-wal is damaged, and its last {f'{lost} ' if lost else ''}writes are lost"
+        return not self.lost
 
     def reader(self, cell: int, damaged: Callable[[CorruptError], object]) -> SegmentReader:
         return SegmentReader(self._reading, self._segments, cell, damaged)
@@ -121,16 +132,6 @@ class Contents:
     def _check_all(self, db: sqlite3.Connection) -> Iterator[int]:
         check_structure(db)
         yield from check_sessions(db, self._segments)
-
-    def _note_losses(self) -> bool:
-        """False if writes that had been synced are gone. A power cut can tear only the last."""
-        _, frames, _ = self._file.db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
-        lost = None if self._commits is None else sum(frame > frames for frame in self._commits)
-        if lost == 1:
-            log.warning("%s-wal: its last write is incomplete or damaged, as after a power cut", self._path)
-        elif lost != 0:
-            self.lost = f"{self._path}-wal is damaged, and its last {f'{lost} ' if lost else ''}writes are lost"
-        return not self.lost
 
 
 def session_files(folder: Path) -> list[Path]:

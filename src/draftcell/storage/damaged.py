@@ -16,6 +16,10 @@ def set_aside(folder: Path, files: Iterable[Path]) -> Path:
     return aside
 
 
+def last_set_aside(folder: Path) -> Path | None:
+    return max(folder.glob(f"{PREFIX}[0-9]*"), default=None)
+
+
 def delete_set_aside(folder: Path, older_than_s: float) -> None:
     for aside in folder.glob(f"{PREFIX}*"):
         if not 0 <= time.time() - aside.stat().st_mtime < older_than_s:

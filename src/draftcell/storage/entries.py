@@ -42,7 +42,9 @@ def checking() -> Iterator[None]:
 
 
 def connect(path: Path, timeout_s: float = 5.0) -> sqlite3.Connection:
-    db = sqlite3.connect(path, isolation_level=None, check_same_thread=False, timeout=timeout_s)
+    """No other process shares the file, so its connections can lock each other out in memory, with no system calls."""
+    uri = f"{path.absolute().as_uri()}?vfs=unix-excl"
+    db = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False, timeout=timeout_s)
     db.execute("PRAGMA temp_store = MEMORY")
     return db
 

@@ -18,7 +18,7 @@ from draftcell.errors import BrokenPromiseError, UserError
 from draftcell.ports import ArchiveReader, Compaction, Stored
 from draftcell.storage import format1
 from draftcell.storage.contents import Change, Contents, session_files
-from draftcell.storage.damaged import delete_set_aside, set_aside
+from draftcell.storage.damaged import delete_set_aside, last_set_aside, set_aside
 from draftcell.storage.entries import CorruptError
 
 log = logging.getLogger(__name__)
@@ -100,8 +100,10 @@ class DataFolder:
         try:
             if contents.open() == 1:
                 log.info("%s: upgrading the data folder to format 2", self.path)
+                intact = contents.note_losses()
+                self._report(contents.lost)
                 contents.close()
-                format1.upgrade(self.path, self._lock, retention_s)
+                format1.upgrade(self.path, self._lock, retention_s, intact)
                 return self._open(retention_s)
             loaded = contents.start()
         except CorruptError as error:
@@ -113,11 +115,16 @@ class DataFolder:
         except BaseException:
             contents.close()
             raise
-        if contents.lost:
-            self.damage = contents.lost
-            log.error("%s. The server takes them from the other copies. Check its disk.", contents.lost)
+        self._report(contents.lost)
+        if not self.damage and (aside := last_set_aside(self.path)) is not None:
+            self.damage = f"the data folder was corrupt, and its files were moved to {aside.name}"
         os.fsync(self._lock)
         return contents, loaded
+
+    def _report(self, lost: str) -> None:
+        if lost:
+            self.damage = lost
+            log.error("%s. The server takes them from the other copies. Check its disk.", lost)
 
     def _set_aside(self, error: CorruptError) -> None:
         aside = set_aside(self.path, session_files(self.path))
@@ -210,8 +217,10 @@ class DataFolder:
                 began = time.thread_time()
                 more = self._contents.check(CHECK_STEP_BYTES)
                 rest_s = (time.thread_time() - began) * CHECK_REST
-        except (CorruptError, sqlite3.Error) as error:
-            self._call_back(self._damaged, CorruptError(str(error)))
+        except CorruptError as error:
+            self._call_back(self._damaged, error)
+        except sqlite3.Error as error:
+            log.error("cannot finish checking %s: %s", self.path, error)
 
     def _sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
         while not self._closing.is_set():

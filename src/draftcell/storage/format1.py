@@ -21,7 +21,7 @@ DRAFT_FOLDER = "corrupt-upgrade"  # deleted like any set aside, should a crash l
 HEAD = struct.Struct("<qq?q")
 
 
-def upgrade(folder: Path, folder_file: int, retention_s: int) -> None:
+def upgrade(folder: Path, folder_file: int, retention_s: int, intact: bool) -> None:
     """The new files are made beside the old one, which stays whole until the last step replaces it."""
     draft = folder / DRAFT_FOLDER
     shutil.rmtree(draft, ignore_errors=True)
@@ -30,7 +30,7 @@ def upgrade(folder: Path, folder_file: int, retention_s: int) -> None:
         with closing(Contents(draft, folder_file)) as contents:
             contents.open()
             contents.start()
-            _convert(folder / FILE_NAME, _WaitingDisk(contents), retention_s)
+            _convert(folder / FILE_NAME, _WaitingDisk(contents), retention_s, intact)
         for path in draft.glob(segments.PATTERN):
             path.replace(folder / path.name)
         os.fsync(folder_file)
@@ -40,7 +40,7 @@ def upgrade(folder: Path, folder_file: int, retention_s: int) -> None:
         shutil.rmtree(draft, ignore_errors=True)
 
 
-def _convert(old: Path, disk: "_WaitingDisk", retention_s: int) -> None:
+def _convert(old: Path, disk: "_WaitingDisk", retention_s: int, intact: bool) -> None:
     """Each entry is taken as a standby takes a write, so the sessions never have to be in memory together."""
     copies: dict[int, SessionLog] = {}
     marks: dict[int, int] = {}
@@ -48,7 +48,7 @@ def _convert(old: Path, disk: "_WaitingDisk", retention_s: int) -> None:
         if cell not in copies:
             copies[cell] = SessionLog(cell, disk, RealClock(), Stored([]), retention_s)
         copy, table = copies[cell], copies[cell].table
-        copy.record, copy.whole, marks[cell] = entry.record, entry.whole, entry.mark
+        copy.record, copy.whole, marks[cell] = entry.record, entry.whole and intact, entry.mark
         table.clock = max([table.clock, entry.clock, *(piece.touched for piece in entry.pieces)])
         copy.save([piece for piece in entry.pieces if table.merge(piece)])
         disk.finish()
