@@ -205,7 +205,7 @@ def test_a_conversation_stores_each_turn_once(tmp_path):
     asyncio.run(run())
 
 
-def test_no_write_is_large_and_no_prompt_is_logged_again_before_the_log_has_doubled():
+def test_no_write_is_large_and_no_prompt_is_logged_again_before_the_log_has_grown():
     world, sizes, prompts = World(1), [], []
     folder = Folder(world, 0.001)
 

@@ -22,7 +22,7 @@ from draftcell.sessions.table import TOKEN_BYTES, Erasures, Session, Table
 COMPACT_EVERY_ENTRIES = 250
 COMPACT_AT_BYTES = 500_000  # and about as much is moved by one compaction
 SHORTEST_LOG_BYTES = 1_000_000
-LOG_GROWTH = 2  # a log is replaced at this many times the size of the sessions that it began with
+LOG_GROWTH = 3  # a log is replaced at this many times the size of the sessions that it began with
 AT_REST_S = SEAT_KEPT_S + 2  # for an unfinished session
 SESSION_OVERHEAD_BYTES = 100
 
