@@ -39,7 +39,8 @@ class Uplink:
     @property
     def piece_tokens(self) -> int:
         """How many tokens make a message worth its overhead. A longer draft is best sent as it grows."""
-        return ceil(PIECE_OVERHEADS * (self.message_bytes + self.packet_overhead_bytes) / self.token_bytes)
+        tokens = (self.message_bytes + self.packet_overhead_bytes) / self.token_bytes
+        return 1 if tokens <= 1 else ceil(PIECE_OVERHEADS * tokens)
 
     @property
     def padded(self) -> bool:
