@@ -5,10 +5,13 @@ from pathlib import Path
 from typing import Annotated
 
 from cyclopts import Parameter, validators
+from msgspec import convert
+from msgspec.structs import replace
 
+from draftcell.errors import UserError
 from draftcell.lab.cluster.local_cell import PORTS, prepare_fleet, run_cell
 from draftcell.lab.cluster.processes import interruptible
-from draftcell.settings import PolicyName
+from draftcell.settings import Fleet, Name, PolicyName
 
 
 def up(
@@ -16,6 +19,7 @@ def up(
     data: Path = Path("draftcell-data"),
     phones: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=5000))] = 0,
     model: str | None = None,
+    prefix: Annotated[list[str] | None, Parameter(negative=())] = None,
     policy: PolicyName | None = None,
     port: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=65_536 - PORTS))] = None,
 ) -> None:
@@ -31,10 +35,24 @@ def up(
         Keep this many simulated phones asking.
     model
         A Hugging Face model's name or folder. The default is the hash stand-in.
+    prefix
+        NAME=FILE: give the cell a named system prompt; may be repeated.
     policy
         Who decides lengths, shares and batches. The default is flow.
     port
         The first of ten ports in a row. The default is 7400.
     """
     interruptible()
-    asyncio.run(run_cell(data, prepare_fleet(data, model, policy, port), phones))
+    fleet = prepare_fleet(data, model, policy, port)
+    asyncio.run(run_cell(data, _with_prefixes(fleet, prefix or []), phones))
+
+
+def _with_prefixes(fleet: Fleet, options: list[str]) -> Fleet:
+    for option in options:
+        name, _, file = option.partition("=")
+        try:
+            named = {convert(name, Name): Path(file).read_text(encoding="utf-8-sig").strip()}
+            fleet = replace(fleet, prefixes=fleet.prefixes | named)
+        except (OSError, ValueError) as error:
+            raise UserError(f"--prefix {option}: must be NAME=FILE: {error}") from None
+    return fleet

@@ -1,0 +1,113 @@
+"""A trip-help assistant for a cell with a real model. Each line of input is a turn of one conversation."""
+
+import argparse
+import asyncio
+import json
+import secrets
+import sys
+import threading
+from concurrent.futures import Future
+from datetime import datetime, timedelta
+
+from draftcell.client import (
+    CallReader,
+    ChatMessage,
+    Client,
+    ClientError,
+    Decoding,
+    Request,
+    Tool,
+    chat_blocks,
+    load_drafter,
+    load_text,
+    tool_grammar,
+)
+from draftcell.models.text import Text
+
+# Made up, in place of a live feed: each destination's platform, and the minutes between its trains.
+TIMETABLE = {"Baker Street": (5, 6), "Uxbridge": (4, 10), "Watford": (3, 15)}
+DEPARTURES = Tool(
+    "departures",
+    "The next train to a station.",
+    {"type": "object", "properties": {"to": {"enum": list(TIMETABLE)}}, "required": ["to"]},
+)
+# A grammar can shape plain text too. Left to itself, a very small model says that it has no live times.
+ONE_SENTENCE = 'start: "The next train" /[^<.\\n]+/ "."'
+MAX_TOKENS = 80
+TURNS_KEPT = 4
+
+
+def departures(to: str) -> str:
+    (platform, every), now = TIMETABLE[to], datetime.now()
+    leaves = now + timedelta(minutes=every - now.minute % every)
+    return f"The next train to {to} leaves at {leaves:%H:%M} from platform {platform}."
+
+
+class Assistant:
+    def __init__(self, client: Client, text: Text, system: str, may_skip_lookup: bool) -> None:
+        self._client = client
+        self._text = text
+        self._system = ChatMessage("system", system)
+        self._turns: list[list[ChatMessage]] = []
+        self._calling = tool_grammar([DEPARTURES], required=not may_skip_lookup, parallel=False)
+
+    async def answer(self, question: str) -> None:
+        turn = [ChatMessage("user", question)]
+        self._turns = [*self._turns[-TURNS_KEPT:], turn]
+        turn.append(await self._generate(self._calling))
+        for call in turn[-1].calls:
+            result = departures(**json.loads(call.arguments))  # the grammar allows no other name or arguments
+            print(f"[departures({call.arguments}): {result}]", flush=True)
+            turn.append(ChatMessage("tool", result))
+        if turn[-1].role == "tool":
+            turn.append(await self._generate(ONE_SENTENCE))
+        print(f"  (from {self._client.primary})", flush=True)
+
+    async def _generate(self, grammar: str) -> ChatMessage:
+        """The model's next message, whose text is shown as it becomes final. A failover is only a pause."""
+        messages = [self._system, *(message for turn in self._turns for message in turn)]
+        prefix, prompt = chat_blocks(self._text, messages, [DEPARTURES])
+        request = Request(prompt, secrets.randbits(63), MAX_TOKENS, prefix=prefix, decoding=Decoding(grammar=grammar))
+        reader, said = CallReader(), ""
+        async for text in self._client.ask(request).text():
+            for piece in reader.feed(text):
+                if piece.call is None:
+                    said += piece.text
+                    print(piece.text, end="", flush=True)
+        return ChatMessage("assistant", said, tuple(reader.calls) if reader.whole else ())
+
+
+def next_line() -> Future[str]:
+    """Read on a thread that Ctrl-C need not wait for, so that the loop keeps the links alive meanwhile."""
+    line: Future[str] = Future()
+    threading.Thread(
+        target=lambda: line.set_result(sys.stdin.buffer.raw.readline().decode(errors="replace")), daemon=True
+    ).start()
+    return line
+
+
+async def main(options: argparse.Namespace) -> None:
+    text, drafter = load_text(options.model), load_drafter(options.drafter) if options.drafter else None
+    servers = [f"ws://127.0.0.1:{options.port + 3 * number}" for number in range(3)]
+    async with Client(servers, f"rider-{secrets.token_hex(4)}", text=text, drafter=drafter) as client:
+        if (system := (await client.prefixes()).get("trip-help")) is None:
+            sys.exit("the cell has no prefix named trip-help: start it with --prefix trip-help=FILE")
+        assistant = Assistant(client, text, system, options.may_skip_lookup)
+        print(f"Ask about trains to {', '.join(TIMETABLE)}. Ctrl-D quits.", flush=True)
+        while line := await asyncio.wrap_future(next_line()):
+            if line.strip():
+                await assistant.answer(line.strip())
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--model", default="HuggingFaceTB/SmolLM2-360M-Instruct", help="the cell's model")
+    parser.add_argument("--drafter", help="a smaller model with the same tokenizer")
+    parser.add_argument("--port", type=int, default=7400, help="as given to `draftcell up`")
+    parser.add_argument("--may-skip-lookup", action="store_true", help="for a model that knows when to call a tool")
+    try:
+        asyncio.run(main(parser.parse_args()))
+    except ClientError as error:
+        sys.exit(str(error))
+    except KeyboardInterrupt:
+        sys.exit(130)
