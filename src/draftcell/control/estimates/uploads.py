@@ -15,6 +15,7 @@ RESCUES = 0.5  # the part of the spare uplink that silent phones may take togeth
 MARGIN = 4.0  # a channel may have become this much worse than it was shown to be
 REPLANNED_S = 1.1  # by then, what a probe showed is in the plan
 PROBE_AGAIN_S = 20.0  # the phone may have no drafter
+LONGEST_REVIEW_S = 2.0  # a longer gap is a jump of the clock, which gives nobody airtime
 LONGEST_EXCUSE_S = 120.0  # a phone that is really gone must give up its seat in the end
 
 
@@ -98,7 +99,7 @@ class Uploads:
     def review(self, now: float, shares: Floats, seats: Ints, active: Flags) -> Floats:
         """The least share that each of the seats needs. `shares` have been in force since the last review."""
         silent_s = (now - SILENT_S - np.array(self._heard_at)).clip(0) * active
-        had_s = shares * np.minimum(silent_s, now - self._reviewed_at)
+        had_s = shares * np.minimum(silent_s, min(now - self._reviewed_at, LONGEST_REVIEW_S))
         self._given_s = np.where(silent_s > now - self._reviewed_at, self._given_s, 0.0) + had_s
         self._reviewed_at = now
         least = self._reserves.review(seats)

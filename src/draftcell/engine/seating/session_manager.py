@@ -290,8 +290,8 @@ class SessionManager:
         elif holder is not None:
             holder.send(encode(Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK)))  # it may be the live one
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
-        waited_s = inf if seat.running and seat.session is session else resume.waited_ms / 1000
-        waited_s = min(waited_s, LONGEST_CLAIMED_WAIT_S)
+        claimed_s = min(resume.waited_ms / 1000, LONGEST_CLAIMED_WAIT_S)
+        waited_s = inf if seat.running and seat.session is session else claimed_s
         self._vacate(seat, now)
         self._scheduler.expect(seat, session, now, new)
         within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
