@@ -8,8 +8,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from math import ceil, inf
 
-import numpy as np
-
 from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.heirs import Heirs
@@ -47,10 +45,9 @@ class RecoveryGuard:
         self._helpers = helpers
         self._surroundings = surroundings
         self._warming = Warming(placement.prefill.pace)
-        self._sizes = Sizes({})
+        self._sizes = Sizes({}, set())
         self._cold: dict[bytes, int] = {}  # of the sessions that await admission
         self._heirs = self._inheriting([])
-        self._admitted = 0, 0  # their cold tokens, and the most in one text
         self._others_s = 0.0
         self._room = inf
         self._recovering = False
@@ -100,12 +97,12 @@ class RecoveryGuard:
             return placement.cached(seat)
         if self._recovering or placement.homeless or not placement.cached(seat):
             return False
-        text, (tokens, longest) = placement.texts[seat], self._admitted
+        text = placement.texts[seat]
         cold = self._cold.get(text.entry.key, text.entry.tokens + self._sizes.private(text.shared))
-        admitted = tokens + cold, max(longest, cold)
-        if (recovery_s := self._heirs.seconds(*admitted)) + self._others_s > MOST_COLD_S:
+        if (recovery_s := self._heirs.seconds(cold)) + self._others_s > MOST_COLD_S:
             return False
-        placement.recovery_s, self._admitted = recovery_s, admitted
+        placement.recovery_s = recovery_s
+        self._heirs.admit(cold)
         placement.unadmitted.remove(seat)
         return True
 
@@ -119,7 +116,7 @@ class RecoveryGuard:
     def _review(self, now: float) -> None:
         placement, helpers, around = self._placement, self._helpers, self._surroundings()
         helpers.changed = False
-        sizes = self._sizes = Sizes(placement.texts)
+        sizes = self._sizes = Sizes(placement.texts, placement.unadmitted)
         lenders = [helper for helper in map(helpers.named, around.lenders) if helper.up]
         scatter = Scatter(placement, sizes, lenders, around.sessions)
         if helpers.heard_all(now) or not around.lenders:
@@ -140,7 +137,7 @@ class RecoveryGuard:
     def _rank_standbys(self, standbys: list[Helper], lend: bool) -> list[Helper]:
         """Tell those that would be much slower, so that they let the quickest take over. Returns that one, if any."""
         peak = self._placement.prefill.budget.peak
-        seconds = {h: self._inheriting([h]).prefill_s() + MOST_COLD_S * (h.stock.room < peak) for h in standbys}
+        seconds = {h: self._inheriting([h]).seconds() + MOST_COLD_S * (h.stock.room < peak) for h in standbys}
         least_s = min(seconds.values(), default=0.0)
         for helper, prefill_s in seconds.items():
             helper.cold = prefill_s > least_s + MUCH_QUICKER_S and not (lend and least_s > COLD_S)
@@ -150,13 +147,12 @@ class RecoveryGuard:
     def _assess(self, heirs: list[Helper], around: Surroundings) -> None:
         placement, sizes = self._placement, self._sizes
         self._heirs = self._inheriting(heirs)
-        cold, unadmitted = self._heirs.cold, np.isin(sizes.seats, list(placement.unadmitted))
+        cold, unadmitted = self._heirs.cold, ~sizes.admitted
         self._cold = {
             placement.texts[seat].entry.key: tokens
             for seat, tokens in zip(sizes.seats[unadmitted].tolist(), cold[unadmitted].tolist(), strict=True)
         }
-        self._admitted = int(cold[~unadmitted].sum()), int(cold[~unadmitted].max(initial=0))
-        placement.recovery_s, self._others_s = self._heirs.seconds(*self._admitted), sum(around.others_s)
+        placement.recovery_s, self._others_s = self._heirs.seconds(), sum(around.others_s)
         self._room = sum(helper.stock.room for helper in heirs) if heirs else inf
         for helper in self._helpers.all.values():
             part = helper.stock.room / max(self._room, 1) if helper in heirs else 0
@@ -166,7 +162,7 @@ class RecoveryGuard:
         sizes, cold_s = self._sizes, max(COLD_S - self._others_s, COLD_S / (1 + len(around.others_s)))
         successor = self._helpers.all.get(self._successor) if now < self._move_until else None
         if successor is not None and successor.up:
-            self._move_s = (self._heirs if around.lenders else self._inheriting([successor])).prefill_s()
+            self._move_s = (self._heirs if around.lenders else self._inheriting([successor])).seconds()
             if successor.stock.idle or not around.lenders:
                 self._warming.everything(successor, sizes, Rank.NEEDED)
             else:

@@ -16,6 +16,12 @@ class Heirs:
         self.cold: Ints = cold.min(axis=0)  # of each text, on the heir that has most of it
         self.rates: Floats = np.array([helper.stock.tokens_s for helper in helpers] or [own_tokens_s])
         self._start_s: Floats = sizes.prefixes_missing(cold) / self.rates
+        self._tokens, self._longest = self.cold[sizes.admitted].sum(), self.cold[sizes.admitted].max(initial=0)
+        # The rest of a text is quick to prefill only on the heir that has its beginning.
+        begun = (self.cold < sizes.whole) & sizes.admitted
+        best = cold.argmin(axis=0)[begun]
+        rests, wholes = (np.bincount(best, tokens[begun], len(cold)) for tokens in (self.cold, sizes.whole))
+        self._busiest_s = float(np.minimum(rests / self.rates, wholes / self.rates.sum()).max())
 
     def tokens(self, seconds: float) -> float:
         """The cold text that they could prefill together in that time."""
@@ -25,14 +31,18 @@ class Heirs:
         """One text cannot be divided among them."""
         return float((np.maximum(seconds - self._start_s, 0) * self.rates).max())
 
-    def seconds(self, tokens: float, longest: float) -> float:
-        """An heir that must first prefill the prefixes joins in only if that makes it quicker."""
+    def admit(self, cold: int) -> None:
+        self._tokens, self._longest = self._tokens + cold, max(self._longest, cold)
+
+    def seconds(self, more: int = 0) -> float:
+        """For the admitted sessions, and one more with so many cold tokens.
+
+        An heir that must first prefill the prefixes joins in only if that makes it quicker.
+        """
+        tokens, longest = self._tokens + more, max(self._longest, more)
         if not tokens:
             return 0.0
         order = self._start_s.argsort()
         rates, start_s = self.rates[order], self._start_s[order]
         together_s = ((tokens + (start_s * rates).cumsum()) / rates.cumsum()).min()
-        return float(max(together_s, (start_s + longest / rates).min()))
-
-    def prefill_s(self) -> float:
-        return self.seconds(self.cold.sum(), self.cold.max(initial=0))
+        return float(max(together_s, (start_s + longest / rates).min(), self._busiest_s))

@@ -58,7 +58,7 @@ class Placement:
             self.deadline[seat] = now + text.missing() / self.prefill.pace.tokens(1)  # so that short ones go first
         else:
             self.deadline[seat] = now + RESUME_WITHIN_S
-        if new or text.missing() <= self.prefill.pace.top_up:
+        if new or self.nearly_home(seat):
             self.bring_home(seat)
         else:
             self.send_away(seat, NOWHERE)
@@ -108,6 +108,12 @@ class Placement:
     def served(self, seats: list[int], now: float) -> None:
         self.deadline[seats] = now + TURN_WITHIN_S
 
+    def nearly_home(self, seat: int) -> bool:
+        """Its next check at home could prefill all that it lacks, beside what the others' checks must."""
+        missing, pace = self.texts[seat].missing(), self.prefill.pace
+        others = self.with_checks - self._with_check.get(seat, 0)
+        return not missing or (missing <= pace.top_up and others + missing <= pace.with_checks)
+
     def bring_home(self, seat: int) -> None:
         text, queue = self.texts[seat], self.prefill.queue
         rank = Rank.NEW if seat in self.unadmitted else Rank.URGENT
@@ -144,12 +150,11 @@ class Placement:
 
     def checked_on(self, helper: Helper, seats: list[int]) -> None:
         """The helper made these seats' newest tokens, so no other cache has them."""
-        top_up = self.prefill.pace.top_up
         for seat in seats:
             if (text := self.texts.get(seat)) is None:
                 continue
             helper.warm[seat] = len(text.tokens)
-            if self.host[seat] == HOME and text.missing() <= top_up:
+            if self.host[seat] == HOME and self.nearly_home(seat):
                 self.bring_home(seat)
             elif self.host[seat] != helper.number:
                 self.send_away(seat, helper.number)

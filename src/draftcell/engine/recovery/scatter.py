@@ -35,7 +35,8 @@ class Scatter:
         at_home[away] = [placement.texts[seat].missing() for seat in sizes.seats[away].tolist()]
         self._cold = np.array([np.minimum(at_home, sizes.whole), *map(sizes.cold, helpers)])
         for seat in sizes.seats[away[at_home[away] <= self._top_up]].tolist():
-            placement.bring_home(seat)
+            if placement.nearly_home(seat):
+                placement.bring_home(seat)
 
     def rehost(self) -> None:
         placement, sizes = self._placement, self._sizes

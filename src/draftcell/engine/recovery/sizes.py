@@ -1,11 +1,11 @@
 """How long each of a cell's texts is now, as arrays with a column for each seat in use."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 
 import numpy as np
 
-from draftcell.control.estimates.crowd import Ints
+from draftcell.control.estimates.crowd import Flags, Ints
 from draftcell.engine.lending.helpers import Helper
 from draftcell.engine.prefill.text import Entry, Text
 
@@ -13,7 +13,7 @@ from draftcell.engine.prefill.text import Entry, Text
 class Sizes:
     """Owns one snapshot. A shared part that only one session uses counts as that session's text."""
 
-    def __init__(self, texts: Mapping[int, Text]) -> None:
+    def __init__(self, texts: Mapping[int, Text], unadmitted: Set[int]) -> None:
         by_parent = {text.entry.parent: text.shared for text in texts.values()}
         users = Counter[Entry]()
         for parent, count in Counter(text.entry.parent for text in texts.values()).items():
@@ -23,6 +23,7 @@ class Sizes:
         private = {parent: self.private(shared) for parent, shared in by_parent.items()}
         rows = [(len(t.tokens), t.entry.tokens + private[t.entry.parent], t.longest) for t in texts.values()]
         self.seats: Ints = np.array(list(texts), dtype=np.int64)
+        self.admitted: Flags = np.array([seat not in unadmitted for seat in texts], dtype=bool)
         self.reply, prompt, longest = np.array(rows, dtype=np.int64).reshape(-1, 3).T
         self.whole: Ints = prompt + self.reply
         self.to_come: Ints = longest - self.reply
