@@ -171,7 +171,8 @@ class Service:
             self.reach.reset(now)
         handover = self.handover
         handover.stopping = self._resources.stopping
-        self._lull.look(now, self.scheduler.controller.linking(now), handover.too_slow, own.draining, handover.homeward)
+        linking, outrun = self.scheduler.controller.linking(now), self.guard.outrun(now)
+        self._lull.look(now, linking, outrun, handover.too_slow, own.draining, handover.homeward)
         self.handover.consider(now, home, own, self.scheduler.running, self._trouble(now), self._lull.obstacle)
 
     def _trouble(self, now: float) -> Trouble | None:

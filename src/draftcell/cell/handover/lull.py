@@ -1,6 +1,7 @@
 """A planned handover that the newest sessions could not survive waits for a lull, and closes the cell to make one.
 
-On a thin uplink, a newcomer has yet to open its spare links. Between far stations, a drain lets the replies run out.
+On a thin uplink, a newcomer has yet to open its spare links. A successor may prefill more slowly than new text
+arrives. Between far stations, a drain lets the replies run out.
 """
 
 from math import inf
@@ -16,10 +17,10 @@ class Lull:
         self._closed_at = -inf
         self._emptying = False  # for a drain
 
-    def look(self, now: float, linking: bool, too_slow: bool, draining: bool, homeward: bool) -> None:
+    def look(self, now: float, linking: bool, outrun: bool, too_slow: bool, draining: bool, homeward: bool) -> None:
         self.obstacle = "new phones are still opening spare links" if linking else ""
-        self._emptying = draining and (self._emptying or linking or too_slow)
-        if homeward and self.obstacle and now >= self._closed_at + CLOSE_EVERY_S:
+        self._emptying = draining and (self._emptying or linking or outrun or too_slow)
+        if homeward and (linking or outrun) and now >= self._closed_at + CLOSE_EVERY_S:
             self._closed_at = now
 
     def closing(self, now: float) -> bool:

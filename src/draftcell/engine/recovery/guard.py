@@ -23,6 +23,7 @@ COLD_S = 1.5  # of prefill that a recovery is kept to, which leaves time for a s
 MOST_COLD_S = 2.5  # no session is admitted past this
 MOVE_COLD_S, MOST_MOVE_COLD_S = 0.25, 0.55  # the same for a planned move, which must fit within the usual 2 s
 MOVE_KEPT_S = 1.0
+PROGRESS_S, STUCK_S = 0.1, 3.0
 MUCH_QUICKER_S = 0.5
 
 
@@ -53,6 +54,7 @@ class RecoveryGuard:
         self._recovering = False
         self._review_at = 0.0
         self._successor, self._move_until, self._move_s = "", 0.0, inf
+        self._best_move = inf, 0.0  # the least prefill that it has needed, and when
 
     @property
     def recovery_s(self) -> float:
@@ -109,9 +111,14 @@ class RecoveryGuard:
     def ready_for(self, successor: str, now: float) -> bool:
         """Warm the verifiers for a planned move, and say whether it could be made now. Ask until it is made."""
         if successor != self._successor or now > self._move_until:
-            self._move_s = inf
+            self._move_s, self._best_move = inf, (inf, now)
         self._successor, self._move_until = successor, now + MOVE_KEPT_S
         return not self._placement.texts or self._move_s <= MOST_MOVE_COLD_S
+
+    def outrun(self, now: float) -> bool:
+        """A planned move has stopped getting nearer, since new text comes as fast as it is prefilled."""
+        stuck = self._move_s > MOST_MOVE_COLD_S and now > self._best_move[1] + STUCK_S
+        return stuck and now < self._move_until and bool(self._placement.texts)
 
     def _review(self, now: float) -> None:
         placement, helpers, around = self._placement, self._helpers, self._surroundings()
@@ -163,6 +170,8 @@ class RecoveryGuard:
         successor = self._helpers.all.get(self._successor) if now < self._move_until else None
         if successor is not None and successor.up:
             self._move_s = (self._heirs if around.lenders else self._inheriting([successor])).seconds()
+            if self._move_s < self._best_move[0] - PROGRESS_S:
+                self._best_move = self._move_s, now
             if successor.stock.idle or not around.lenders:
                 self._warming.everything(successor, sizes, Rank.NEEDED)
             else:
