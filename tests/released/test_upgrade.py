@@ -2,13 +2,18 @@
 
 import asyncio
 import json
+import os
+import shutil
 import tarfile
+import time
 from contextlib import closing
 from pathlib import Path
 
+import jwt
 import msgspec
 import pytest
-from real_fleet import RealFleet, contents, refusal, resumed
+from fuzz.sockets import RawLink
+from real_fleet import RealFleet, contents, refusal, resumed, until
 
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.processes import Children, Ports
@@ -43,6 +48,28 @@ def test_every_session_resumes_where_its_phone_had_got_to(fleet):
         rest = asyncio.run(resumed(fleet, "a", phone, request, len(seen) - 1))
         assert seen[:-1] + rest == target_reply(1, request)
     assert fleet.cell("a")["epoch"] > 1
+
+
+def test_a_released_servers_token_is_taken_for_a_week_after_an_upgrade_and_never_otherwise(fleet):
+    def status(name):
+        until(lambda: fleet.cell(name))
+        with RawLink(fleet.settings.server(name).peer_port, headers={"Authorization": f"Bearer {token}"}) as link:
+            return link.status
+
+    secret = fleet.folder / "secret"
+    secret.write_text("as long as a secret has to be, or more")
+    token = jwt.encode({"aud": "peer", "sub": "b"}, jwt.Key.load(secret.read_bytes(), "HS256"), "HS256")
+    fleet.write(msgspec.structs.replace(fleet.settings, secret_file=str(secret)))
+    shutil.rmtree(fleet.folder / "c")
+    for name in "ac":
+        fleet.start(name)
+    assert (status("a"), status("c")) == (101, 401)
+    assert "refused a caller on the peer port: the token has no exp claim" in fleet.log("c")
+    for days, expected in [(6, 101), (8, 401)]:
+        fleet.kill("a")
+        os.utime(fleet.folder / "a" / "upgraded", (0, time.time() - days * 86_400))
+        fleet.start("a")
+        assert status("a") == expected
 
 
 def test_an_upgrade_with_another_model_is_refused_until_the_model_is_switched(fleet):

@@ -32,6 +32,7 @@ class Credentials:
         secrets = [_read_secret(Path(name)) for name in (secret_file, *others) if name]
         self._secrets = {sha256(secret).digest(): jwt.Key.load(secret, "HS256") for secret in secrets}
         self._revoked = frozenset(revoked)
+        self.undated_peers_expire = 0.0  # until then, a server's token need not say when it expires
 
     def become(self, newer: "Credentials") -> None:
         self._secrets, self._revoked = newer._secrets, newer._revoked
@@ -65,6 +66,10 @@ class Credentials:
     def _verify(self, audience: Audience, token: str) -> Grant:
         for signer, secret in self._secrets.items():
             if (claims := _claims(token, secret, audience)) is not None:
+                if claims.get("exp") is None:
+                    if audience != "peer" or self.undated_peers_expire <= time.time():
+                        raise TokenError("the token has no exp claim")
+                    claims["exp"] = self.undated_peers_expire
                 if int(claims["exp"]) > time.time() + (MOST_DAYS + 1) * DAY_S:
                     raise TokenError(f"the token's exp is over {MOST_DAYS} days away: it must be in seconds since 1970")
                 return Grant(claims["sub"], int(claims["exp"]), signer)
@@ -109,7 +114,7 @@ def is_loopback(host: str) -> bool:
 def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any] | None:
     """None if another secret signed it."""
     try:
-        return jwt.decode(token, secret, ["HS256"], {"require": ["sub", "exp"]}, audience=audience, leeway=LEEWAY_S)
+        return jwt.decode(token, secret, ["HS256"], {"require": ["sub"]}, audience=audience, leeway=LEEWAY_S)
     except jwt.ExpiredSignatureError:
         raise TokenError("the token has expired") from None
     except jwt.ImmatureSignatureError:

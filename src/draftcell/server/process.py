@@ -28,11 +28,14 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
 from draftcell.server.host import HostChecks
+from draftcell.server.peer_access import PeerAccess
 from draftcell.server.reload import Reloader, most_padding
 from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.binding import Binding
+from draftcell.storage.contents import session_files
 from draftcell.storage.folder import DataFolder
+from draftcell.storage.lineage import read_stamp
 from draftcell.storage.records import CellRecords, open_store
 from draftcell.storage.store import Store
 
@@ -76,11 +79,13 @@ async def run_server(launch: Launch) -> None:
         raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
     asyncio.get_running_loop().set_exception_handler(_crash)
     async with contextlib.AsyncExitStack() as stack:
+        upgrading = read_stamp(launch.data) is None and bool(session_files(launch.data))
         node, store = await _build_node(launch, fleet, security, stack)
         reloader = Reloader(launch.fleet_file, node, security, store, listens_on_host=launch.listen is None)
         app = admin_app(node, security.credentials, reloader.reload)
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(fleet)
-        peers = partial(listen, tls=security.server_tls, authorized=partial(security.credentials.allows, "peer"))
+        access = PeerAccess(launch.name, security.credentials, launch.data, upgrading)
+        peers = partial(listen, tls=security.server_tls, authorized=access.allows)
         phones = partial(
             listen, tls=security.server_tls, most_bytes=most_bytes, page_allowed=partial(_page_allowed, node)
         )
