@@ -121,8 +121,14 @@ def test_after_a_crash_everyone_is_served_within_one_turn_each():
     assert len(set(served[:phones])) > 0.85 * phones
 
 
-def test_lent_slots_raise_goodput_and_sessions_keep_to_one_verifier(monkeypatch):
+def test_lent_slots_raise_goodput():
     alone = small("rush-hour", 14, count=900 // SCALE)
+    report = simulate(replace(alone, servers=4, lend=True), FLOW)
+    assert report.held and report.goodput_tokens_s > 1.6 * yardstick(alone)["ceiling"]
+
+
+def test_lent_sessions_keep_to_one_verifier_if_it_has_a_cache(monkeypatch):
+    alone = small("rush-hour", 14, verifier=(("prefill_token_ms", 0.1),), count=900 // SCALE)
     places, pick = {}, Flow.pick
 
     def watched(flow, now, room):

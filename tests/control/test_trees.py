@@ -6,6 +6,7 @@ import pytest
 from control.test_cells import run, small, yardstick
 from msgspec.structs import replace
 
+from draftcell.control.estimates import phones
 from draftcell.control.estimates.trust import Trust
 from draftcell.lab.sim.run import simulate
 from draftcell.models.standin.ranked_drafter import RankedHashDrafter
@@ -78,7 +79,7 @@ def test_a_phone_that_lies_about_its_confidence_gains_nothing(claim, monkeypatch
 
     def rates(report):
         assert report.held
-        return [sum(phone.tokens_s for phone in phones) for phones in (report.phones[:15], report.phones[15:])]
+        return [sum(phone.tokens_s for phone in some) for some in (report.phones[:15], report.phones[15:])]
 
     liars, others = rates(run(scenario))
     monkeypatch.setattr(RankedHashDrafter, "_guesses", lying)
@@ -99,3 +100,9 @@ def test_trust_learns_what_a_confidence_stands_for(claim, trust):
         learner.refresh()
     assert learner.trusts[0] == pytest.approx(trust, rel=0.15)
     assert draft.chances[confidence_code(claim(0.5))] == pytest.approx(0.5, abs=0.06)
+
+
+def test_hopeful_estimates_do_not_run_away_with_the_prices(monkeypatch):
+    usual = run(small("ranked-token-cost")).goodput_tokens_s
+    monkeypatch.setattr(phones, "OPTIMISM", 1.0)
+    assert simulate(small("ranked-token-cost"), ControlSettings()).goodput_tokens_s > 0.93 * usual

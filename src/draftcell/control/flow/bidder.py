@@ -13,6 +13,8 @@ LATE_S = 0.15  # a draft is waited for this long past its time, even by a phone 
 SPARE_BATCHES, SPARE_FADE = 1.5, 0.7  # a filler that is passed over about this often goes back to drafting
 IDLE_GROWTH = 0.3  # the part of its profit by which the bid of a phone that is not drafting grows
 TREE_GROWTH = 0.1  # the same for a whole tree, whose further steps earn less and less
+TURN_FADE = 0.99
+PLANNED_TURNS = 5  # how many turns a plan counts for, beside those that were measured
 TIE_BREAK = 0.01  # so that phones with no profit take turns
 PROBE_S = 0.3  # long enough for a slow phone to draft one token
 
@@ -22,11 +24,14 @@ class Bidder:
         "_auction",
         "_batch",
         "_draft",
+        "_earned",
         "_market",
         "_paid_until",
         "_remaining",
         "_seat",
         "_spare",
+        "_spent_s",
+        "_turns",
         "filler",
         "order",
         "ordered_at",
@@ -44,6 +49,7 @@ class Bidder:
         self._seat = seat
         self._draft = draft
         self._remaining = 0
+        self._earned = self._turns = self._spent_s = 0.0  # fading sums over its turns with trees
         self._batch = 0  # the last one picked before its ack
         self._spare = 0.0  # how often it has lately been passed over
         self._market = market
@@ -56,6 +62,10 @@ class Bidder:
     def served(self, now: float, batch: float, checked: int, gained: int) -> None:
         """It has had a turn in this batch. One that was served at the first chance, with no draft, is a filler."""
         market, paid_until = self._market, self._paid_until
+        if isinstance(self.order, TreeOrder) and not self.filler:
+            self._earned = self._earned * TURN_FADE + gained - market.token_price * checked
+            self._turns = self._turns * TURN_FADE + 1
+            self._spent_s = self._spent_s * TURN_FADE + now - self.ordered_at
         passed_over, self._batch = batch - self._batch - 1, market.batches
         if self.filler:
             self._spare = self._spare + passed_over if passed_over > 0 else self._spare * SPARE_FADE
@@ -66,6 +76,12 @@ class Bidder:
             paid_until = now - DEBT_S
         paid_until += gained * market.floor_token_s
         self._paid_until = paid_until if paid_until < now + CREDIT_S else now + CREDIT_S
+
+    def tree_profit(self, plan: Plan) -> float:
+        """What its trees really earn above the prices. A plan is made for a chain, and only serves as a first guess."""
+        planned_s = PLANNED_TURNS * plan.arrives_s
+        earned = self._earned - self._turns * self._market.slot_price + plan.profit * planned_s
+        return max(earned / (self._spent_s + planned_s), 0.0) if plan.length else 0.0
 
     def unsent(self, now: float) -> int:
         """How many of the tokens waited for it cannot have sent, when it hears an ack written now."""

@@ -19,7 +19,7 @@ from draftcell.control.flow.grants import Grants
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.options import Options
 from draftcell.control.flow.plans import make_plans
-from draftcell.control.flow.trees import plan_trees
+from draftcell.control.flow.trees import LEAST_TREE_TOKENS, plan_trees
 from draftcell.control.policy import Policy
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
 from draftcell.protocol.phone import Draft, Order
@@ -29,7 +29,7 @@ PLAN_EVERY_S, HURRIED_PLAN_EVERY_S = 0.25, 0.7
 SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
 LEND_WITHIN_S = 0.9  # a longer wait could not absorb a failed loan
-MOVE_PRICE = 0.5  # tokens for moving a session to another verifier, whose cache is cold
+MOVE_PRICE = 0.5  # tokens for moving a session to another verifier that has a cache, which must catch up
 NO_VERIFIER = -1
 FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
 
@@ -95,7 +95,7 @@ class Flow(Policy):
             bids[auction.overdue(now, room.slots, market.home_slots_s, self.waiting)] = np.inf
         else:
             bids[auction.latest_at < now + market.patience_s - LEND_WITHIN_S] = -np.inf
-        if market.lending or not home:
+        if room.seats is not None and (market.lending or not home):
             rank = bids - MOVE_PRICE * ((self._verifier != room.verifier) & (self._verifier != NO_VERIFIER))
         slots = min(room.slots, MAX_SEATS)
         seats = rank.argpartition(-slots)[MAX_SEATS - slots :]
@@ -187,8 +187,10 @@ class Flow(Policy):
         yield
         plans = make_plans(crowd, timed, self.uplink, shares, choice, market, self._grants.on)
         # Where each token takes long to upload, a phone keeps to a chain, and its confidences only decide the checks.
-        if not self.uplink.padded and (trees := self.trust.ranked[seats] & timed).any():
+        if self.uplink.piece_tokens >= LEAST_TREE_TOKENS and (trees := self.trust.ranked[seats] & timed).any():
             yield
+            for bidder, plan in compress(zip(bidders, plans, strict=True), trees):
+                plan.profit = bidder.tree_profit(plan)
             trusts = [self.trust.trusts[seat] for seat in seats[trees].tolist()]
             plan_trees(list(compress(plans, trees)), crowd[trees], trusts, self.uplink, shares[trees], market)
         for bidder, plan in zip(bidders, plans, strict=True):
