@@ -90,6 +90,15 @@ def test_a_primary_that_runs_in_short_bursts_hands_over(phones):
     sim.conclude()
 
 
+def test_stalls_are_not_mistaken_for_a_stalled_disk():
+    sim = running(30, hardware=Hardware(sync_s=0.06))
+    slow = sim.primary()
+    sim.faults.stutter(slow)
+    sim.run_until(lambda: sim.primary() is not slow, 1.7, "a handover at the second stall")
+    sim.run_for(1)
+    assert slow.node.resources.pace.resting(slow.process.time())
+
+
 def test_no_handover_is_made_when_every_server_is_as_slow():
     sim = running(30)
     for machine in sim.members()[1:]:

@@ -178,15 +178,15 @@ class Service:
     def _trouble(self, now: float) -> Trouble | None:
         """Why another server might serve this cell where this one cannot."""
         resources = self._resources
+        pace = resources.pace  # first, since a process that stalls finds its verifier and disk late too
+        if pace.stalling(now) and (pace.lost_share(now) > CRAWLING_SHARE or self.longest_wait_s(now) > LATE_WAIT_S):
+            return Trouble(Cause.SLOW, "its process keeps stalling")
         if resources.loop.runner.hung(now):
             return Trouble(Cause.BROKEN, "its verifier has hung")
         if self._context.copy.stalled_s(now) > STALLED_DISK_S:
             return Trouble(Cause.BROKEN, "its disk has stalled")
         if self.primary.membership.trouble and self.primary.held_s(now) > STUCK_S:
             return Trouble(Cause.BROKEN, "it cannot reach the record store to replace a standby")
-        pace = resources.pace
-        if pace.stalling(now) and (pace.lost_share(now) > CRAWLING_SHARE or self.longest_wait_s(now) > LATE_WAIT_S):
-            return Trouble(Cause.SLOW, "its process keeps stalling")
         if resources.loop.runner.slow and self.longest_wait_s(now) > LATE_WAIT_S:
             return Trouble(Cause.SLOW, "its verifier has become slow")
         return None
