@@ -26,8 +26,8 @@ What HS256 gives up is that every server can mint any token, so a stolen server 
 admin tokens, but not sessions: servers must trust each other to replicate, and any of them can fetch a moving rider's reply. JWT was
 preferred to a shorter format of our own because an operator's backend can issue it with any library.
 
-Each token names one audience, so a phone's cannot open the peer port and a scraper's cannot drain. There is no revocation list, since
-it would be state that all servers must agree on. Tokens expire instead.
+Each token names one audience, so a phone's cannot open the peer port and a scraper's cannot drain. At first there was no revocation list, since
+it would be state that all servers must agree on. [Rotation](rotation.md) says what changed.
 
 ## The admin port without a secret
 
@@ -43,3 +43,24 @@ a token in the URL ends up in history.
 The access log was off, so that no token could reach the log. But aiohttp logs a malformed request with the offending line, and a test
 that sent a broken `Authorization` header found the whole token there. Those reports are now dropped. The same tests found that the admin
 port kept a silent connection for an hour; it now sits behind the same gate as the other ports.
+
+## Tokens that expire
+
+"Tokens expire" was not true. A token with no `exp`, or one in milliseconds, was good for ever, and so was any link that stayed open.
+
+- Closing a link as its token expires would cost a weak phone a handshake in mid-reply. So the token is checked again only when a reply
+  starts, which is one comparison.
+- A client takes a function, and not a `renew` call, since a denied handshake can take a weak phone 4 s and the function is asked first.
+- Any denial during a failover ended the reply, even with a good spare link open. It now ends one only when nothing else could save it.
+- Leeway is for `iat` and `nbf` only. A server whose clock is ahead expires tokens early, which renewal already covers.
+
+Requiring `exp` of servers too broke the rolling upgrade, since the first release's servers sent none. I had assumed that the peer protocol
+would change anyway. Accepting such tokens for ever would have left the hole open, and a setting would have been refused by the old servers
+as an unknown key. A server now accepts them for a week after its own folder was upgraded. Real servers of both releases, with TLS and
+20 phones, were upgraded one at a time in both orders with no error.
+
+## Origins
+
+The admin port had been guarded against web pages, but not the WebSocket ports, which browsers let any page open. No page has a use for the
+peer port. For the phone port with a secret, a required list would have broken every released web app and stopped nobody, since a page
+needs a token and browsers add none by themselves. So the list is optional there, and without a secret the default is pages on loopback.

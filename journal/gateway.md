@@ -13,7 +13,10 @@ refused at any time before admission, and resumes all the time.
 - **No keep-alive comments.** The `openai` SDK fails on one in a stream with ids, and a failover lasts seconds at most.
 - **A broken stream ends with an error event and an unfinished body.** The SDK takes a clean close for a whole reply, and a plain
   HTTP client never looks at the event, so each needs its own sign.
-- **Unsupported fields are refused** when ignoring them would change the reply.
+- **Unsupported fields are refused.** The first version listed those to refuse, and so ignored `tool_choice`, `guided_json` and every other
+  field that I had not thought of. It even passed `logprobs=0`, since 0 equals False. It now lists what it obeys and what asks for nothing.
+  That showed that `guidellm` had been sending `ignore_eos` all along, so that is now obeyed. `model` stays a label: a cell has one, and apps name any.
+- **A caller moves the gateway only among cells that the operator named.** A call that took URLs would hand the phones' tokens to any server.
 
 ## What the timings found
 

@@ -14,6 +14,10 @@ SERVERS = ["ws://a", "ws://b", "ws://c"]
 BINARY_FIELDS = ("session", "padding", "shape")
 
 
+def rules(request):
+    return {"prefix": (), "decoding": wire.Decoding(**request["decoding"])} if "decoding" in request else {}
+
+
 def to_message(named):
     kind = getattr(wire, named["type"])
     fields = {key: value for key, value in named.items() if key != "type"}
@@ -23,7 +27,9 @@ def to_message(named):
         elif key == "order":
             fields[key] = (wire.TreeOrder if "least" in value else wire.Order)(**value)
         elif key == "request":
-            fields[key] = wire.Request(**value | {"seed": int(value["seed"]), "stop": tuple(value["stop"])})
+            fields[key] = wire.Request(
+                **value | {"seed": int(value["seed"]), "stop": tuple(value["stop"])} | rules(value)
+            )
     return kind(**fields)
 
 

@@ -30,6 +30,21 @@ export function checkStation(servers, cell) {
   demand(isCount(cell), "cell must be a whole number");
 }
 
+/** The cell judges the values, and answers with an error. Only a wrong type or size would close the link. */
+function checkDecoding({ topP = 1, topK = 0, minTokens = 0, ignoreEos = false, grammar = "", ...rest }, text) {
+  const [unknown] = Object.keys(rest);
+  demand(!unknown, `${unknown} is not one of topP, topK, minTokens, ignoreEos and grammar`);
+  demand(Number.isFinite(topP), "topP must be a number");
+  demand(isCount(topK) && isCount(minTokens), "topK and minTokens must be whole numbers");
+  demand(typeof ignoreEos === "boolean", "ignoreEos must be true or false");
+  demand(isText(grammar), "grammar must be well-formed text");
+  demand(
+    new TextEncoder().encode(text + grammar).length <= 131072,
+    "prompt must be at most 131,072 bytes, with its grammar",
+  );
+  return Object.freeze({ topP, topK, minTokens, ignoreEos, grammar });
+}
+
 /** The app's request, with its defaults filled in. */
 export function checkRequest({
   prompt,
@@ -38,10 +53,11 @@ export function checkRequest({
   maxTokens = 256,
   temperature = 0,
   stop = [],
+  decoding,
   ...rest
 }) {
   const [unknown] = Object.keys(rest);
-  demand(!unknown, `${unknown} is not one of prompt, prefix, seed, maxTokens, temperature and stop`);
+  demand(!unknown, `${unknown} is not one of prompt, prefix, seed, maxTokens, temperature, stop and decoding`);
   demand(isText(prompt), "prompt must be well-formed text");
   demand(
     Array.isArray(prefix) && prefix.length <= 255 && prefix.every((block) => isText(block) && block !== ""),
@@ -57,6 +73,7 @@ export function checkRequest({
     "stop must be a list of up to 8 strings, each of 1 to 64 characters",
   );
   const request = { prompt, prefix: [...prefix], seed, maxTokens, temperature, stop: [...stop] };
+  if (decoding) request.decoding = checkDecoding(decoding, text);
   // `text` is not enumerable, so that the request can be copied and asked again.
   return Object.freeze(Object.defineProperty(request, "text", { value: text }));
 }

@@ -57,7 +57,7 @@ export class Quoter {
   }
 
   /** The message that asks. After one miss it quotes no session, and after two it names no prefix. */
-  ask({ prefix, prompt, maxTokens, ...rest }, misses) {
+  ask({ prefix, prompt, maxTokens, decoding, ...rest }, misses) {
     const names = misses < 2 ? this.prefixes.texts : {};
     const passages = this.#passages([...prefix, prompt], names, prefix.length > 0 && !misses ? this.#earlier : []);
     const request = {
@@ -65,6 +65,10 @@ export class Quoter {
       max_tokens: maxTokens,
       prompt: typeof passages.at(-1) === "string" ? passages.pop() : "",
     };
+    if (decoding) {
+      const { topP: top_p, topK: top_k, minTokens: min_tokens, ignoreEos: ignore_eos, grammar } = decoding;
+      Object.assign(request, { prefix: [], decoding: { top_p, top_k, min_tokens, ignore_eos, grammar } });
+    }
     if (passages.length === 0) return { type: "Ask", request };
     return { type: "Compose", request, version: this.prefixes.version, passages };
   }

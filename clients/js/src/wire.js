@@ -32,9 +32,9 @@ const wide = checked(
 
 const listOf = (kind) => ({ read: (raw) => array.read(raw).map(kind.read), write: same });
 
-/** The fields of `forTrees` follow the others, and are either all there or all left off. */
-function record(kinds, forTrees = {}) {
-  const [plain, extra] = [Object.entries(kinds), Object.entries(forTrees)];
+/** The fields of `optional` follow the others, and are either all there or all left off. */
+function record(kinds, optional = {}) {
+  const [plain, extra] = [Object.entries(kinds), Object.entries(optional)];
   const fields = (whole) => (whole ? [...plain, ...extra] : plain);
   return {
     read: (raw) => {
@@ -45,7 +45,11 @@ function record(kinds, forTrees = {}) {
   };
 }
 
-const request = record({ prompt: str, seed: wide, max_tokens: count, temperature: number, stop: listOf(str) });
+const decoding = record({ top_p: number, top_k: count, min_tokens: count, ignore_eos: bool, grammar: str });
+const request = record(
+  { prompt: str, seed: wide, max_tokens: count, temperature: number, stop: listOf(str) },
+  { prefix: listOf(str), decoding },
+);
 const order = record(
   { send_at: count, step: count, send_max: count, draft_max: count },
   { least: number, ripe: number, top_up: number, power: number, scale: number },

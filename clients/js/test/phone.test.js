@@ -272,3 +272,16 @@ test("a denial during a failover does not end a reply that has a spare", (t) =>
     status(B, { epoch: 2 }),
     sent({ url: B, type: "Resume" }),
   ));
+
+test("rules on decoding go with the request, and a mistyped one is refused at once", async (t) => {
+  const script = new Script(t);
+  assert.throws(() => script.phone.ask({ prompt: "Hi", decoding: { top_k: 3 } }), /top_k is not one of/);
+  await script.run({ do: "ask", request: { ...ASK.request, decoding: { topK: 3, grammar: "g" } } }, status(A));
+  assert.deepEqual(script.sent[0].request.decoding, {
+    top_p: 1,
+    top_k: 3,
+    min_tokens: 0,
+    ignore_eos: false,
+    grammar: "g",
+  });
+});
