@@ -12,7 +12,7 @@ from draftcell.sessions.table import TOKEN_BYTES, TOKEN_TYPE
 
 FORGET_AFTER_S = 20.0  # with no word from the cell's primary, and no loan of the session
 SWEEP_EVERY_S = 1.0
-LIVE_S = 3.0  # after a loan
+LIVE_S = 3.0  # after a turn that only this verifier could give
 MOST_TEXTS = 3 * MAX_SEATS  # for one cell
 
 
@@ -94,5 +94,5 @@ class GuestTexts:
         for cell, texts in self._cells.items():
             if now > self._heard_at.get(cell, -FORGET_AFTER_S) + FORGET_AFTER_S:
                 self._polls.pop(cell, None)
-                for session in [session for session, text in texts.items() if now > text.live_until + FORGET_AFTER_S]:
+                for session in [session for session, text in texts.items() if now > text.lent_at + FORGET_AFTER_S]:
                     self.forget(cell, session, now)

@@ -48,6 +48,11 @@ class Helper:
     def up(self) -> bool:
         return self.stock.tokens_s > 0
 
+    @property
+    def idle(self) -> bool:
+        """It has no riders, and is not filling its batches with this cell's turns."""
+        return self.stock.idle and self.offered_at < self.polled_at - POLL_AGAIN_S
+
     def order(self, seat: int, length: int, rank: Rank, deadline: float = 0.0) -> None:
         self.orders[seat] = rank, deadline
         self.ordered[seat], self.rank[seat] = length, rank

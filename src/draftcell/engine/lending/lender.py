@@ -80,7 +80,9 @@ class Lender:
             if (text := self.texts.extend(borrow.cell, excerpt)) is None:
                 loans.append(None)
                 continue
-            text.live_until, position = now + LIVE_S, excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
+            if borrow.offered_at is None:
+                text.live_until = now + LIVE_S
+            text.lent_at, position = now, excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
             loans.append((text, Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)))
         if borrow.offered_at is None:
             self._due.append(Guests(server, borrow.cell, borrow.serial, loans, now + DUE_KEPT_S))

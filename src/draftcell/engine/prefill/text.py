@@ -40,6 +40,7 @@ class Text:
         "checked_at",
         "deadline",
         "entry",
+        "lent_at",
         "live_until",
         "longest",
         "prompt_tokens",
@@ -62,6 +63,7 @@ class Text:
         self.rank = Rank.NONE
         self.deadline = 0.0
         self.live_until = 0.0  # it is checked on this verifier
+        self.lent_at = 0.0  # when its cell last sent a turn
         self.checked_at = 0.0  # 0 if it has had no turn since it was last dropped
 
     def own_missing(self) -> int:

@@ -177,7 +177,7 @@ class RecoveryGuard:
             else:
                 cold_s = MOVE_COLD_S
         for helper in standbys:
-            if helper.stock.idle and helper is not successor:
+            if helper.idle and helper is not successor:
                 self._warming.everything(helper, sizes, Rank.SPARE)
         if self._heirs.helpers:
             self._warming.enough(self._heirs, sizes, cold_s)

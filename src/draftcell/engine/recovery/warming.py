@@ -73,7 +73,7 @@ class Warming:
 
     def _working(self, helper: Helper, sizes: Sizes) -> Flags:
         """The seats for which it will do what it has been asked."""
-        lowest = Rank.URGENT if helper.stock.free <= 0 else Rank.SPARE if helper.stock.idle else Rank.NEEDED
+        lowest = Rank.URGENT if helper.stock.free <= 0 else Rank.SPARE if helper.idle else Rank.NEEDED
         working: Flags = helper.rank[sizes.seats] <= lowest
         return working
 
