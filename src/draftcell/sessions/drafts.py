@@ -19,7 +19,20 @@ class HeldDraft:
     while earlier tokens are dropped.
     """
 
-    __slots__ = ("_ahead", "_backs", "_codes", "_end", "_tokens", "chances", "frontier", "steps", "trials", "worths")
+    __slots__ = (
+        "_ahead",
+        "_backs",
+        "_codes",
+        "_end",
+        "_leaves",
+        "_left",
+        "_tokens",
+        "chances",
+        "frontier",
+        "steps",
+        "trials",
+        "worths",
+    )
 
     def __init__(self) -> None:
         self.steps = 0  # texts that the tree extends; a chain's length
@@ -27,6 +40,8 @@ class HeldDraft:
         self.frontier = 1.0  # the highest worth of a token that has no children
         self.chances = AS_CLAIMED  # the controller sets this, and collects the trials
         self.trials: list[int] = []  # the code of each guess that was put to the test, plus CODES if it was right
+        self._left: list[float] = []  # for the root and then each token, the worth that its children have not taken
+        self._leaves: list[float] = []  # likewise, its worth if it has no children
         self.clear()
 
     def clear(self) -> None:
@@ -117,15 +132,16 @@ class HeldDraft:
                 return False
             root, depth = found, depth + 1
         del tokens[: root + 1], self._ahead[:depth]
-        self._backs, self._codes = backs[root + 1 :], codes[root + 1 :]
+        self._backs, self._codes, self.worths = backs[root + 1 :], codes[root + 1 :], []
         return True
 
     def _weigh(self) -> None:
-        """Whatever a phone claims, a token's children share no more than its own worth."""
-        table = self.chances
-        worths, left, leaves = [1.0], [1.0], [1.0]  # the root comes first
-        steps = 0
-        for back, code in zip(self._backs, self._codes, strict=True):
+        """Weigh the tokens that are new. Whatever a phone claims, a token's children share no more than its worth."""
+        if not self.worths:
+            self.steps, self._left, self._leaves = 0, [1.0], [1.0]
+        worths, left, leaves, table = [1.0, *self.worths], self._left, self._leaves, self.chances
+        known = len(self.worths)
+        for back, code in zip(self._backs[known:], self._codes[known:], strict=True):
             parent = len(worths) - back
             if parent < 0 or worths[parent] == DEAD:
                 worth = DEAD
@@ -136,8 +152,8 @@ class HeldDraft:
                 left[parent] -= worth
                 if leaves[parent] != DEAD:
                     leaves[parent] = DEAD
-                    steps += 1
+                    self.steps += 1
             worths.append(worth)
             left.append(worth)
             leaves.append(worth)
-        self.steps, self.worths, self.frontier = steps, worths[1:], max(leaves)
+        self.worths, self.frontier = worths[1:], max(leaves)

@@ -13,7 +13,7 @@ SCALES = (0.05, 0.15, 0.25, 0.4, 0.55, 0.7, 0.8, 0.9, 1.0, 1.1)
 TRUSTS = [(power, scale) for power in POWERS for scale in SCALES]
 POWER_SPREAD, SCALE_SPREAD, MOST_SURPRISE = 0.35, 0.07, 4.0  # of the prior, which is centred on an honest phone
 MEMORY_TRIALS = 2000.0
-LEAST_TRIALS = 16  # for a seat to be looked at again
+SAMPLE_TRIALS = 16  # taken from each seat that has as many; a fast phone has more than it takes to know it
 
 
 class Trust:
@@ -33,18 +33,15 @@ class Trust:
 
     def refresh(self) -> None:
         drafts = self._drafts
-        seats = [seat for seat in np.flatnonzero(self.ranked).tolist() if len(drafts[seat].trials) >= LEAST_TRIALS]
+        seats = [seat for seat in np.flatnonzero(self.ranked).tolist() if len(drafts[seat].trials) >= SAMPLE_TRIALS]
         if not seats:
             return
         trials: list[int] = []
-        counts = []
         for seat in seats:
-            trials += drafts[seat].trials
-            counts.append(len(drafts[seat].trials))
+            trials += drafts[seat].trials[:SAMPLE_TRIALS]
             drafts[seat].trials.clear()
-        starts = np.cumsum(counts) - counts
-        keep = np.exp(-np.array(counts) / MEMORY_TRIALS)[:, None]
-        scores = self._scores[seats] = self._scores[seats] * keep + np.add.reduceat(_LIKELIHOODS[trials], starts)
+        fresh = _LIKELIHOODS[np.reshape(trials, (-1, SAMPLE_TRIALS))].sum(axis=1)
+        scores = self._scores[seats] = self._scores[seats] * (1 - SAMPLE_TRIALS / MEMORY_TRIALS) + fresh
         for seat, best in zip(seats, (scores + _PRIOR).argmax(axis=1).tolist(), strict=True):
             if TRUSTS[best] != self.trusts[seat]:
                 self._set(seat, TRUSTS[best])
@@ -56,7 +53,7 @@ class Trust:
 def _likelihoods() -> Floats:
     """A row for each trial as a held draft notes it, and a column for each trust."""
     right = np.array([chances(*trust) for trust in TRUSTS]).T.clip(1e-3, 0.98)
-    table: Floats = np.log(np.concatenate([1 - right, right]))
+    table: Floats = np.log(np.ascontiguousarray(np.concatenate([1 - right, right])))
     return table
 
 
