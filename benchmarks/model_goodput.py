@@ -162,7 +162,7 @@ def main(
             model, prefixes = ModelSettings(name=TARGET, threads=cores), {"help": system_prompt(system_tokens)}
             save_fleet(folder / FLEET_FILE, replace(fleet, model=model, prefixes=prefixes))
             os.sched_setaffinity(0, allowed[: cores * len(fleet.servers)])
-            cluster = Cluster(folder, children, ports)
+            cluster = Cluster(folder, children, ports, histories=logs)
             os.sched_setaffinity(0, allowed[cores * len(fleet.servers) :] or allowed)
             async with cluster.admin:
                 await cluster.start()
