@@ -107,11 +107,12 @@ def summary(tally: Tally, start: float, end: float) -> tuple[str, bool]:
     first_s = [at - asked for asked, at in tally.firsts if start <= at < end] or [np.nan]
     faults = tally.faults.items()
     resumes = {kind: max(wait[1] - at for wait in tally.waits if interrupted(wait, at)) for kind, at in faults}
-    longest_s = max(wait[1] - wait[0] for wait in tally.waits if not any(interrupted(wait, at) for _, at in faults))
+    calm = (wait for wait in tally.waits if not any(interrupted(wait, at) for _, at in faults))
+    longest_s, longest_at = max((last - first, last) for first, last in calm)
     kept = longest_s <= TURN_S and all(resume_s <= RESUME_S for resume_s in resumes.values())
     return (
         f"{goodput:.1f} tokens/s, {tally.most_seated} seated, first token {np.median(first_s):.2f} s "
-        f"(worst {max(first_s):.2f}), longest wait {longest_s:.2f} s"
+        f"(worst {max(first_s):.2f}), longest wait {longest_s:.2f} s at {longest_at - start:.0f} s"
         + "".join(f", resume after the {kind} {resume_s:.2f} s" for kind, resume_s in resumes.items())
         + ("" if kept else ": BROKEN")
     ), kept

@@ -198,3 +198,18 @@ def test_a_loan_sends_only_what_the_lender_lacks(prefill_token_ms, monkeypatch):
     assert len(loans) > 1000
     assert sum(loan.excerpt.request is not None for loan in loans) < len(loans) / 10
     assert sum(len(loan.excerpt.tokens) for loan in loans) / 4 < 10 * len(loans)
+
+
+@pytest.mark.parametrize("reply_tokens", [128, [20, 128]])
+def test_a_burst_on_a_processor_that_pays_for_every_token_keeps_the_waits(reply_tokens):
+    burst = {
+        "join_s": [0, 1],
+        "prompt_bytes": [60, 100],
+        "reply_tokens": reply_tokens,
+        "draft_tokens_s": 30,
+        "ranked": 4,
+    }
+    costs = {"per_sequence_ms": 0, "per_token_ms": 2.6, "prefill_token_ms": 2.6, "jitter": 0.3}
+    sim = running(64, for_s=15, group=burst, max_batch=64, max_batch_tokens=512, **costs)
+    assert len({row["phone"] for row in events(sim, "admit")}) == 64
+    assert longest_wait_s(sim, 0) < 1.8

@@ -12,14 +12,12 @@ from draftcell.control.base import Room
 from draftcell.control.estimates.crowd import Floats
 from draftcell.engine.lending.lender import Guests, Lender
 from draftcell.engine.prefill.cache import Space
-from draftcell.engine.prefill.pace import DUE_AFTER_S
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import Job, Verifier
 
 LEAVING_WEIGHT = 4  # how much more of a shared verifier a cell gets just before its handover
-LATE_S = 1.45  # past this, the longest waits go first, whatever the policies would prefer
 PREFILL_SLOTS = 1 / 8  # of a batch, that prefill may take from checks
 WARMING_BATCHES = 1.5  # the time that a batch may spend on keeping text warm, in full batches
 
@@ -45,9 +43,10 @@ class BatchPlanner:
         """A batch is `queued` behind a running one only if it fills without that one's sessions."""
         max_batch, lender = self._verifier.max_batch, self._lender
         ready = {scheduler: count for scheduler in schedulers if (count := scheduler.ready(now))}
-        rushed = self._prefill.needed and (self._prefill.rushed() or self._waits_s(ready, now).max(initial=0) > LATE_S)
+        prefill, pace = self._prefill, self._prefill.pace
+        rushed = prefill.needed and (prefill.rushed() or self._waits_s(ready, now).max(initial=0) > pace.late_s)
         if rushed:
-            ready = {scheduler: int((scheduler.waits_at_home_s(now) > DUE_AFTER_S).sum()) for scheduler in ready}
+            ready = {scheduler: int((scheduler.waits_at_home_s(now) > pace.due_s).sum()) for scheduler in ready}
         wanted = sum(ready.values())
         if queued and (rushed or wanted < max_batch):
             return None
@@ -59,8 +58,7 @@ class BatchPlanner:
         jobs = [job for _, turns in cells for _, job in turns]
         jobs += [loan[1] for group in guests for loan in group.loans if loan is not None]
         if not jobs and not prefills and not queued and self._prefill.needed:
-            pace = self._prefill.pace
-            prefills = self._prefill.queue.take(Rank.SPARE, pace.tokens(pace.chunk_s), space.slots, space)
+            prefills = prefill.queue.take(Rank.SPARE, pace.tokens(pace.chunk_s), space.slots, space)
         return Batch(prefills + jobs, len(prefills), cells, guests, space.reserved) if jobs or prefills else None
 
     def _turns(
@@ -70,7 +68,7 @@ class BatchPlanner:
         cells = []
         least_due = min((scheduler.turns_due for scheduler in schedulers), default=0.0)
         waits_s = self._waits_s(schedulers, space.now) if rushed else None
-        longest_s = DUE_AFTER_S
+        longest_s = self._prefill.pace.due_s
         if waits_s is not None and len(waits_s) > space.slots:
             longest_s = max(longest_s, float(-np.sort(-waits_s)[space.slots]) - 1e-6)
         for scheduler in sorted(schedulers, key=lambda scheduler: scheduler.turns_due):
@@ -79,6 +77,7 @@ class BatchPlanner:
                 room = Room(slots, drafted_tokens=0, seats=scheduler.waits_at_home_s(space.now) > longest_s, due=True)
             else:
                 drafted = space.tokens - slots - scheduler.placement.with_checks
+                drafted = min(drafted, self._prefill.pace.most_drafted(space.tokens))
                 room = Room(slots, drafted_tokens=drafted, seats=scheduler.checkable(space.now))
             turns = scheduler.take_at_home(room, space) if slots else []
             weight = LEAVING_WEIGHT if space.now < scheduler.leaving_until else 1

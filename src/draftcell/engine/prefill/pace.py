@@ -8,6 +8,9 @@ from draftcell.control.estimates.crowd import Floats
 SHORTEST_CHUNK_S, LONGEST_CHUNK_S = 0.12, 0.4
 LONGEST_WAIT_S = 1.35  # from one turn to being picked for the next, while prefill takes the rest
 DUE_AFTER_S = 0.75  # a session that has waited this long takes a slot that prefill has no use for
+LATE_S = 1.45  # past this, the longest waits go first, whatever the policies would prefer
+SAFE_WAIT_S, EARLIEST_LATE_S = 1.85, 0.3
+OVERRUN = 1.3  # of a batch with a whole chunk, from top-ups and jitter
 LEAST_PART = 0.1  # of the verifier's time, that prefill gets however many sessions are due
 TOP_UP_PART = 0.25  # of a batch's time, that one check may spend on prefill
 
@@ -30,6 +33,15 @@ class PrefillPace:
         return min(max(SHORTEST_CHUNK_S, 2 * self.batch_s), LONGEST_CHUNK_S)
 
     @property
+    def late_s(self) -> float:
+        """A session that is passed over waits for this batch and then for its own, which matters on a slow verifier."""
+        return min(max(SAFE_WAIT_S - 2 * OVERRUN * (self.chunk_s + self.batch_s), EARLIEST_LATE_S), LATE_S)
+
+    @property
+    def due_s(self) -> float:
+        return min(DUE_AFTER_S, self.late_s)
+
+    @property
     def slot_tokens(self) -> float:
         """What a sequence costs, in prefilled tokens."""
         return self.batch_s / self._cost.max_batch / self._cost.prefill_token_s
@@ -43,6 +55,10 @@ class PrefillPace:
     def with_checks(self) -> int:
         """The most that a cell's checks may prefill in one batch."""
         return max(min(self.tokens(self.chunk_s), self._max_batch_tokens // 4), 1)
+
+    def most_drafted(self, tokens_left: int) -> int:
+        """For the rest of a batch. Drafts seem free until some have been timed, so here they cost as prefill does."""
+        return max(self.tokens(LONGEST_CHUNK_S) - (self._max_batch_tokens - tokens_left), 0)
 
     def tokens(self, seconds: float) -> int:
         return max(int(seconds / self._cost.prefill_token_s), 1)
