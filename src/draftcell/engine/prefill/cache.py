@@ -158,9 +158,11 @@ class Cache:
         pinned = {keep.entry, *keep.shared}
         for text in self.texts:
             entry, live = text.entry, space.now < text.live_until
+            if any(part.key in space.keys for part in text.shared):
+                pinned.update(text.shared)  # a drop would reach the verifier before the batch
             if entry.key in space.keys or (live and entry.held and not text.checked_at):
                 pinned.update(text.shared, (entry,))
-            elif entry.held or live:
+            else:
                 own = Rank.URGENT if live else min(max(text.rank, Rank.NEEDED), Rank.SPARE)
                 for each in (*text.shared, entry):
                     ranks[each] = min(ranks.get(each, own), own)

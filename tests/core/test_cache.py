@@ -1,0 +1,49 @@
+"""The server's account of a cache, run at random against the stand-in, which refuses any job that it could not run."""
+
+import random
+from array import array
+
+import pytest
+
+from draftcell.engine.prefill.cache import Cache, Space
+from draftcell.engine.prefill.text import Rank
+from draftcell.lab.sim.world import World
+from draftcell.models.base import Job
+from draftcell.models.standin.hashed import HashVerifier
+from draftcell.protocol.phone import Request
+from draftcell.settings import ModelSettings
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_the_account_agrees_with_the_verifier_whatever_is_prefilled_checked_or_dropped(seed):
+    rng, world = random.Random(seed), World(seed)
+    verifier = HashVerifier(ModelSettings(prefill_token_ms=0.01, fixed_ms=1, cache_tokens=300, max_batch=6), world)
+    cache, texts, checked = Cache(verifier), [], 0
+    for step in range(300):
+        if len(texts) < 12:
+            prefix = tuple(rng.choice("ab") * 120 for _ in range(rng.randrange(4)))
+            request = Request("x" * rng.randrange(1, 200), step, 10_000, prefix=prefix)
+            texts.append(cache.open(b"%d" % step, request, array("I")))
+        space, jobs, checks = Space(world.now, 6, 100), [], {}
+        for text in rng.sample(texts, min(5, len(texts))):
+            text.rank, text.live_until = Rank(rng.randrange(4)), world.now + rng.choice((-1, 1))
+            job = Job(text.entry.key, text.request, text.tokens, len(text.tokens), [1] * rng.randrange(3))
+            if cache.check(text, job, 20, space):
+                checks[len(jobs)] = text
+                jobs.append(job)
+            else:
+                jobs += cache.prefill(text, rng.randrange(1, 60), space)
+        results = []
+        if jobs:
+            verifier.submit(jobs, results.append)
+        world.run_to(world.now + 0.1)
+        for verified in results:
+            cache.verified(jobs, verified.verdicts, space.reserved)
+            assert verified.cached == cache.held
+            for at, text in checks.items():
+                text.tokens.extend(verified.verdicts[at].tokens)
+            checked += len(checks)
+        if rng.random() < 0.2:
+            cache.close(texts.pop(rng.randrange(len(texts))), world.now)
+            cache.sweep(world.now)
+    assert checked > 50
