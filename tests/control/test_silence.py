@@ -64,7 +64,7 @@ def test_a_phone_that_never_sends_its_heavy_draft_loses_its_seat():
     probe.ask(LONG)
     sim.run_for(SEAT_KEPT_S + 1)
     assert not probe.all(Refuse)
-    assert "silent" in probe.wait_for(Refuse, within_s=60).reason
+    assert "silent" in probe.wait_for(Refuse, within_s=12).reason
 
 
 @pytest.mark.parametrize("weakest", [0.015, 0.002])
