@@ -32,6 +32,10 @@ class BatchLoop:
     def running(self) -> int:
         return sum(scheduler.running for scheduler in self.schedulers)
 
+    def occupied(self) -> bool:
+        """No batch will be planned before a timer fires."""
+        return self._timer is not None or self.runner.batches > 1
+
     def wake(self) -> None:
         """There may be work for an idle verifier."""
         if self.runner.idle:

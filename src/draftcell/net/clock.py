@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import operator
 import time
 from collections.abc import Callable
 
@@ -11,10 +12,11 @@ class RealClock:
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._offset = time.time() - time.monotonic()
+        self.offset_s = time.time() - time.monotonic()
+        self.run_timer: Callable[[Callable[[], object]], object] = operator.call
 
     def time(self) -> float:
-        return time.monotonic() + self._offset
+        return time.monotonic() + self.offset_s
 
     def call_at(self, when: float, callback: Callable[[], object]) -> "RealTimer":
         return RealTimer(self, when, callback)
@@ -31,10 +33,11 @@ class RealTimer:
     def __init__(self, clock: RealClock, when: float, callback: Callable[[], object]) -> None:
         self._clock = clock
         self._when = when
-        self._callback = callback
+        self._callback: Callable[[], object] | None = callback
         self._handle = clock.sleep_then(max(when - clock.time(), 0), self._fire)
 
     def cancel(self) -> None:
+        self._callback = None
         self._handle.cancel()
 
     def _fire(self) -> None:
@@ -42,4 +45,8 @@ class RealTimer:
         if left > 0:
             self._handle = self._clock.sleep_then(left, self._fire)
         else:
+            self._clock.run_timer(self._call)
+
+    def _call(self) -> None:
+        if self._callback is not None:
             self._callback()

@@ -2,10 +2,15 @@
 
 import asyncio
 import logging
+import os
 import resource
 import signal
+from typing import Any
 
 MOST_FILES = 65_536
+CRASHED = 70  # an exit status
+
+log = logging.getLogger(__name__)
 
 
 def prepare() -> None:
@@ -18,6 +23,17 @@ def prepare() -> None:
     wanted = MOST_FILES if hard == resource.RLIM_INFINITY else min(hard, MOST_FILES)
     if soft != resource.RLIM_INFINITY and soft < wanted:
         resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
+
+
+def crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """An error in the core may have left its state half changed. A restart is safe, and going on is not."""
+    error = context.get("exception")
+    # A library's fault on one connection has already closed that connection, and never reached the core.
+    if not isinstance(error, Exception) or isinstance(error, OSError) or "transport" in context:
+        log.debug("%s", context["message"])
+        return
+    log.critical("stopping after an internal error", exc_info=error)
+    os._exit(CRASHED)
 
 
 def stop_signal(*numbers: signal.Signals) -> asyncio.Event:

@@ -4,7 +4,7 @@ import asyncio
 
 from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
-from draftcell.net.tls import client_context, handshake_problem, server_context
+from draftcell.net.tls import client_context, handshake_problem, renew, server_context
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.settings import Fleet
 
@@ -44,7 +44,5 @@ class Security:
         self._renew_listeners()
 
     def _renew_listeners(self) -> None:
-        # aiofastnet has no call for this. Listening afresh would cut the handshakes that are under way, and loading
-        # into the old context would keep the old certificate beside one with another kind of key.
         for listener in self._listeners:
-            listener._ssl_context = self.server_tls  # type: ignore[attr-defined]
+            renew(listener, self.server_tls)

@@ -1,5 +1,6 @@
 """TLS contexts from settings."""
 
+import asyncio
 import contextlib
 import ssl
 
@@ -29,6 +30,12 @@ def client_context(settings: TlsSettings | None, *, identify: bool = False) -> s
     if identify and settings.cert is not None:
         _load_certificate(context, settings.cert, settings.key)
     return context
+
+
+def renew(listener: asyncio.Server, context: ssl.SSLContext | None) -> None:
+    # aiofastnet has no call for this. Listening afresh would cut the handshakes that are under way, and loading
+    # into the old context would keep the old certificate beside one with another kind of key.
+    listener._ssl_context = context  # type: ignore[attr-defined]
 
 
 def handshake_problem(server: ssl.SSLContext, client: ssl.SSLContext, host: str) -> str:

@@ -10,7 +10,6 @@ import sys
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 from draftcell.cell.node import Node
 from draftcell.engine.batch_event import batch_event
@@ -20,13 +19,15 @@ from draftcell.models.base import Job, Verified, Verifier
 from draftcell.models.load import load_verifier
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import is_loopback
-from draftcell.net.origins import may_be_phone
+from draftcell.net.process import crash
 from draftcell.net.security import Security
 from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.ports import Link, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
+from draftcell.server.front.port import PhonePort
+from draftcell.server.front.wire import Options
 from draftcell.server.host import HostChecks
 from draftcell.server.peer_access import PeerAccess
 from draftcell.server.reload import Reloader, most_padding
@@ -77,34 +78,35 @@ async def run_server(launch: Launch) -> None:
     security.credentials.check_listening(host)
     if not (fleet.tls or fleet.plaintext or is_loopback(host)):
         raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
-    asyncio.get_running_loop().set_exception_handler(_crash)
+    asyncio.get_running_loop().set_exception_handler(crash)
     async with contextlib.AsyncExitStack() as stack:
         upgrading = read_stamp(launch.data) is None and bool(session_files(launch.data))
-        node, store = await _build_node(launch, fleet, security, stack)
-        reloader = Reloader(launch.fleet_file, node, security, store, listens_on_host=launch.listen is None)
-        app = admin_app(node, security.credentials, reloader.reload)
+        clock = RealClock()
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(fleet)
+        phones = PhonePort(clock, partial(_phone_options, host, server.port, most_bytes))
+        stack.push_async_callback(phones.close)
+        node, store = await _build_node(launch, fleet, security, clock, stack)
+        reloader = Reloader(launch.fleet_file, node, security, store, phones, listens_on_host=launch.listen is None)
+        app = admin_app(node, security.credentials, reloader.reload)
         access = PeerAccess(launch.name, security.credentials, launch.data, upgrading)
         peers = partial(listen, tls=security.server_tls, authorized=access.allows)
-        phones = partial(
-            listen, tls=security.server_tls, most_bytes=most_bytes, page_allowed=partial(_page_allowed, node)
-        )
         try:
-            stack.callback(security.add(await peers(host, server.peer_port, node.accept_peer)).close)
+            stack.callback(
+                security.add(await peers(host, server.peer_port, phones.after_phones(node.accept_peer))).close
+            )
             await stack.enter_async_context(admin_port(app, host, server.admin_port, security))
-            await _until_placed(node)
-            stack.callback(security.add(await phones(host, server.port, node.accept_phone)).close)
         except OSError as error:
             raise UserError(f"cannot listen on {host}: {error}") from error
+        await _until_placed(node)
+        await phones.open(node.resources.fleet, node.accept_phone, node.resources.loop.occupied)
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
         _tune_interpreter()
         await _until_stopped(node, reloader)
 
 
 async def _build_node(
-    launch: Launch, fleet: Fleet, security: Security, stack: contextlib.AsyncExitStack
+    launch: Launch, fleet: Fleet, security: Security, clock: RealClock, stack: contextlib.AsyncExitStack
 ) -> tuple[Node, Store]:
-    clock = RealClock()
     verifier = load_verifier(fleet.model, clock)
     store = open_store(fleet.records)
     binding = Binding(store, fleet, launch.data, verifier.fingerprint)
@@ -129,9 +131,9 @@ async def _build_node(
     return node, store
 
 
-def _page_allowed(node: Node, origin: str) -> bool:
-    fleet = node.resources.fleet
-    return may_be_phone(origin, fleet.origins, fleet.secret_file is not None)
+def _phone_options(host: str, port: int, most_bytes: int, fleet: Fleet) -> Options:
+    needs_token = fleet.secret_file is not None
+    return Options(host, port, most_bytes, fleet.tls, fleet.origins, needs_token)
 
 
 async def _until_placed(node: Node) -> None:
@@ -160,17 +162,6 @@ def _tune_interpreter() -> None:
     sys.setswitchinterval(0.0005)  # the disk's thread is on every ack's path
     gc.freeze()
     gc.set_threshold(20_000, 50, 100)
-
-
-def _crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """An error in the core may have left its state half changed. A restart is safe, and going on is not."""
-    error = context.get("exception")
-    # A library's fault on one connection has already closed that connection, and never reached the core.
-    if not isinstance(error, Exception) or isinstance(error, OSError) or "transport" in context:
-        logger.debug("%s", context["message"])
-        return
-    logger.critical("stopping after an internal error", exc_info=error)
-    os._exit(70)
 
 
 async def _until_stopped(node: Node, reloader: Reloader) -> None:

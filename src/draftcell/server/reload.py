@@ -9,6 +9,7 @@ from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.net.security import Security
 from draftcell.replication.context import logger
+from draftcell.server.front.port import PhonePort
 from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.store import Store
 
@@ -19,12 +20,15 @@ PORTS = ("port", "peer_port", "admin_port")
 class Reloader:
     """Owns the rule that a reload applies whole or not at all, and says what it could not apply."""
 
-    def __init__(self, file: Path, node: Node, security: Security, store: Store, listens_on_host: bool) -> None:
+    def __init__(
+        self, file: Path, node: Node, security: Security, store: Store, phones: PhonePort, listens_on_host: bool
+    ) -> None:
         self._file = file
         self._one_at_a_time = asyncio.Lock()
         self._node = node
         self._security = security
         self._store = store
+        self._phones = phones
         self._started_with = node.resources.fleet
         (self._me,) = [server for server in self._started_with.servers if server.name == node.me.name]
         self._own_keys = (*PORTS, "host") if listens_on_host else PORTS
@@ -43,6 +47,7 @@ class Reloader:
             newer = self._security.read_again(fleet, (fleet.server(node.me.name) or self._me).host)
             self._check_rotation(newer)
             await self._store.read_credentials()
+            await self._phones.reload(fleet)
         except UserError as error:
             raise UserError(f"{error}; nothing was reloaded") from error
         self._security.become(newer)

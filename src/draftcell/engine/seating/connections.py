@@ -11,7 +11,9 @@ from draftcell.errors import TokenError
 from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
 from draftcell.protocol.access import Grant, Tokens
-from draftcell.protocol.phone import DENIED, VERSION, Ask, FromPhone, Hello, from_phone
+from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, FromPhone, Hello, from_phone
+
+TIMED = Draft, Alive
 
 
 class Host(Protocol):
@@ -139,9 +141,11 @@ class PhoneConnection:
             self._link.close(reason)
             self.closed(reason)
 
-    def received(self, data: bytes) -> None:
-        now = self._listener.clock.time()
-        allowance = min(self._allowance + (now - self._counted_at) * limits.MESSAGES_PER_S, limits.MESSAGE_BURST) - 1
+    def received(self, data: bytes, at: float | None = None) -> None:
+        """A message that has waited to be read is timed from its arrival, `at`."""
+        now = self._listener.clock.time() if at is None else at
+        allowance = self._allowance + (now - self._counted_at) * limits.MESSAGES_PER_S * (now > self._counted_at)
+        allowance = (allowance if allowance < limits.MESSAGE_BURST else limits.MESSAGE_BURST) - 1
         self._allowance, self._counted_at, self.heard_at = allowance, now, now
         if allowance < 0:
             self.close(f"a phone may send {limits.MESSAGES_PER_S} messages a second at most")
@@ -152,8 +156,10 @@ class PhoneConnection:
             self.close(f"malformed message: {error}")
             return
         if self.host is not None:
-            if not isinstance(message, Ask) or self._listener.confirm(self):
+            if isinstance(message, TIMED):
                 self.host.heard(self, message, len(data), now)
+            elif not isinstance(message, Ask) or self._listener.confirm(self):
+                self.host.heard(self, message, len(data), self._listener.clock.time())
         elif isinstance(message, Hello):
             self._listener.greet(self, message)
         else:

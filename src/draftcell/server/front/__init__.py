@@ -1,0 +1,1 @@
+"""The front: a second process that holds the phones' sockets and TLS, and trades their messages in bulk."""

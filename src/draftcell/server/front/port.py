@@ -1,0 +1,200 @@
+"""The phones' port as the server sees it.
+
+While the verifier is occupied, nothing that a phone says can be acted on. So the server is not woken for each message:
+it reads all that has come just before its next timer or peer's message, and sees the same events in the same order.
+"""
+
+import asyncio
+import logging
+import os
+import select
+import socket
+import subprocess
+import sys
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+
+from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.errors import UserError
+from draftcell.net.clock import RealClock
+from draftcell.net.process import CRASHED
+from draftcell.net.websocket import MOST_PINGS
+from draftcell.ports import Acceptor, Link, Receiver
+from draftcell.server.front import wire
+from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN, OPTIONS, PING, Down, Options, Up
+from draftcell.settings import Fleet
+
+log = logging.getLogger(__name__)
+
+PROGRAM = (sys.executable, "-P", "-m", "draftcell.server.front.process")
+SILENT_S = 4 * wire.BEAT_S
+READ_BYTES = 1 << 18
+
+decode = msgspec.msgpack.Decoder(list[Up]).decode
+
+
+class FrontLink:
+    """Fills `Link`, for a socket that the front holds."""
+
+    __slots__ = ("_number", "_pinged", "_pings", "_port")
+
+    def __init__(self, port: "PhonePort", number: int) -> None:
+        self._port = port
+        self._number = number
+        self._pinged = 0
+        self._pings: deque[tuple[bytes, Callable[[], object]]] | None = None
+
+    def send(self, data: bytes) -> None:
+        self._port.tell((MESSAGE, self._number, data))
+
+    def ping(self, answered: Callable[[], object]) -> None:
+        self._pinged += 1
+        self._pings = self._pings or deque(maxlen=MOST_PINGS)
+        self._pings.append((serial := self._pinged.to_bytes(4), answered))
+        self._port.tell((PING, self._number, serial))
+
+    def answered(self, serial: bytes) -> None:
+        while self._pings and self._pings[0][0] <= serial:
+            self._pings.popleft()[1]()
+
+    def close(self, reason: str = "") -> None:
+        if self._port.links.pop(self._number, None) is not None:
+            self._port.tell((CLOSE, self._number, reason.encode()))
+
+
+class PhonePort:
+    """Owns the front. The two fail as one: the server ends if the front does, and stands still while it is silent."""
+
+    def __init__(self, clock: RealClock, options: Callable[[Fleet], Options]) -> None:
+        self.links: dict[int, tuple[FrontLink, PhoneConnection]] = {}
+        self._clock = clock
+        self._options = options
+        self._configuring = asyncio.Lock()
+        self._loop = asyncio.get_running_loop()
+        (self._down, down), (self._up, up) = socket.socketpair(), socket.socketpair()
+        with down, up:
+            files = down.fileno(), up.fileno()
+            self._process = subprocess.Popen([*PROGRAM, *map(str, files)], stdin=subprocess.DEVNULL, pass_fds=files)
+        self._up.setblocking(False)
+        self._transport: asyncio.WriteTransport | None = None
+        self._accept: Callable[[Link], PhoneConnection]
+        self._occupied: Callable[[], bool] = bool
+        self._events: list[Down] = []
+        self._frames = wire.Frames()
+        self._answers: deque[asyncio.Future[str]] = deque()
+        self._heard_at = float("inf")
+        self._watching = False
+
+    async def open(self, fleet: Fleet, accept: Callable[[Link], PhoneConnection], occupied: Callable[[], bool]) -> None:
+        """`occupied` says that no batch will be planned before a timer fires."""
+        self._accept, self._occupied = accept, occupied
+        async with self._configuring:
+            self._transport, _ = await self._loop.create_unix_connection(asyncio.Protocol, sock=self._down)
+            self._clock.run_timer = self.in_order
+            self._watch(True)
+            await self._configure(fleet)
+
+    async def reload(self, fleet: Fleet) -> None:
+        async with self._configuring:
+            if self._transport is not None:
+                await self._configure(fleet)
+
+    async def close(self) -> None:
+        """The front sends what it has been given, and ends."""
+        self._flush()
+        self._watch(False)
+        transport, self._transport = self._transport, None
+        if transport is not None:
+            transport.close()
+            with suppress(subprocess.TimeoutExpired):
+                await asyncio.to_thread(self._process.wait, SILENT_S)
+        self._process.kill()
+        self._process.wait()
+
+    def in_order(self, callback: Callable[[], object]) -> None:
+        """Call back after all that phones have said so far."""
+        if self._transport is None:
+            callback()
+            return
+        if not self._watching or time.monotonic() > self._heard_at + SILENT_S:
+            self._read()
+        callback()
+        self._watch(not self._occupied())
+
+    def after_phones(self, accept: Acceptor) -> Acceptor:
+        return lambda link: _InOrder(self, accept(link))
+
+    def tell(self, event: Down) -> None:
+        if not self._events:
+            self._loop.call_soon(self._flush)
+        self._events.append(event)
+
+    async def _configure(self, fleet: Fleet) -> None:
+        self._answers.append(answer := self._loop.create_future())
+        self.tell((OPTIONS, 0, wire.encode(self._options(fleet))))
+        if problem := await answer:
+            raise UserError(problem)
+
+    def _flush(self) -> None:
+        events, self._events = self._events, []
+        if events and self._transport is not None:
+            self._transport.write(wire.frame(events))
+
+    def _watch(self, on: bool) -> None:
+        if on and not self._watching:
+            self._loop.add_reader(self._up.fileno(), self._read)
+        elif self._watching and not on:
+            self._loop.remove_reader(self._up.fileno())
+        self._watching = on
+
+    def _read(self) -> None:
+        try:
+            data = self._up.recv(READ_BYTES)
+        except BlockingIOError:
+            if time.monotonic() > self._heard_at + SILENT_S:
+                # A server that went on would hold its cells with no phone able to reach it.
+                waiting = select.poll()
+                waiting.register(self._up, select.POLLIN)
+                waiting.poll()
+                self._read()
+            return
+        if not data:
+            log.critical("stopping, since the process that holds the phones' links has ended")
+            os._exit(CRASHED)
+        self._heard_at = time.monotonic()
+        links, offset_s = self.links, self._clock.offset_s
+        for body in self._frames.cut(data):
+            for kind, number, content, at in decode(body):
+                if kind != MESSAGE:
+                    self._changed(kind, number, content)
+                elif (ends := links.get(number)) is not None:
+                    ends[1].received(content, at + offset_s)
+
+    def _changed(self, kind: int, number: int, content: bytes) -> None:
+        if kind == OPEN:
+            link = FrontLink(self, number)
+            self.links[number] = link, self._accept(link)
+        elif kind == OPTIONS:
+            if not (answer := self._answers.popleft()).cancelled():
+                answer.set_result(content.decode())
+        elif number in self.links and kind == PING:
+            self.links[number][0].answered(content)
+        elif number in self.links:
+            self.links.pop(number)[1].closed(content.decode())
+
+
+class _InOrder:
+    def __init__(self, port: PhonePort, receiver: Receiver) -> None:
+        self._port = port
+        self._receiver = receiver
+
+    def received(self, data: bytes) -> None:
+        self._port.in_order(partial(self._receiver.received, data))
+
+    def closed(self, reason: str) -> None:
+        self._receiver.closed(reason)

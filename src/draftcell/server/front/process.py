@@ -1,0 +1,143 @@
+"""The front's own process. It decides nothing and keeps nothing, and it ends when its server does."""
+
+import asyncio
+import ctypes
+import gc
+import os
+import signal
+import socket
+import sys
+from functools import partial
+from time import monotonic
+
+import msgspec
+import uvloop
+
+from draftcell.errors import UserError
+from draftcell.net.origins import may_be_phone
+from draftcell.net.process import crash, prepare
+from draftcell.net.tls import renew, server_context
+from draftcell.net.websocket import listen
+from draftcell.ports import Link
+from draftcell.server.front import wire
+from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN, OPTIONS, PING, Down, Options, Up
+
+PR_SET_PDEATHSIG = 1
+
+decode = msgspec.msgpack.Decoder(list[Down]).decode
+
+
+class Relay(asyncio.Protocol):
+    """Owns the phones' links, and what they have said in this turn of the loop."""
+
+    def __init__(self, up: socket.socket) -> None:
+        self.links: dict[int, Link] = {}
+        self._up = up
+        self._loop = asyncio.get_running_loop()
+        self._events: list[Up] = []
+        self._frames = wire.Frames()
+        self._opened = 0
+        self._options: Options
+        self._listener: asyncio.Server | None = None
+        self._configuring: asyncio.Task[None] | None = None  # the server waits for each answer
+
+    def tell(self, kind: int, number: int, data: bytes = b"") -> None:
+        if not self._events:
+            self._loop.call_soon(self.flush)
+        self._events.append((kind, number, data, monotonic()))
+
+    def flush(self) -> None:
+        """This blocks, so a server that has stopped reading stops its front too."""
+        events, self._events = self._events, []
+        try:
+            self._up.sendall(wire.frame(events))
+        except OSError:
+            os._exit(0)
+
+    def data_received(self, data: bytes) -> None:
+        links = self.links
+        for body in self._frames.cut(data):
+            for kind, number, content in decode(body):
+                if kind == OPTIONS:
+                    options = msgspec.msgpack.decode(content, type=Options)
+                    self._configuring = self._loop.create_task(self._configure(options))
+                elif (link := links.get(number)) is None:
+                    continue
+                elif kind == MESSAGE:
+                    link.send(content)
+                elif kind == PING:
+                    link.ping(partial(self.tell, PING, number, content))
+                else:
+                    links.pop(number).close(content.decode())
+
+    def connection_lost(self, error: Exception | None) -> None:
+        os._exit(0)
+
+    async def _configure(self, options: Options) -> None:
+        problem = ""
+        try:
+            tls = server_context(options.tls)
+            self._options = options
+            if self._listener is not None:
+                renew(self._listener, tls)
+            else:
+                self._listener = await listen(
+                    options.host,
+                    options.port,
+                    self._accept,
+                    tls=tls,
+                    most_bytes=options.most_bytes,
+                    page_allowed=lambda origin: may_be_phone(origin, self._options.origins, self._options.needs_token),
+                )
+        except UserError as error:
+            problem = str(error)
+        except OSError as error:
+            problem = f"cannot listen on {options.host}: {error}"
+        self.tell(OPTIONS, 0, problem.encode())
+
+    def _accept(self, link: Link) -> "Phone":
+        self._opened += 1
+        self.links[self._opened] = link
+        self.tell(OPEN, self._opened)
+        return Phone(self, self._opened)
+
+
+class Phone:
+    """The receiver of one link."""
+
+    __slots__ = ("_number", "_relay")
+
+    def __init__(self, relay: Relay, number: int) -> None:
+        self._relay = relay
+        self._number = number
+
+    def received(self, data: bytes) -> None:
+        self._relay.tell(MESSAGE, self._number, data)
+
+    def closed(self, reason: str) -> None:
+        self._relay.links.pop(self._number, None)
+        self._relay.tell(CLOSE, self._number, reason.encode())
+
+
+async def run(down: socket.socket, up: socket.socket) -> None:
+    loop = asyncio.get_running_loop()
+    loop.set_exception_handler(crash)
+    relay = Relay(up)
+    await loop.create_unix_connection(lambda: relay, sock=down)
+    while True:
+        relay.flush()
+        await asyncio.sleep(wire.BEAT_S)
+
+
+def main(down: int, up: int) -> None:
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # these are for the server, which may need to drain
+        signal.signal(number, signal.SIG_IGN)
+    if sys.platform == "linux":  # a paused front would not see its server end, and would hold the port
+        ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    prepare()
+    gc.freeze()
+    uvloop.run(run(socket.socket(fileno=down), socket.socket(fileno=up)))
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:]))

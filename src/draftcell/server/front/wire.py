@@ -1,0 +1,51 @@
+"""What a server and its front tell each other: lists of events, each list after its length."""
+
+from collections.abc import Iterator
+
+import msgspec
+from msgspec import Struct
+
+from draftcell.settings import TlsSettings
+
+LENGTH_BYTES = 4
+BEAT_S = 0.05  # the front says something at least this often
+
+# A link's number is never used twice. PING comes back once the phone has answered, and OPTIONS with any error.
+MESSAGE, OPEN, CLOSE, PING, OPTIONS = range(5)
+
+Up = tuple[int, int, bytes, float]  # the kind, the link, the data, and when it happened by `time.monotonic`
+Down = tuple[int, int, bytes]
+
+
+class Options(Struct, frozen=True):
+    """The first options open the port. Later ones change the certificate and the origins for new links."""
+
+    host: str
+    port: int
+    most_bytes: int
+    tls: TlsSettings | None
+    origins: tuple[str, ...] | None
+    needs_token: bool
+
+
+encode = msgspec.msgpack.Encoder().encode
+
+
+def frame(events: list[Up] | list[Down]) -> bytes:
+    body = encode(events)
+    return len(body).to_bytes(LENGTH_BYTES) + body
+
+
+class Frames:
+    """Owns the bytes of a frame that has not all arrived."""
+
+    def __init__(self) -> None:
+        self._bytes = bytearray()
+
+    def cut(self, data: bytes) -> Iterator[bytearray]:
+        held = self._bytes
+        held += data
+        while len(held) >= (end := LENGTH_BYTES + int.from_bytes(held[:LENGTH_BYTES])):
+            body = held[LENGTH_BYTES:end]
+            del held[:end]
+            yield body
