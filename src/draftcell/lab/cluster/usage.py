@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from draftcell.lab.cluster.fleet import Cluster
 from draftcell.lab.report.report import ProcessReport
+from draftcell.server.front import MODULE as FRONT
 
 MOST_POINTS = 150
 MB = 1e6
@@ -35,6 +36,7 @@ class Usage:
         self._cluster = cluster
         self._samples: dict[str, list[_Sample]] = {}
         self._last: dict[str, tuple[int, float]] = {}  # the pid and its CPU time
+        self._fronts: dict[str, psutil.Process] = {}
 
     def sample(self, t: float) -> None:
         cluster = self._cluster
@@ -44,7 +46,19 @@ class Usage:
         for name, running in processes.items():
             if running.poll() is None:
                 with suppress(psutil.Error):
-                    self._add(name, psutil.Process(running.pid), t)
+                    self._add(name, process := psutil.Process(running.pid), t)
+                    if name in cluster.servers:
+                        self._add(f"{name}-front", self._front(name, process), t)
+
+    def _front(self, name: str, server: psutil.Process) -> psutil.Process:
+        """Looking for children reads every process on the machine, so it is done once for each start."""
+        if name not in self._fronts or not self._fronts[name].is_running():
+            for child in server.children():
+                if FRONT in child.cmdline():
+                    self._fronts[name] = child
+        if name not in self._fronts:
+            raise psutil.NoSuchProcess(server.pid)
+        return self._fronts[name]
 
     def _add(self, name: str, process: psutil.Process, t: float) -> None:
         cpu_s, memory_mb = sum(process.cpu_times()[:2]), process.memory_info().rss / MB

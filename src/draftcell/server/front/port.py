@@ -25,13 +25,13 @@ from draftcell.net.clock import RealClock
 from draftcell.net.process import CRASHED
 from draftcell.net.websocket import MOST_PINGS
 from draftcell.ports import Acceptor, Link, Receiver
-from draftcell.server.front import wire
+from draftcell.server.front import MODULE, wire
 from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN, OPTIONS, PING, Down, Options, Up
 from draftcell.settings import Fleet
 
 log = logging.getLogger(__name__)
 
-PROGRAM = (sys.executable, "-P", "-m", "draftcell.server.front.process")
+PROGRAM = (sys.executable, "-P", "-m", MODULE)
 SILENT_S = 4 * wire.BEAT_S
 READ_BYTES = 1 << 18
 
