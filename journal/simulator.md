@@ -54,3 +54,12 @@ The expectation was that a standby with no epoch check would be caught at once. 
 which declines it, so the standbys' fence is a second line of defence. The same went for a recovery that does not wait for every
 disk (0 of 60 seeds), since it must still catch one standby up, and that merge works both ways. Looking for faults that would expose these
 added two to the storms: a split of the fleet in two, and a power cut together with a loss of state.
+
+## Waits in most seeds, and crowds in some
+
+Only the 15% of seeds with orderly faults held waits to the promises during a fault, and no seed had over 22 phones. Raising that 15% would have taken storms away, and
+moved every known seed. So each seed keeps its run, and 58% add a second fleet from a random stream of its own (d82e445).
+
+The first 2,000 seeds had four failures, all with 400 or 800 phones. In two, a full cell never went home, because refused phones opened their spare links one by one as
+they were admitted. In two, `cohorts` let a wait pass 2 s by leaving slots empty. A later seed showed that a jump of the clock erased the order of the queue: every phone
+resumed, and each wait was cut to the 5 s that a phone may claim.

@@ -53,3 +53,7 @@ was lent away. A phone now rests only once its draft has been heard.
 
 A padded draft goes token by token, so that uploading overlaps drafting. On `heavy-drafts`, where most drafts are one token, it makes
 little difference (91.5% against 91.3%, in the toy cell). It was kept by reasoning for drafts of middling weight, and not measured alone there.
+
+## Since then
+
+The weakest channel and the rationing of probes gave way to [measured channels](thin-uplinks.md), and resting shares to [grants](mixed-regime.md).
