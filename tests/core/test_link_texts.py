@@ -37,3 +37,13 @@ def test_a_move_sends_no_block_twice():
 def test_a_server_that_cannot_unpack_is_sent_plain_requests_as_they_are():
     message = peer.Filled(0, 1, 1, [piece(Request("Next train?", 1, 5))])
     assert peer.messages.decode(LinkTexts().encode(message, peer_unpacks=False)) == message
+
+
+def test_short_prompts_do_not_push_a_shared_prefix_out(monkeypatch):
+    monkeypatch.setattr(link_texts, "KEPT_CHARS", 20_000)
+    sender, receiver = LinkTexts(), LinkTexts()
+    shared = Request("=+1", 1, 5, prefix=(SYSTEM,))
+    for request in [shared, *(Request(f"{number:300}", 1, 5) for number in range(100)), shared]:
+        data = sender.encode(message := peer.Filled(0, 1, 1, [piece(request)]), peer_unpacks=True)
+        assert receiver.decode(data) == message
+    assert len(data) < 200

@@ -12,6 +12,7 @@ from draftcell.protocol.phone import Request
 PACKED = b"\xc1"  # starts a message whose requests are packed; MessagePack never uses it, so an older server refuses it
 KEPT_CHARS = 16 << 20
 ENTRY_CHARS = 200  # what an entry costs besides its text
+SHORT_PROMPT_CHARS = 512  # these are not kept, or every link would fill up with text that saves almost nothing
 
 Carrier = peer.Write | peer.Fill | peer.Filled
 
@@ -28,7 +29,7 @@ class LinkTexts:
         """A request with a prefix is packed for any peer, since one that cannot unpack would drop the prefix."""
         requests = _requests(message)
         if requests and (peer_unpacks or any(request.prefix for request in requests)):
-            return PACKED + peer.encode(_map_requests(message, lambda request: _map_blocks(request, self._pack)))
+            return PACKED + peer.encode(_map_requests(message, self._pack_request))
         return peer.encode(message)
 
     def decode(self, data: bytes) -> PeerMessage:
@@ -36,6 +37,11 @@ class LinkTexts:
             return peer.messages.decode(data)
         message = peer.messages.decode(memoryview(data)[1:])
         return _map_requests(message, lambda request: _map_blocks(request, self._unpack))
+
+    def _pack_request(self, request: Request) -> Request:
+        if len(request.prompt) < SHORT_PROMPT_CHARS:
+            return replace(request, prefix=tuple(map(self._pack, request.prefix)), prompt=f"={request.prompt}")
+        return _map_blocks(request, self._pack)
 
     def _pack(self, text: str) -> str:
         if (number := self._numbers.get(text)) is None:
@@ -45,6 +51,8 @@ class LinkTexts:
         return str(number)
 
     def _unpack(self, packed: str) -> str:
+        if packed.startswith("="):
+            return packed[1:]
         if packed.startswith("+"):
             return self._add(packed[1:])
         if (number := int(packed)) not in self._texts:
