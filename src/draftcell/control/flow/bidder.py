@@ -91,7 +91,9 @@ class Bidder:
     def give_order(self, now: float, held: int, remaining: int, may_draft: bool) -> Order:
         plan = self.plan
         order = plan.filler_order if self.filler else plan.order
-        if not may_draft or (plan.slow and self._paid_until < now - DEEP_DEBT_S):
+        in_debt = plan.slow and self._paid_until < now - DEEP_DEBT_S
+        # Where debts cannot be paid without drafts, an untimed phone is timed while it queues, or it never would be.
+        if not may_draft or (in_debt and not (plan.probe and self._market.starved)):
             order = NO_DRAFT
         wanted = plan.length if order.send_at else 0
         if isinstance(order, TreeOrder):
@@ -104,7 +106,7 @@ class Bidder:
         if remaining == 1 and plan.profit:
             # The last token needs no draft, and until it comes the phone cannot start on its next reply.
             self._auction.bid(self._seat, now, self._whole_bid(now, 0, 0.0), plan.profit, self._paid_until)
-        elif plan.probe and wanted and not held:
+        elif plan.probe and wanted and not held and not in_debt:
             self._auction.set_aside(self._seat, now + PROBE_S)
         else:
             self.bid(now, held)

@@ -22,6 +22,7 @@ MESSAGE_GAIN = 2.0  # tokens for each second that the verifier idles
 DEAREST_MESSAGE = 0.5
 FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
 FLOOR_MATCHES = 0.7  # the most of the matched tokens that it may count on
+STARVED_TOKENS = 1.5  # that each turn would have to yield for the floor
 MATCHED_SMOOTHING = 0.012  # at each batch
 
 
@@ -41,6 +42,7 @@ class Market:
         self.batches = 0  # picked at home
         self.slots_s = self.home_slots_s = cost.max_batch / self.turn_s
         self.lending = False
+        self.starved = False  # turns are so few that nearly every phone is behind the floor
         self.floor_tokens_s = self._wanted_floor = floor_tokens_s
         self._cost = cost
         self._token_cutoff = 0.0
@@ -142,6 +144,7 @@ class Market:
             self._wait_s = min(SHORTEST_WAIT_S + WAIT_ROUNDS * len(active) / self.slots_s, LONGEST_WAIT_S)
         affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / choice.tokens))
         self.floor_tokens_s += SMOOTHING * (min(self._wanted_floor, affordable) - self.floor_tokens_s)
+        self.starved = not self._padded and STARVED_TOKENS * slots_s < self._wanted_floor * len(active)
         if self._padded:  # plans may promise more than the uplink carries, and nobody waits for a draft while behind
             measured = (FLOOR_SLOTS + FLOOR_MATCHES * self._matched) * slots_s / len(active)
             self.floor_tokens_s = min(self.floor_tokens_s, measured)
