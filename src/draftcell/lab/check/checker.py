@@ -33,6 +33,7 @@ class Checker:
         self.waits = Waits(self.verdicts, scenario.cells, policy in BASELINES, clock_slack_s, waits_from_s)
         self.tally = Tally(scenario)
         self.replies: dict[str, Reply] = {}
+        self._served_cells: set[int] = set()
         self.loads: list[events.Load] = []
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
         self._batches = Batches(self.verdicts, scenario.verifier, clock_slack_s)
@@ -131,7 +132,7 @@ class Checker:
         due = [spec for spec in self.phones if spec.join_s + ASKS_WITHIN_S < self.scenario.duration_s]
         if missing := [spec.phone for spec in due if spec.phone not in asked and spec.phone not in self.tally.left_s]:
             yield f"{len(missing)} phones never asked, starting with phone {missing[0]}"
-        served = {reply.cell for reply in self.replies.values() if reply.shown}
+        served = self._served_cells
         if not served:
             yield "no phone was shown a token"
         for cell in sorted({spec.cell for spec in due} - served):
@@ -188,6 +189,7 @@ class Checker:
         first = reply.shown == 0
         if not (new := check_ack(reply, ack, self.verdicts)):
             return
+        self._served_cells.add(reply.cell)
         self._batches.spend(ack.t, new)
         self.tally.shown(reply, ack.t, new, first)
         if self._has_cache:
