@@ -13,7 +13,6 @@ from draftcell.models.standin.ranked_drafter import RankedHashDrafter
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.phone import Request, session_id
 
-QUESTION = "Which platform is the next train to the harbour leaving from, and do I have time to change? "
 PAUSE_AFTER_ERROR_S = 1.0
 
 
@@ -42,8 +41,7 @@ class Rider(Listener):
         self._rng = random.Random(spec.seed)
         drafting, ranked = (clock, scenario.seed, spec.seed, spec.draft_tokens_s, spec.agreement), spec.group.ranked
         self._drafter = RankedHashDrafter(*drafting, ranked, spec.confidence_bias) if ranked else HashDrafter(*drafting)
-        shareable = scenario.verifier.prefill_token_ms or spec.group.prefix  # where equal prompts would be a saving
-        self._prompts = random.Random(f"{spec.seed}/prompts") if shareable else None
+        self._prompts = random.Random(f"{spec.seed}/prompts")
         self._prefix = () if spec.group.prefix is None else (scenario.prefixes[spec.group.prefix],)
         self._asked = 0
         self._session = ""
@@ -93,7 +91,7 @@ class Rider(Listener):
             return
         spec, group, rng = self._spec, self._spec.group, self._rng
         size = round(draw(group.prompt_bytes, rng))
-        prompt = random_text(size, self._prompts) if self._prompts else (QUESTION * (size // len(QUESTION) + 1))[:size]
+        prompt = random_text(size, self._prompts)
         seed, max_tokens = spec.phone << 32 | self._asked, round(draw(group.reply_tokens, rng))
         request = Request(prompt, seed, max_tokens, prefix=self._prefix)
         self._drafter.agreement = spec.agreement + rng.uniform(-1, 1) * group.agreement_drift
