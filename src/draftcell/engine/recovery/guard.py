@@ -42,6 +42,7 @@ class RecoveryGuard:
     """Owns the estimate of how long a recovery would take now, and acts to keep it short."""
 
     def __init__(self, placement: Placement, helpers: Helpers, surroundings: Callable[[], Surroundings]) -> None:
+        self.inheritable_at = inf  # when other verifiers last worked and had room for the sessions' text
         self._placement = placement
         self._helpers = helpers
         self._surroundings = surroundings
@@ -137,6 +138,9 @@ class RecoveryGuard:
         quickest = self._rank_standbys(standbys, bool(around.lenders))
         heirs = [helper for helper in lenders if not helper.stock.leaving] if around.lenders else quickest
         self._assess(heirs, around)
+        text = int(sizes.whole[sizes.admitted].sum())
+        if not text or (heirs and text <= self._room) or self.inheritable_at == inf:
+            self.inheritable_at = now
         if helpers.heard_all(now) and not self._recovering:
             self._warm(standbys, around, now)
         helpers.poll(list(dict.fromkeys(around.standbys + around.lenders)), placement.texts, now)
