@@ -11,6 +11,7 @@ from math import ceil, inf
 from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.heirs import Heirs
+from draftcell.engine.recovery.move import PlannedMove
 from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.recovery.scatter import Scatter
 from draftcell.engine.recovery.sizes import Sizes
@@ -21,9 +22,7 @@ from draftcell.protocol.phone import Request
 REVIEW_EVERY_S, HOSTED_REVIEW_EVERY_S = 0.25, 0.1
 COLD_S = 1.5  # of prefill that a recovery is kept to, which leaves time for a second loss
 MOST_COLD_S = 2.5  # no session is admitted past this
-MOVE_COLD_S, MOST_MOVE_COLD_S = 0.25, 0.55  # the same for a planned move, which must fit within the usual 2 s
-MOVE_KEPT_S = 1.0
-PROGRESS_S, STUCK_S = 0.1, 3.0
+MOVE_COLD_S = 0.25  # that it is brought down to for a planned move
 MUCH_QUICKER_S = 0.5
 
 
@@ -48,14 +47,12 @@ class RecoveryGuard:
         self._surroundings = surroundings
         self._warming = Warming(placement.prefill.pace)
         self._sizes = Sizes({}, set())
-        self._cold: dict[bytes, int] = {}  # of the sessions that await admission
         self._heirs = self._inheriting([])
         self._others_s = 0.0
         self._room = inf
         self._recovering = False
         self._review_at = 0.0
-        self._successor, self._move_until, self._move_s = "", 0.0, inf
-        self._best_move = inf, 0.0  # the least prefill that it has needed, and when
+        self._move = PlannedMove()
 
     @property
     def recovery_s(self) -> float:
@@ -90,7 +87,7 @@ class RecoveryGuard:
         prefill.close(text, now)
         return fits
 
-    def admit(self, seat: int) -> bool:
+    def admit(self, seat: int, now: float) -> bool:
         """A session starts once it can have a turn, since it is owed one soon after its first ack.
 
         A new one also waits until enough of its text is warm elsewhere.
@@ -101,25 +98,20 @@ class RecoveryGuard:
         if self._recovering or placement.homeless or not placement.cached(seat):
             return False
         text = placement.texts[seat]
-        cold = self._cold.get(text.entry.key, text.entry.tokens + self._sizes.private(text.shared))
-        if (recovery_s := self._heirs.seconds(cold)) + self._others_s > MOST_COLD_S:
+        whole = text.entry.tokens + self._sizes.private(text.shared)
+        if not (self._move.admits(seat, whole, now) and self._heirs.admit(seat, whole, MOST_COLD_S - self._others_s)):
             return False
-        placement.recovery_s = recovery_s
-        self._heirs.admit(cold)
+        placement.recovery_s = self._heirs.seconds()
         placement.unadmitted.remove(seat)
         return True
 
     def ready_for(self, successor: str, now: float) -> bool:
         """Warm the verifiers for a planned move, and say whether it could be made now. Ask until it is made."""
-        if successor != self._successor or now > self._move_until:
-            self._move_s, self._best_move = inf, (inf, now)
-        self._successor, self._move_until = successor, now + MOVE_KEPT_S
-        return not self._placement.texts or self._move_s <= MOST_MOVE_COLD_S
+        self._move.want(successor, now)
+        return not self._placement.texts or self._move.ready(now)
 
     def outrun(self, now: float) -> bool:
-        """A planned move has stopped getting nearer, since new text comes as fast as it is prefilled."""
-        stuck = self._move_s > MOST_MOVE_COLD_S and now > self._best_move[1] + STUCK_S
-        return stuck and now < self._move_until and bool(self._placement.texts)
+        return bool(self._placement.texts) and self._move.outrun(now)
 
     def _review(self, now: float) -> None:
         placement, helpers, around = self._placement, self._helpers, self._surroundings()
@@ -156,13 +148,8 @@ class RecoveryGuard:
         return sorted((helper for helper in standbys if not helper.cold), key=lambda helper: -helper.claim)[:1]
 
     def _assess(self, heirs: list[Helper], around: Surroundings) -> None:
-        placement, sizes = self._placement, self._sizes
+        placement = self._placement
         self._heirs = self._inheriting(heirs)
-        cold, unadmitted = self._heirs.cold, ~sizes.admitted
-        self._cold = {
-            placement.texts[seat].entry.key: tokens
-            for seat, tokens in zip(sizes.seats[unadmitted].tolist(), cold[unadmitted].tolist(), strict=True)
-        }
         placement.recovery_s, self._others_s = self._heirs.seconds(), sum(around.others_s)
         self._room = sum(helper.stock.room for helper in heirs) if heirs else inf
         for helper in self._helpers.all.values():
@@ -171,11 +158,9 @@ class RecoveryGuard:
 
     def _warm(self, standbys: list[Helper], around: Surroundings, now: float) -> None:
         sizes, cold_s = self._sizes, max(COLD_S - self._others_s, COLD_S / (1 + len(around.others_s)))
-        successor = self._helpers.all.get(self._successor) if now < self._move_until else None
+        successor = self._helpers.all.get(self._move.successor(now))
         if successor is not None and successor.up:
-            self._move_s = (self._heirs if around.lenders else self._inheriting([successor])).seconds()
-            if self._move_s < self._best_move[0] - PROGRESS_S:
-                self._best_move = self._move_s, now
+            self._move.assess(self._inheriting(self._heirs.helpers if around.lenders else [successor]), now)
             if successor.stock.idle or not around.lenders:
                 self._warming.everything(successor, sizes, Rank.NEEDED)
             else:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from draftcell.control.estimates.crowd import Floats, Ints
+from draftcell.control.estimates.crowd import Floats
 from draftcell.engine.lending.helpers import Helper
 from draftcell.engine.recovery.sizes import Sizes
 
@@ -13,14 +13,15 @@ class Heirs:
     def __init__(self, helpers: list[Helper], sizes: Sizes, own_tokens_s: float) -> None:
         self.helpers = helpers
         cold = np.array([sizes.cold(helper) for helper in helpers] or [sizes.whole])
-        self.cold: Ints = cold.min(axis=0)  # of each text, on the heir that has most of it
+        least = cold.min(axis=0)  # of each text, on the heir that has most of it
         self.rates: Floats = np.array([helper.stock.tokens_s for helper in helpers] or [own_tokens_s])
         self._start_s: Floats = sizes.prefixes_missing(cold) / self.rates
-        self._tokens, self._longest = self.cold[sizes.admitted].sum(), self.cold[sizes.admitted].max(initial=0)
+        self._tokens, self._longest = least[sizes.admitted].sum(), least[sizes.admitted].max(initial=0)
+        self._waiting = dict(zip(sizes.seats[~sizes.admitted].tolist(), least[~sizes.admitted].tolist(), strict=True))
         # The rest of a text is quick to prefill only on the heir that has its beginning.
-        begun = (self.cold < sizes.whole) & sizes.admitted
+        begun = (least < sizes.whole) & sizes.admitted
         best = cold.argmin(axis=0)[begun]
-        rests, wholes = (np.bincount(best, tokens[begun], len(cold)) for tokens in (self.cold, sizes.whole))
+        rests, wholes = (np.bincount(best, tokens[begun], len(cold)) for tokens in (least, sizes.whole))
         self._busiest_s = float(np.minimum(rests / self.rates, wholes / self.rates.sum()).max())
 
     def tokens(self, seconds: float) -> float:
@@ -31,8 +32,13 @@ class Heirs:
         """One text cannot be divided among them."""
         return float((np.maximum(seconds - self._start_s, 0) * self.rates).max())
 
-    def admit(self, cold: int) -> None:
-        self._tokens, self._longest = self._tokens + cold, max(self._longest, cold)
+    def admit(self, seat: int, whole: int, most_s: float) -> bool:
+        """Count one more session, if the prefill then takes no longer than that. `whole` is its text's length."""
+        cold = min(self._waiting.get(seat, whole), whole)
+        if fits := self.seconds(cold) <= most_s:
+            self._tokens, self._longest = self._tokens + cold, max(self._longest, cold)
+            self._waiting.pop(seat, None)
+        return fits
 
     def seconds(self, more: int = 0) -> float:
         """For the admitted sessions, and one more with so many cold tokens.

@@ -126,7 +126,7 @@ class SessionManager:
 
     def _may_start(self, seat: Seat, now: float) -> bool:
         begun = seat.session is not None and len(seat.session.tokens) > 0
-        return (begun or self._capacity.in_time(now)) and self._guard.admit(seat.number)
+        return (begun or self._capacity.in_time(now)) and self._guard.admit(seat.number, now)
 
     def adopted(self, pieces: list[Piece], now: float) -> None:
         for session in filter(None, (self._table.get(piece.session) for piece in pieces)):
@@ -187,7 +187,7 @@ class SessionManager:
             if session.head.phone not in seats.by_phone and len(seats) < most_seats:
                 seat = seats.reserve(session.head.phone, now)
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
-                if not session.finish:
+                if session.tokens and not session.finish:  # one with none may never have been admitted
                     self._scheduler.expect(seat, session, now, new=False)
         seats.review(now)
 
