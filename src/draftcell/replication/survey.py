@@ -24,6 +24,7 @@ class Survey:
         self._leader = (record.epoch, record.primary)
         self._founding = record.epoch == 1
         self._names = [*(member.name for member in record.backers), *record.unmerged]
+        self._former = set(context.copy.record.names if context.copy.record else ())
         self._unmerged = set(record.unmerged)
         self._merged: set[str] = set()  # or found empty
         self._silent_since: dict[str, int] = {}  # by the cell's clock
@@ -87,8 +88,13 @@ class Survey:
         self._unmerged &= self._open
 
     def _suspects(self) -> list[str]:
-        """A token is shown only once two servers have it, so one server alone hides nothing but a disk's loss."""
-        return sorted(self._open) if len(self._open) > 1 or self._unmerged else []
+        """A token is shown only once two servers have it, so one server alone hides nothing but a disk's loss.
+
+        A stranger to the record that was taken over is waited for even so: a restored store may have forgotten that it
+        led, and then nothing shows whether its standby has lost a disk since.
+        """
+        strangers = not self._founding and self._open - self._merged - self._former
+        return sorted(self._open) if len(self._open) > 1 or self._unmerged or strangers else []
 
     def _answer(self, suspects: list[str]) -> None:
         if suspects and suspects != self._logged:

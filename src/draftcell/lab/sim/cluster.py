@@ -121,13 +121,16 @@ class Cluster:
         return status is not None and status.serving
 
     def whole(self) -> bool:
-        """Every cell is served, with all the standbys that it should have, by processes that are still running."""
+        """Every cell is served, with all the standbys that it should have, by running processes, and none is late."""
         for cell in self.fleet.cells:
             record = self.record(cell.id)
             if record is None or record.quorum or self.store.values.get(cell.id) != self.store.versions[cell.id][-1]:
                 return False
             live = [machine.member for machine in self.members(cell.id) if machine.process.alive]
             if live != list(record.members) or len(live) <= self.fleet.standbys or not self.serving(cell.id):
+                return False
+            service = self.primary(cell.id).node.cells[cell.id].service
+            if service is None or service.primary.in_sync.late:
                 return False
         return True
 
