@@ -8,7 +8,7 @@ file from a good one, and give its space back as sessions expire.
 
 ## What was compared
 
-`python benchmarks/storage.py` holds all six; the writer process came in with da78db8, and the others with bcea1c7. It makes 600 writes, one every 5 ms, and
+`benchmarks/storage.py` at 860d88a holds all six; the writer process came in with da78db8, and the others with bcea1c7. It makes 600 writes, one every 5 ms, and
 times each from the call to its callback. These figures are from two cores of a shared 32-core Intel Xeon virtual machine, on ext4. The
 busy loop works 90% of the time, with the server's GIL switch interval of 0.5 ms.
 
@@ -22,6 +22,8 @@ busy loop works 90% of the time, with the server's GIL switch interval of 0.5 ms
 | The same log as the first, written by a process and not a thread | 1.1, 2.4 ms | 1.5, 9.2 ms | 10 kB |
 
 ## The choice
+
+[Sessions at rest](resting-sessions.md) have since left the log, and a fold is now called a compaction.
 
 A log of opaque entries in SQLite, folded now and then into whole sessions.
 
