@@ -26,11 +26,18 @@ class Clock(Protocol):
 class Link(Protocol):
     """One end of a connection that carries whole messages in order."""
 
+    @property
+    def address(self) -> str:
+        """The other end's IP address, if it has one."""
+
     def send(self, data: bytes) -> None:
         """Send, or queue while the link is opening. A link whose other end stops reading closes itself."""
 
     def ping(self, answered: Callable[[], object]) -> None:
         """Call back once the other end has answered. What arrives after that was sent after the ping reached it."""
+
+    def read(self, on: bool) -> None:
+        """Stop reading, so that the other end must stop sending, or start again. A few messages may still arrive."""
 
     def close(self, reason: str = "") -> None:
         """Close, telling the other end why. This end's receiver hears nothing more, not even `closed`."""

@@ -32,6 +32,8 @@ def crowded_cell(policy, phones, seed=1, max_batch=16, **scenario):
 class Wire:
     """One link into a server's core, which keeps what the server says."""
 
+    address = ""
+
     def __init__(self, machine, accept):
         self.said, self.reason = [], None
         self._process = machine.process
@@ -46,6 +48,9 @@ class Wire:
 
     def ping(self, answered):
         self._process.run_after(0, self, answered)
+
+    def read(self, on):
+        pass
 
     def close(self, reason=""):
         self.reason = reason

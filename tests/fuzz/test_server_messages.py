@@ -8,13 +8,13 @@ from fuzz.rogues import EFFORT, Wire, crowded_cell, twisted
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from draftcell.lab.shaper.shares import ShareTable
 from draftcell.lab.shaper.uplink import Uplink
 from draftcell.lab.sim.world import World
 from draftcell.protocol import peer
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.protocol.shaper import Applied, Shares, applied_decoder, shares_decoder
 from draftcell.settings import CellSettings
+from draftcell.uplink.control_port import ControlPort
 
 
 def malformed(rng, message, decoder):
@@ -99,7 +99,7 @@ class Control:
 
 
 def share_table():
-    return ShareTable(0, Uplink(CellSettings(id=0, home="a"), World(0)), lambda *change: None)
+    return ControlPort(0, Uplink(CellSettings(id=0, home="a"), World(0)), lambda *change: None)
 
 
 amounts = st.sampled_from([-1, 0, 1000, 400_000, WHOLE_UPLINK, WHOLE_UPLINK + 1, 2**64 - 1])

@@ -6,11 +6,11 @@ from itertools import pairwise
 import msgspec
 import pytest
 
-from draftcell.lab.shaper.shares import ShareTable
 from draftcell.lab.shaper.uplink import Uplink
 from draftcell.lab.sim.world import World
 from draftcell.protocol.shaper import Shares, applied_decoder
 from draftcell.settings import CellSettings
+from draftcell.uplink.control_port import ControlPort
 
 # A million bytes a second, so that a share in millionths is also a rate in bytes a second.
 CELL = CellSettings(id=0, home="s0", capacity_mbit_s=8, packet_overhead_bytes=50)
@@ -188,7 +188,7 @@ class Primary:
 @pytest.fixture
 def table():
     radio, events = Radio(), []
-    table = ShareTable(0, radio.uplink, lambda *event: events.append(event))
+    table = ControlPort(0, radio.uplink, lambda *event: events.append(event))
     table.radio, table.events = radio, events
     return table
 

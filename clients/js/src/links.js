@@ -1,5 +1,6 @@
 // The links to one cell: which to dial, which are dead, and which is the primary's.
 import { checkToken } from "./limits.js";
+import { Pacer } from "./pacer.js";
 import { decode, encode } from "./wire.js";
 
 const SILENT_MS = 2500;
@@ -16,6 +17,7 @@ const BLINK_MS = 250;
 const DENIED_FOR_MS = 30_000;
 // A longer gap between two ticks means that the page was suspended. Hidden tabs still tick once a second.
 const LONGEST_TICK_MS = 1000;
+const PACED = ["Ask", "Compose", "Draft"];
 
 const isTls = (url) => url.startsWith("wss:");
 const isHung = (link, now) => !link.status && now - link.heardAt >= (isTls(link.url) ? 4000 : 2500);
@@ -27,6 +29,7 @@ export class Links {
   padding = 0;
   /** The last reason that a server gave for closing a link, since the last switch. */
   trouble = null;
+  pacer = new Pacer((bytes) => this.primary.socket.send(bytes));
 
   #options;
   #links = new Map();
@@ -47,10 +50,14 @@ export class Links {
     this.#options = options;
   }
 
-  /** Sends on the primary link, and returns the size in bytes. */
+  /** Sends on the primary link, when the share allows, and returns the size in bytes. */
   send(message) {
     const bytes = encode(message);
-    this.primary.socket.send(bytes);
+    const { type, follows } = message;
+    // Whatever is still waiting for the share is out of date, unless this message continues it.
+    if (type !== "Alive" && !follows) this.pacer.clear();
+    if (PACED.includes(type)) this.pacer.queue(bytes);
+    else this.pacer.send(bytes);
     return bytes.length;
   }
 
@@ -206,6 +213,7 @@ export class Links {
 
   #losePrimary() {
     this.primary = null;
+    this.pacer.clear();
     this.#takeoverUntil = this.#now() + TAKEOVER_MS;
   }
 
@@ -250,7 +258,11 @@ export class Links {
       ? link === this.primary || newer
       : [...this.#links.values()].every((other) => status.epoch >= (other.status?.epoch ?? 0));
     if (trusted && status.servers.length > 0) this.#learn(status);
-    if (link === this.primary) this.padding = status.padding;
+    if (switched) this.pacer.clear();
+    if (link === this.primary) {
+      this.padding = status.padding;
+      this.pacer.follow(status);
+    }
 
     if (old && old !== this.primary && this.padding > 0) {
       const drop = () => {

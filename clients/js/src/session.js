@@ -26,7 +26,6 @@ export class Session extends EventTarget {
   /** How many asks in a row have had no answer. */
   #repeats = 0;
   #refused = false;
-  #sentAt = 0;
   #aliveAt = -Infinity;
   #progressAt = performance.now();
 
@@ -62,17 +61,19 @@ export class Session extends EventTarget {
   /** Sends `Ask` or `Resume`, if there is a primary to hear it. */
   ask(repeats = 0) {
     this.chain.unsend();
+    const pacedMs = this.#admitted ? 0 : this.#links.pacer.waitMs;
     const bytes = this.#send({ ticket: this.#ticket, ...(this.#admitted ? this.#resume() : this.#firstAsk()) });
     // Each repeat waits twice as long, since on a thin uplink it only queues behind the one before.
     const waitMs = (ANSWER_MS + bytes * SLOWEST_UPLOAD_MS_A_BYTE) * 2 ** Math.min(repeats, MOST_DOUBLINGS);
-    this.#askAt = performance.now() + waitMs;
+    this.#askAt = performance.now() + pacedMs + waitMs;
     this.#repeats = repeats + 1;
   }
 
   tick() {
     const now = performance.now();
+    this.#links.pacer.release();
     if (this.#askAt !== null && now >= this.#askAt) this.ask(this.#repeats);
-    else if (this.#admitted && now - this.#sentAt >= ALIVE_MS) this.#sendAlive();
+    else if (this.#admitted && now - this.#links.pacer.sentAt >= ALIVE_MS) this.#sendAlive();
   }
 
   receive(message, fromPrimary) {
@@ -183,7 +184,6 @@ export class Session extends EventTarget {
 
   #send(message) {
     if (!this.#links.primary) return 0;
-    this.#sentAt = performance.now();
     return this.#links.send(message);
   }
 
@@ -191,6 +191,7 @@ export class Session extends EventTarget {
     this.finish = finish;
     this.error = error;
     this.chain.clear();
+    this.#links?.pacer.clear();
     this.#drafting.restart(null);
     this.#drafting.wake();
     this.#changed();

@@ -57,6 +57,8 @@ const order = record(
 const tokens = listOf(count);
 const texts = checked("a map of str", (value) => Object.values(value).every(str.read));
 
+const SHARE = { share_bytes_s: count, overhead_bytes: count };
+
 const MESSAGES = [
   [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }],
   [1, "Ask", { ticket: count, request }],
@@ -70,7 +72,7 @@ const MESSAGES = [
   [4, "Alive", { stamp: countOrNil, held_ms: count }],
   [5, "Leave", {}],
   [8, "Compose", { ticket: count, request, version: wide, passages: array }],
-  [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }],
+  [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }, SHARE],
   [17, "Admit", { ticket: count, session: bin }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],

@@ -4,6 +4,8 @@ import math
 from collections import deque
 from functools import partial
 
+from msgspec.structs import replace
+
 from draftcell.cell.handover import reach
 from draftcell.cell.handover.trouble import Cause
 from draftcell.cell.service import STALLED_DISK_S, Resources, Service
@@ -20,6 +22,7 @@ from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
 from draftcell.sessions.table import Erasures
 from draftcell.settings import CellSettings
+from draftcell.uplink.rates import Rates
 
 
 class Cell:
@@ -35,7 +38,9 @@ class Cell:
         self.unreached = False  # it gave the cell up because phones did not reach it, and none has since
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool] = (None, False)
-        self._status = self._encode_status()
+        self._status = self._current_status()
+        self._status_bytes = encode(self._status)
+        self._rates = Rates(settings)
         self._beat: deque[PhoneConnection] = deque()  # those still to be looked at in this round of heartbeats
         self._beat_ends_at = 0.0
 
@@ -73,10 +78,11 @@ class Cell:
 
     def announce(self) -> None:
         """Tell every phone who leads. A new primary speaks first, on the links that phones keep spare."""
-        before, self._status = self._status, self._encode_status()
+        before, self._status = self._status, self._current_status()
         if self._status != before:
+            self._status_bytes, now = encode(self._status), self.context.clock.time()
             for connection in self._links():
-                connection.send(self._status)
+                self._send_status(connection, now)
 
     def offer_prefixes(self, connections: list[PhoneConnection] | None = None) -> None:
         """Send the named prefixes to those of the phones, or of all, that have another version."""
@@ -194,8 +200,9 @@ class Cell:
             seat = self.service.scheduler.seats.by_phone.get(connection.phone) if self.service else None
             oldest = next(link for link in links if seat is None or link is not seat.connection)  # a hello may be late
             oldest.close(f"a phone may have {LINKS_PER_PHONE} links to one server at most")
+        self._locate(connection.phone)
         self.offer_prefixes([connection])
-        connection.send(self._status)
+        self._send_status(connection, self.context.clock.time())
 
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
         if (service := self.service) is not None:
@@ -208,6 +215,7 @@ class Cell:
         links.remove(connection)
         if not links:
             del self.connections[connection.phone]
+        self._locate(connection.phone)
         if self.service is not None:
             self.service.session_manager.departed(connection, self.context.clock.time())
 
@@ -215,6 +223,9 @@ class Cell:
 
     def begin(self, primary: Primary) -> None:
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
+        self._rates.follow(self.settings, self.service.shares, len(self.connections))
+        for phone in self.connections:
+            self._locate(phone)
 
     def end(self) -> None:
         if self.service is not None:
@@ -225,6 +236,7 @@ class Cell:
             self.service.close()
             self.meter.deposed()
             self.service = None
+            self._rates.follow(self.settings, None, 0)
 
     def adopted(self, pieces: list[Piece]) -> None:
         if self.service is not None:
@@ -241,21 +253,36 @@ class Cell:
     def _links(self) -> list[PhoneConnection]:
         return [connection for links in self.connections.values() for connection in links]
 
-    def _encode_status(self) -> bytes:
+    def _locate(self, phone: str) -> None:
+        if self.service is not None:
+            links = self.connections.get(phone)
+            self.service.shares.locate(phone, links[-1].address if links else "")
+
+    def _send_status(self, connection: PhoneConnection, now: float, only_news: bool = False) -> None:
+        """A phone that no shaper binds is told its share too, and is held to what it is told."""
+        account = self._rates.review(connection.phone, now)
+        if not connection.hold_to(account) and only_news:
+            connection.quiet = True
+        elif account is None:
+            connection.send(self._status_bytes)
+        else:
+            status = replace(self._status, share_bytes_s=account.bytes_s, overhead_bytes=account.overhead_bytes)
+            connection.send(encode(status))
+
+    def _current_status(self) -> Status:
         fleet, record = self._resources.fleet, self.replica.record
         names = record.names if record else self.context.candidates[: fleet.standbys + 1]
         servers = [fleet.phone_url(server) for server in map(fleet.server, names) if server is not None]
-        return encode(Status(record.epoch if record else 0, self.serving, servers, self.settings.bytes_per_draft_token))
+        return Status(record.epoch if record else 0, self.serving, servers, self.settings.bytes_per_draft_token)
 
     def _heartbeat(self, now: float, elapsed_s: float) -> None:
-        """Visit every link twice a second, a few at each tick, and speak on those that have stayed quiet."""
+        """Visit every link twice a second, a few at each tick, and speak if it is quiet or its share has changed."""
         if not self._beat and now >= self._beat_ends_at:
             self._beat.extend(self._links())
             self._beat_ends_at = now + STATUS_EVERY_S / 2
+            self._rates.count(self.connections, now)
         part = elapsed_s / max(self._beat_ends_at - now, elapsed_s, 1e-6)
         for _ in range(math.ceil(len(self._beat) * part)):
             connection = self._beat.popleft()
-            if connection.quiet:
-                connection.send(self._status)
-            else:
-                connection.quiet = True
+            if connection.host is not None:
+                self._send_status(connection, now, only_news=not connection.quiet)

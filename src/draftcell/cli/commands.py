@@ -22,6 +22,7 @@ COMMANDS = {
     },
     "Run a fleet": {
         "serve": "Run one server.",
+        "enforce": "Hold real phones to their uplink shares, on a Linux gateway.",
         "status": "Show every cell's primary, standbys, phones and goodput.",
         "drain": "Move a server's work to the others, or undo that.",
         "reload": "Make servers read the fleet file again.",

@@ -80,7 +80,9 @@ class Drafting(ABC):
         pace_us = min(round(self._pace.seconds * 1e6), LARGEST_COUNT)
         padding = bytes(self.links.padding * len(tokens))
         draft = Draft(position, tokens, follows, self._stamp, self._held_ms(now), pace_us, padding, shape)
-        self.links.send(encode_draft(draft))
+        if not follows:
+            self.links.pacer.clear()  # any draft that is still waiting is out of date
+        self.links.pacer.queue(encode_draft(draft))
 
 
 class Chain(Drafting):

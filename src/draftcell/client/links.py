@@ -10,6 +10,7 @@ from typing import Protocol
 
 import msgspec
 
+from draftcell.client.pacer import Pacer
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.phone import DENIED, Ack, Admit, Error, Prefixes, Refuse, Status, to_client
 
@@ -75,6 +76,7 @@ class Links:
         self.known_epoch = 0  # the newest on any open link, when one last spoke
         self.padding = 0
         self.sent_at = 0.0
+        self.pacer = Pacer(clock, self._transmit)
         self.trouble = "no server has answered"  # the latest reason for having no primary
         self.flowing = False  # a reply is under way, so a spare's handshake holds up nothing urgent
         self._clock = clock
@@ -103,10 +105,16 @@ class Links:
     def need(self, needed: bool) -> None:
         """A phone with no session keeps the links that it has, but dials none."""
         self._needed, self.flowing = needed, False
+        self.pacer.clear()
         if needed and self.primary is None:
             self._dial_next()
 
     def send(self, data: bytes) -> None:
+        """For small messages, which do not wait for the share."""
+        if self.primary is not None:
+            self.pacer.send(data)
+
+    def _transmit(self, data: bytes) -> None:
         if self.primary is not None:
             self.sent_at = self._clock.time()
             self.primary.link.send(data)
@@ -115,6 +123,7 @@ class Links:
         """Fall silent and hear nothing more, leaving the links as they are."""
         self._stopped, self._needed, self.primary = True, False, None
         self._tick_timer.cancel()
+        self.pacer.clear()
 
     def close(self) -> None:
         self.stop()
@@ -178,7 +187,10 @@ class Links:
         elif line is self.primary and not {*status.servers} <= {*self._members}:
             self._hold_off(0, self._spread_s)
         if line is self.primary:
+            if switch:
+                self.pacer.clear()
             self.padding = status.padding
+            self.pacer.follow(status)
             self._members = status.servers[:MOST_MEMBERS] or self._members
             if not status.serving:
                 self._lose_primary(f"{line.url} has stopped serving")
@@ -213,6 +225,7 @@ class Links:
 
     def _lose_primary(self, why: str) -> None:
         self.primary, self.flowing, self.trouble = None, False, why
+        self.pacer.clear()
         self._hold_off(TAKEOVER_S)
 
     def _forget(self, line: Line, why: str, redial_s: float) -> None:

@@ -159,11 +159,14 @@ class Session:
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
             data = encode(Resume(self.ticket, self.id, len(self.tokens), waited_ms, self.from_cell))
-        self._answer_by = now + (ANSWER_WITHIN_S + len(data) / SLOWEST_UPLINK_BYTES_S) * 2 ** min(
-            repeats, MOST_DOUBLINGS
-        )
-        self._repeats = repeats
-        self._links.send(data)
+        answer_s = (ANSWER_WITHIN_S + len(data) / SLOWEST_UPLINK_BYTES_S) * 2 ** min(repeats, MOST_DOUBLINGS)
+        self._answer_by, self._repeats, pacer = now + answer_s, repeats, self._links.pacer
+        pacer.clear()
+        if self.id is not None:
+            self._links.send(data)
+        elif self._links.primary is not None:
+            self._answer_by += pacer.wait_s()
+            pacer.queue(data)
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:
         self.from_cell = None  # whichever server says so, this cell has saved the session

@@ -3,6 +3,7 @@
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.seating.seat import Seat
 from draftcell.protocol.phone import NO_DRAFT, Ack, Order, stamp
+from draftcell.uplink.bucket import UNORDERED_S
 
 GATHER_S = 0.05  # shorter than anyone can see, and ten batches of a fast verifier
 
@@ -28,6 +29,8 @@ class Acks:
             self._owed.pop(seat, None)
         session, position = seat.session, seat.sent
         if session is not None and seat.connection is not None:
+            if (throttle := seat.connection.throttle) is not None and throttle.account.owed_s(now) > UNORDERED_S:
+                order = NO_DRAFT  # so a phone that knows nothing of shares keeps to its own
             tokens = session.tokens[position:].tolist()
             self._outbox.add_message(seat.connection, Ack(seat.ticket, position, tokens, session.finish, at, order))
             seat.sent = position + len(tokens)

@@ -18,6 +18,7 @@ from draftcell.protocol.limits import HELLO_WITHIN_S, MESSAGE_BURST
 BETWEEN_SERVERS_BYTES = 64 << 20
 CLOSE_REASON_BYTES = 120
 CLOSE_WITHIN_S = 0.5
+PAUSED_BUFFER_BYTES = 1 << 16
 MOST_PINGS = 16  # unanswered on one link
 BINARY = WSMsgType.BINARY
 
@@ -43,6 +44,7 @@ class WebSocketLink(picows.WSListener):
         self._reason = "the connection was lost"
         self._closed = False
         self.file_number = -1
+        self.address = ""
         self.dialling: asyncio.Task[None] | None = None
 
     def send(self, data: bytes) -> None:
@@ -57,6 +59,13 @@ class WebSocketLink(picows.WSListener):
             self._pings = self._pings or deque(maxlen=MOST_PINGS)
             self._pings.append((payload := self._pinged.to_bytes(4), answered))
             self._transport.send_ping(payload)
+
+    def read(self, on: bool) -> None:
+        if self._transport is not None:
+            stream = self._transport.underlying_transport
+            if not on:  # or the kernel would grow the buffer to megabytes, and the sender would fill it
+                stream.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, PAUSED_BUFFER_BYTES)
+            (stream.resume_reading if on else stream.pause_reading)()
 
     def close(self, reason: str = "") -> None:
         self._receiver = None
@@ -76,6 +85,7 @@ class WebSocketLink(picows.WSListener):
         self.dialling = None
         self._transport = transport
         self.file_number = transport.underlying_transport.get_extra_info("socket").fileno()
+        self.address = (transport.underlying_transport.get_extra_info("peername") or [""])[0]
         transport.underlying_transport.set_write_buffer_limits(high=4 * self._most_bytes)
         self._receiver = self._attach(self)
         for data in self._early:

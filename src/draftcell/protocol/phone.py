@@ -182,6 +182,8 @@ class Status(Message, tag=16):
     serving: bool  # this server is the primary, and its standbys have just confirmed it
     servers: list[str]  # the cell's servers as URLs, the likeliest primary first
     padding: int  # bytes to add for each drafted token
+    share_bytes_s: int = 0  # what this phone may send; 0 if a shaper paces it
+    overhead_bytes: int = 0  # counted for each packet
 
 
 class Admit(Message, tag=17):

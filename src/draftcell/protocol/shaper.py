@@ -12,12 +12,14 @@ class Shares(Struct, array_like=True):
     serial: int
     whole: bool
     shares: dict[str, int]  # phone to millionths of the uplink; 0 takes the share away
+    addresses: dict[str, str] = {}  # phone to the IP address of its newest link; empty once it has no link
 
 
 class Applied(Struct, array_like=True):
     serial: int
     refusal: str = ""  # why nothing was applied
     before: dict[str, int] = {}  # the shares that an epoch's first table replaced
+    unbound: list[str] = []  # of the message's addresses, the phones whose traffic does not pass this shaper
 
 
 shares_decoder = msgspec.msgpack.Decoder(Shares)

@@ -53,7 +53,25 @@ class ShareTable:
         self._on_applied = on_applied
         self._link: Link | None = None
         self._dialled_at = self._sent_at = -float("inf")
+        self._addresses: dict[str, str] = {}  # of the phones that have links
+        self._unbound: set[str] = set()
         self.trouble = ""
+
+    def binds(self, phone: str) -> bool:
+        """Whether a shaper holds the phone to its share, so that this server need not."""
+        return self.url is not None and not self.trouble and phone not in self._unbound
+
+    def locate(self, phone: str, address: str) -> None:
+        """The address is empty once the phone has no link."""
+        if self.url is None or address == self._addresses.get(phone, ""):
+            return
+        self._unbound.discard(phone)
+        if address:
+            self._addresses[phone] = address
+        else:
+            del self._addresses[phone]
+        if self._link is not None:
+            self._send({}, {phone: address})
 
     def close(self) -> None:
         if self._link is not None:
@@ -87,7 +105,8 @@ class ShareTable:
         if self._link is None and now - self._dialled_at >= REDIAL_S:
             self._dialled_at = now
             self._link = self._network.dial(self.url, self)
-            self._send(self.shares, whole=True)
+            self._unbound.clear()
+            self._send(self.shares, self._addresses, whole=True)
         elif now - self._sent_at >= PING_EVERY_S:
             self._send({})
 
@@ -105,6 +124,7 @@ class ShareTable:
         else:
             self.applied, self.trouble = applied.serial, ""
             self.inherited = applied.before or self.inherited
+            self._unbound.update(phone for phone in applied.unbound if phone in self._addresses)
             self._on_applied()
 
     def closed(self, reason: str) -> None:
@@ -112,10 +132,12 @@ class ShareTable:
             self._context.log(f"the shaper is not taking shares: {reason}")
         self._link, self.trouble = None, reason or "no reason given"
 
-    def _send(self, shares: dict[str, int], whole: bool = False) -> None:
+    def _send(self, shares: dict[str, int], addresses: dict[str, str] | None = None, whole: bool = False) -> None:
         self.serial += 1
         self._sent_at = self._context.clock.time()
         if self.url is None:
             self.applied = self.serial
         elif self._link is not None:
-            self._link.send(encode(Shares(self._context.cell, self._epoch, self.serial, whole, shares)))
+            self._link.send(
+                encode(Shares(self._context.cell, self._epoch, self.serial, whole, shares, addresses or {}))
+            )

@@ -12,6 +12,7 @@ from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
 from draftcell.protocol.access import Grant, Tokens
 from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, FromPhone, Hello, from_phone
+from draftcell.uplink.throttle import MOST_WAITING_BYTES, Account, Throttle
 
 TIMED = Draft, Alive
 
@@ -102,6 +103,7 @@ class PhoneConnection:
         "_counted_at",
         "_link",
         "_listener",
+        "_told_bytes_s",
         "grant",
         "heard_at",
         "host",
@@ -109,6 +111,7 @@ class PhoneConnection:
         "pinged_at",
         "prefixes",
         "quiet",
+        "throttle",
     )
 
     def __init__(self, listener: PhoneListener, link: Link) -> None:
@@ -117,10 +120,26 @@ class PhoneConnection:
         self.host: Host | None = None
         self.prefixes: int | None = None  # the version of the named prefixes that the phone has, if it takes them
         self.quiet = False  # nothing has been sent since the last round of heartbeats
+        self.throttle: Throttle | None = None  # unless a shaper holds the phone to its share
+        self._told_bytes_s = 0
         self._listener = listener
         self._link: Link | None = link
         self._allowance = float(limits.MESSAGE_BURST)
         self._counted_at = self.heard_at = self.pinged_at = listener.clock.time()
+
+    @property
+    def address(self) -> str:
+        return self._link.address if self._link is not None else ""
+
+    def hold_to(self, account: Account | None) -> bool:
+        """Charge its messages to that account. True if the rate is not the one that it was last held to."""
+        if (throttle := self.throttle) is not None and throttle.account is not account:
+            self.throttle = None
+            throttle.lift()
+        if self.throttle is None and account is not None and self._link is not None:
+            self.throttle = Throttle(account, self._link, self._listener.clock, self._take)
+        before, self._told_bytes_s = self._told_bytes_s, account.bytes_s if account else 0
+        return before != self._told_bytes_s
 
     def send(self, data: bytes) -> None:
         if self._link is not None:
@@ -146,10 +165,18 @@ class PhoneConnection:
         now = self._listener.clock.time() if at is None else at
         allowance = self._allowance + (now - self._counted_at) * limits.MESSAGES_PER_S * (now > self._counted_at)
         allowance = (allowance if allowance < limits.MESSAGE_BURST else limits.MESSAGE_BURST) - 1
-        self._allowance, self._counted_at, self.heard_at = allowance, now, now
+        self._allowance, self._counted_at = allowance, now
         if allowance < 0:
             self.close(f"a phone may send {limits.MESSAGES_PER_S} messages a second at most")
+        elif self.throttle is None:
+            self._take(data, now)
+        elif not self.throttle.received(data, now):
+            self.close(f"a phone may be {MOST_WAITING_BYTES} bytes ahead of its share at most")
+
+    def _take(self, data: bytes, now: float) -> None:
+        if self._link is None:
             return
+        self.heard_at = now
         try:
             message = from_phone.decode(data)
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
@@ -168,5 +195,7 @@ class PhoneConnection:
     def closed(self, reason: str) -> None:
         host, self.host, self._link = self.host, None, None
         self._listener.strangers.pop(self, None)
+        if self.throttle is not None:
+            self.throttle.close()
         if host is not None:
             host.departed(self)

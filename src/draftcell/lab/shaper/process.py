@@ -9,20 +9,18 @@ from pathlib import Path
 
 import msgspec
 
+from draftcell.enforcer.listener import ControlListener
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.lab.phones.lateness import Lateness
-from draftcell.lab.shaper.preamble import Address, parse_address, preamble_decoder
+from draftcell.lab.shaper.preamble import Address, preamble_decoder
 from draftcell.lab.shaper.proxy import PhoneEnd
-from draftcell.lab.shaper.shares import ShareTable
 from draftcell.lab.shaper.uplink import Pipe, Uplink
-from draftcell.net import websocket
 from draftcell.net.clock import RealClock
-from draftcell.net.security import Security
 from draftcell.settings import Fleet
+from draftcell.uplink.control_port import ControlPort
 
 MOST_LINKS = 16_384
-MOST_CONTROL_BYTES = 1 << 20
 EVERYWHERE = ("0.0.0.0", "::")
 
 log = logging.getLogger(__name__)
@@ -30,17 +28,12 @@ log = logging.getLogger(__name__)
 
 class Shaper:
     def __init__(self, fleet: Fleet, cell: int, history: Path | None) -> None:
-        settings = next((settings for settings in fleet.cells if settings.id == cell), None)
-        if settings is None or settings.shaper is None:
-            shaped = [settings.id for settings in fleet.cells if settings.shaper]
-            raise UserError(f"--cell: must be one of the fleet's cells that name a shaper, {shaped}")
+        self._listener = ControlListener(fleet, cell)
         self._cell = cell
-        self._control_address = parse_address(settings.shaper)
-        self._security = Security(fleet)
-        self._credentials = self._security.credentials
+        self._credentials = self._listener.security.credentials
         self._clock = RealClock()
-        self._uplink = Uplink(settings, self._clock)
-        self._table = ShareTable(cell, self._uplink, self._record)
+        self._uplink = Uplink(self._listener.settings, self._clock)
+        self._table = ControlPort(cell, self._uplink, self._record)
         self._phones: set[PhoneEnd] = set()
         self._on_air = True
         try:
@@ -52,27 +45,17 @@ class Shaper:
 
     @asynccontextmanager
     async def serving(self, listen: Address) -> AsyncIterator[None]:
-        host, port = self._control_address
-        host = listen[0] if listen[0] in EVERYWHERE else host
-        for each in (listen[0], host):
-            self._credentials.check_listening(each)
-        allows = partial(self._credentials.allows, "peer")
+        host, port = listen[0] if listen[0] in EVERYWHERE else self._listener.host, self._listener.port
+        self._credentials.check_listening(listen[0])
+        control = await self._listener.listen(self._table, host)
         try:
-            control = await websocket.listen(
-                host,
-                port,
-                self._table.accept,
-                tls=self._security.server_tls,
-                most_bytes=MOST_CONTROL_BYTES,
-                authorized=allows,
-            )
             accept = partial(PhoneEnd, self._route, self._phones)
             phones = await asyncio.get_running_loop().create_server(accept, *listen, backlog=4096)
         except OSError as error:
             raise UserError(f"cannot listen: {error.strerror}") from None
         log.info("cell %d takes phones on %s:%d and shares on %s:%d", self._cell, *listen, host, port)
         lateness = Lateness(self._clock, 0)
-        with closing(self._security.add(control)), closing(phones):
+        with closing(control), closing(phones):
             yield
         figures = lateness.stop()
         self.go_dark()
@@ -81,7 +64,7 @@ class Shaper:
             self._history.close()
 
     def reload(self, fleet: Fleet) -> None:
-        self._security.become(self._security.read_again(fleet, self._control_address[0]))
+        self._listener.reload(fleet)
         self._take_servers(fleet)
 
     def _take_servers(self, fleet: Fleet) -> None:

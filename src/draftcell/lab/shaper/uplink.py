@@ -7,7 +7,7 @@ starts or stops sending, so their packets end at marks on one common meter and n
 Events are replayed at their exact times, so a late timer delays an arrival but never costs a phone airtime.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from heapq import heapify, heappop, heappush
 from math import inf
@@ -91,6 +91,7 @@ class Uplink:
         self._cell = cell
         self._clock = clock
         self._shares: dict[str, int] = {}
+        self._pipes: Counter[str] = Counter()  # open ones, by phone
         self._senders: dict[str, _Sender] = {}
         self._start = self._now = clock.time()
         self._fades: list[tuple[float, str]] = []  # when the channels of phones that have been sending change
@@ -106,11 +107,18 @@ class Uplink:
         self._wake_at = inf
 
     def open(self, phone: str, channel: float, round_trip_ms: float, fading: float = 0.0, seed: int = 0) -> Pipe:
+        self._pipes[phone] += 1
         fade = Fading(fading, seed, self._start) if fading else None
         return Pipe(self, phone, 8 / (self._cell.capacity_mbit_s * 1e6 * channel), round_trip_ms / 2000, fade)
 
+    def locate(self, addresses: dict[str, str], whole: bool) -> list[str]:
+        return [phone for phone, address in addresses.items() if address and not self._pipes[phone]]
+
+    def when_in_force(self, callback: Callable[[str], object]) -> None:
+        callback("")
+
     def set_shares(self, changes: dict[str, int]) -> None:
-        """Take effect now, also for packets on the air. `ShareTable` has checked that the shares fit."""
+        """Take effect now, also for packets on the air. `ControlPort` has checked that the shares fit."""
         self._advance()
         for phone, share in changes.items():
             if share:
@@ -151,6 +159,10 @@ class Uplink:
 
     def close(self, pipe: Pipe) -> None:
         self._advance()
+        if not pipe.closed:
+            self._pipes[pipe.phone] -= 1
+            if not self._pipes[pipe.phone]:
+                del self._pipes[pipe.phone]
         pipe.closed = True
         if pipe.queue:
             pipe.queue.clear()

@@ -51,6 +51,7 @@ class End:
 
     __slots__ = ("_carry", "_early", "_greeting", "_on_close", "_process", "_receiver", "_tap", "far", "host", "open")
     far: "End"
+    address = ""
 
     def __init__(self, host: Host, carry: Carrier, on_close: Callback | None = None) -> None:
         self.open = False
@@ -85,6 +86,9 @@ class End:
 
         if self.open:
             self._carry(PING_BYTES, partial(self.far._run, answer))
+
+    def read(self, on: bool) -> None:
+        """Its buffers have no limit, so the other end is never stopped."""
 
     def close(self, reason: str = "") -> None:
         if self.open:

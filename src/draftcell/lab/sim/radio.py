@@ -5,7 +5,6 @@ from functools import partial
 
 from draftcell.lab.phones.rider import Recorder
 from draftcell.lab.scenario.spec import PhoneSpec
-from draftcell.lab.shaper.shares import ShareTable
 from draftcell.lab.shaper.uplink import Pipe, Uplink
 from draftcell.lab.sim.links import End, Host, Port
 from draftcell.lab.sim.network import Backhaul, Retransmitter
@@ -13,6 +12,7 @@ from draftcell.lab.sim.world import Callback, Process
 from draftcell.ports import Receiver
 from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.settings import CellSettings
+from draftcell.uplink.control_port import ControlPort
 
 REFUSED_IN_S = 0.001
 
@@ -80,7 +80,7 @@ class Station:
 
     def _start(self) -> None:
         self._uplink = Uplink(self._cell, self._backhaul.world)
-        self.table = ShareTable(self._cell.id, self._uplink, self._applied)
+        self.table = ControlPort(self._cell.id, self._uplink, self._applied)
         self._host.process = Process(self._backhaul.world)
         self._backhaul.listen(self._url, Port(self._host, self.table.accept))
 

@@ -26,7 +26,7 @@ from draftcell.net.process import CRASHED
 from draftcell.net.websocket import MOST_PINGS
 from draftcell.ports import Acceptor, Link, Receiver
 from draftcell.server.front import MODULE, wire
-from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN, OPTIONS, PING, Down, Options, Up
+from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 from draftcell.settings import Fleet
 
 log = logging.getLogger(__name__)
@@ -41,9 +41,10 @@ decode = msgspec.msgpack.Decoder(list[Up]).decode
 class FrontLink:
     """Fills `Link`, for a socket that the front holds."""
 
-    __slots__ = ("_number", "_pinged", "_pings", "_port")
+    __slots__ = ("_number", "_pinged", "_pings", "_port", "address")
 
-    def __init__(self, port: "PhonePort", number: int) -> None:
+    def __init__(self, port: "PhonePort", number: int, address: str) -> None:
+        self.address = address
         self._port = port
         self._number = number
         self._pinged = 0
@@ -61,6 +62,9 @@ class FrontLink:
     def answered(self, serial: bytes) -> None:
         while self._pings and self._pings[0][0] <= serial:
             self._pings.popleft()[1]()
+
+    def read(self, on: bool) -> None:
+        self._port.tell((READ if on else PAUSE, self._number, b""))
 
     def close(self, reason: str = "") -> None:
         if self._port.links.pop(self._number, None) is not None:
@@ -177,7 +181,7 @@ class PhonePort:
 
     def _changed(self, kind: int, number: int, content: bytes) -> None:
         if kind == OPEN:
-            link = FrontLink(self, number)
+            link = FrontLink(self, number, content.decode())
             self.links[number] = link, self._accept(link)
         elif kind == OPTIONS:
             if not (answer := self._answers.popleft()).cancelled():

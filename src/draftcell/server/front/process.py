@@ -20,7 +20,7 @@ from draftcell.net.tls import renew, server_context
 from draftcell.net.websocket import listen
 from draftcell.ports import Link
 from draftcell.server.front import wire
-from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN, OPTIONS, PING, Down, Options, Up
+from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 
 PR_SET_PDEATHSIG = 1
 
@@ -65,6 +65,8 @@ class Relay(asyncio.Protocol):
                     continue
                 elif kind == MESSAGE:
                     link.send(content)
+                elif kind in (PAUSE, READ):
+                    link.read(kind == READ)
                 elif kind == PING:
                     link.ping(partial(self.tell, PING, number, content))
                 else:
@@ -98,7 +100,7 @@ class Relay(asyncio.Protocol):
     def _accept(self, link: Link) -> "Phone":
         self._opened += 1
         self.links[self._opened] = link
-        self.tell(OPEN, self._opened)
+        self.tell(OPEN, self._opened, link.address.encode())
         return Phone(self, self._opened)
 
 

@@ -11,7 +11,8 @@ LENGTH_BYTES = 4
 BEAT_S = 0.05  # the front says something at least this often
 
 # A link's number is never used twice. PING comes back once the phone has answered, and OPTIONS with any error.
-MESSAGE, OPEN, CLOSE, PING, OPTIONS = range(5)
+# OPEN carries the phone's address. PAUSE stops the reading of a link, and READ starts it again.
+MESSAGE, OPEN, CLOSE, PING, OPTIONS, PAUSE, READ = range(7)
 
 Up = tuple[int, int, bytes, float]  # the kind, the link, the data, and when it happened by `time.monotonic`
 Down = tuple[int, int, bytes]

@@ -1,10 +1,10 @@
-"""The shaper's side of its control port: which share changes it takes."""
+"""A shaper's side of its control port: which share changes it takes."""
 
 from collections.abc import Callable
+from typing import Protocol
 
 import msgspec
 
-from draftcell.lab.shaper.uplink import Uplink
 from draftcell.ports import Link
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.protocol.shaper import Applied, Shares, shares_decoder
@@ -13,19 +13,31 @@ from draftcell.protocol.shaper import Applied, Shares, shares_decoder
 OnShares = Callable[[int, dict[str, float], bool], object]
 
 
-class ShareTable:
-    """Shares stay in force when a link closes, so that phones keep their uplink through a failover."""
+class Radio(Protocol):
+    """What holds phones to their shares."""
 
-    def __init__(self, cell: int, uplink: Uplink, on_shares: OnShares) -> None:
+    def set_shares(self, changes: dict[str, int]) -> None: ...
+
+    def locate(self, addresses: dict[str, str], whole: bool) -> list[str]:
+        """Take phones' addresses. Returns the phones among them that it cannot hold."""
+
+    def when_in_force(self, callback: Callable[[str], object]) -> None:
+        """Call back, in order, once all that it has been told has taken effect, or with why it has not."""
+
+
+class ControlPort:
+    """Owns a shaper's table. It stays in force when a link closes, so phones keep their uplink in a failover."""
+
+    def __init__(self, cell: int, radio: Radio, on_shares: OnShares) -> None:
         self.shares: dict[str, int] = {}
         self._cell = cell
-        self._uplink = uplink
+        self._radio = radio
         self._on_shares = on_shares
         self.epoch = self._serial = 0
         self._author: Link | None = None  # only the link that sent this epoch's latest whole table may amend it
 
     def accept(self, link: Link) -> "_Control":
-        return _Control(self, link)
+        return _Control(self, self._radio, link)
 
     def apply(self, message: Shares, link: Link) -> str:
         """Take the change whole, or say why none of it was taken."""
@@ -49,7 +61,7 @@ class ShareTable:
             if not share:
                 del table[phone]
         self.shares, self._serial, self._author = table, message.serial, link
-        self._uplink.set_shares(changes)
+        self._radio.set_shares(changes)
         if changes or message.whole:
             fractions = {phone: share / WHOLE_UPLINK for phone, share in changes.items()}
             self._on_shares(message.epoch, fractions, message.whole)
@@ -57,7 +69,8 @@ class ShareTable:
 
 
 class _Control:
-    def __init__(self, table: ShareTable, link: Link) -> None:
+    def __init__(self, table: ControlPort, radio: Radio, link: Link) -> None:
+        self._radio = radio
         self._table = table
         self._link = link
 
@@ -70,7 +83,13 @@ class _Control:
         table = self._table
         before = table.shares if message.epoch > table.epoch and message.whole else {}
         refusal = table.apply(message, self._link)
-        self._link.send(msgspec.msgpack.encode(Applied(message.serial, refusal, {} if refusal else before)))
+        unbound = [] if refusal else self._radio.locate(message.addresses, message.whole)
+
+        def answer(failure: str) -> None:
+            applied = Applied(message.serial, refusal or failure, {} if refusal else before, unbound)
+            self._link.send(msgspec.msgpack.encode(applied))
+
+        self._radio.when_in_force(answer)
 
     def closed(self, reason: str) -> None:
         pass

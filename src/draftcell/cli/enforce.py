@@ -1,0 +1,83 @@
+"""`draftcell enforce`"""
+
+import asyncio
+import logging
+import signal
+import socket
+from contextlib import closing, suppress
+from pathlib import Path
+
+import uvloop
+
+from draftcell.enforcer.gateway import Gateway
+from draftcell.enforcer.listener import ControlListener
+from draftcell.errors import UserError
+from draftcell.net.process import prepare, stop_signal
+from draftcell.settings import CellSettings, Fleet, load_fleet
+from draftcell.uplink.control_port import ControlPort
+
+log = logging.getLogger(__name__)
+
+
+def enforce(*, fleet: Path, device: str, cell: int = 0, listen: str | None = None) -> None:
+    """Hold a cell's real phones to their uplink shares with `tc`, on the Linux gateway that they enter by.
+
+    It needs CAP_NET_ADMIN, and removes its rules when it stops.
+    SIGHUP reads the servers, secrets and certificates again.
+
+    Example: `draftcell enforce --fleet fleet.toml --cell 0 --device wlan0`
+
+    Parameters
+    ----------
+    fleet
+        The fleet file. The cell's `shaper` there is where its primary sends shares.
+    device
+        The network device on which the phones' packets arrive.
+    cell
+        The cell's id.
+    listen
+        The address to take shares on, if it is not the host in `shaper`.
+    """
+    prepare()
+    uvloop.run(_run(fleet, device, cell, listen))
+
+
+async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
+    listener = ControlListener(fleet := load_fleet(path), cell)
+    gateway = Gateway(listener.settings, device, _phone_ports(fleet, listener.settings))
+
+    def reload() -> None:
+        try:
+            servers = _phone_ports(fleet := load_fleet(path), listener.settings)
+            listener.reload(fleet)
+            gateway.serve(servers)
+        except UserError as error:
+            log.warning("nothing was reloaded: %s", error)
+
+    stop = stop_signal()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload)
+    # The port is taken first, so that a second process cannot disturb the rules of one that is running.
+    with closing(await listener.listen(ControlPort(cell, gateway, lambda *_: None), listen or listener.host)):
+        try:
+            await gateway.set_up()
+            log.info("cell %d shapes %s, and takes shares on %s", cell, device, listener.settings.shaper)
+            following = asyncio.create_task(gateway.follow())
+            following.add_done_callback(lambda _: stop.set())
+            await stop.wait()
+            following.cancel()
+            with suppress(asyncio.CancelledError):
+                await following
+        finally:
+            await gateway.take_down()
+
+
+def _phone_ports(fleet: Fleet, cell: CellSettings) -> set[tuple[str, int]]:
+    if fleet.server(cell.home) is None:
+        raise UserError(f"servers: {cell.home} was the home of cell {cell.id}, so start this process again")
+    ports = set()
+    for server in filter(None, map(fleet.server, fleet.candidates(cell))):
+        try:
+            ports.add((socket.gethostbyname(server.host), server.port))
+        except (OSError, UnicodeError) as error:
+            raise UserError(f"servers: cannot find the address of {server.host}: {error}") from None
+    return ports

@@ -1,0 +1,130 @@
+"""Linux shapes only what leaves a device, so phones' packets are sent through an IFB device as they come in."""
+
+import asyncio
+import logging
+import shutil
+import subprocess
+from collections import Counter
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from ipaddress import IPv4Address
+from typing import NoReturn
+
+from draftcell.enforcer.classes import Classes
+from draftcell.errors import UserError
+from draftcell.settings import CellSettings
+
+PREFERENCE = 7403  # of its filters on the phones' device, which may have others
+QUEUE_PACKETS = 8  # for each phone; TCP's acks wait in it too, and without them the phone hears nothing
+
+log = logging.getLogger(__name__)
+
+
+class Gateway:
+    """Owns one cell's rules in the kernel. Changes that come while `tc` is running are applied together afterwards."""
+
+    def __init__(self, cell: CellSettings, device: str, servers: Iterable[tuple[str, int]]) -> None:
+        self.servers = sorted(servers)  # the IPv4 address and phone port of each
+        self._cell = cell
+        self._device = device
+        self._ifb = f"dcell{cell.id}"
+        self._classes = Classes(self._ifb, cell.capacity_mbit_s)
+        self._shares: dict[str, int] = {}
+        self._linked: dict[str, str] = {}
+        self._placed: dict[str, str] = {}  # a phone with a share keeps its last address while it dials again
+        self._waiting: list[Callable[[str], object]] = []
+        self._news = asyncio.Event()
+        self._changed = self._broken = False
+
+    def set_shares(self, changes: dict[str, int]) -> None:
+        self._changed |= bool(changes)
+        for phone, share in changes.items():
+            if share:
+                self._shares[phone] = share
+            else:
+                self._shares.pop(phone, None)
+
+    def locate(self, addresses: dict[str, str], whole: bool) -> list[str]:
+        self._changed |= bool(addresses)
+        if whole:
+            self._linked.clear()
+        for phone, address in addresses.items():
+            self._linked.pop(phone, None)
+            with suppress(ValueError):
+                if not (parsed := IPv4Address(address)).is_loopback:
+                    self._linked[phone] = str(parsed)
+        return [phone for phone, address in addresses.items() if address and phone not in self._linked]
+
+    def when_in_force(self, callback: Callable[[str], object]) -> None:
+        self._waiting.append(callback)
+        self._news.set()
+
+    def serve(self, servers: Iterable[tuple[str, int]]) -> None:
+        """Shape the traffic to these servers instead."""
+        if (servers := sorted(servers)) != self.servers:
+            self.servers, self._broken = servers, True
+
+    async def set_up(self) -> None:
+        """Replaces whatever an earlier process left."""
+        device, ifb = self._device, self._ifb
+        await _run("ip", "link", "show", "dev", device)
+        await self.take_down()
+        await _run("ip", "link", "add", "name", ifb, "up", "txqueuelen", str(QUEUE_PACKETS), "type", "ifb")
+        self._classes, self._changed = Classes(ifb, self._cell.capacity_mbit_s), True
+        await _batch(self._classes.set_up())
+        if not await _run("tc", "qdisc", "show", "dev", device, "ingress"):
+            await _run("tc", "qdisc", "add", "dev", device, "ingress")
+        for host, port in self.servers:
+            match = f"match ip dst {host}/32 match ip protocol 6 0xff match ip dport {port} 0xffff"
+            rule = f"ingress protocol ip prio {PREFERENCE} u32 {match} action mirred egress redirect dev {ifb}"
+            await _run("tc", "filter", "add", "dev", device, *rule.split())
+
+    async def take_down(self) -> None:
+        with suppress(UserError):
+            await _run("tc", "filter", "del", "dev", self._device, "ingress", "prio", str(PREFERENCE))
+        with suppress(UserError):
+            await _run("ip", "link", "del", "dev", self._ifb)
+
+    async def follow(self) -> NoReturn:
+        """After a failure the kernel's state is unknown, so the next message sets everything up afresh."""
+        trouble = ""
+        while True:
+            await self._news.wait()
+            self._news.clear()
+            waiting, self._waiting, before = self._waiting, [], trouble
+            try:
+                await self._apply()
+                trouble = ""
+            except UserError as error:
+                self._broken, trouble = True, str(error)
+            if trouble != before:
+                log.warning("%s", trouble or "the shares are in force again")
+            for callback in waiting:
+                callback(trouble)
+
+    async def _apply(self) -> None:
+        if self._broken:
+            self._broken = False
+            await self.set_up()
+        if not self._changed:
+            return
+        known, self._changed = self._placed | self._linked, False
+        self._placed = {phone: known[phone] for phone in self._shares if phone in known}
+        by_address: Counter[str] = Counter()
+        for phone, address in self._placed.items():
+            by_address[address] += self._shares[phone]
+        await _batch(self._classes.change(by_address))
+
+
+async def _batch(commands: Iterable[str]) -> None:
+    if script := "".join(f"{command}\n" for command in commands):
+        await _run("tc", "-batch", "-", script=script)
+
+
+async def _run(program: str, *arguments: str, script: str = "") -> str:
+    if (path := shutil.which(program)) is None:
+        raise UserError(f"{program} is not on the PATH: install iproute2")
+    done = await asyncio.to_thread(subprocess.run, [path, *arguments], input=script, capture_output=True, text=True)
+    if done.returncode:
+        raise UserError(f"`{program} {' '.join(arguments)}` failed: {' '.join(done.stderr.split())}")
+    return done.stdout

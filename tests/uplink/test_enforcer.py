@@ -1,0 +1,152 @@
+"""`draftcell enforce` on this kernel, with phones in network namespaces."""
+
+import asyncio
+import secrets
+import time
+from contextlib import closing, contextmanager
+
+import aiohttp
+import pytest
+from real_fleet import RealFleet, real_fleet, until
+from uplink.namespaces import BRIDGE, STATION, rates_bit_s, run, station
+
+from draftcell.client import Request
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.cluster.processes import DRAFTCELL, Children
+from draftcell.models.standin.drafter import HashDrafter
+from draftcell.net.clock import RealClock
+from draftcell.net.websocket import WebSocketNetwork
+from draftcell.protocol import phone as wire
+from draftcell.protocol.shaper import Shares, applied_decoder
+from draftcell.settings import CellSettings, Fleet, ServerSettings
+
+pytestmark = pytest.mark.cluster
+
+CAPACITY_BYTES_S = 125_000
+SERVERS = tuple(
+    ServerSettings(name=name, host=STATION, port=7400 + 10 * n, peer_port=7401 + 10 * n, admin_port=7402 + 10 * n)
+    for n, name in enumerate("abc")
+)
+CELLS = (CellSettings(id=0, home="a", capacity_mbit_s=1, shaper="127.0.0.1:7403"),)
+
+
+def start_enforcer(fleet, name="enforcer"):
+    child = fleet.children.start(name, *DRAFTCELL, "enforce", "--fleet", fleet.file, "--device", BRIDGE)
+    until(lambda: "takes shares" in fleet.log(name))
+    return child
+
+
+@contextmanager
+def enforcer_alone(folder):
+    with closing(Children(folder / "logs")) as children:
+        fleet = RealFleet(folder, children, None)
+        fleet.write(Fleet(servers=SERVERS, cells=CELLS))
+        yield fleet, start_enforcer(fleet)
+
+
+async def tell(*changes):
+    """As one link from a primary. Returns the last answer."""
+    async with aiohttp.ClientSession() as http, http.ws_connect("ws://127.0.0.1:7403") as link:
+        for number, (shares, addresses) in enumerate(changes):
+            await link.send_bytes(wire.encode(Shares(0, 1, time.monotonic_ns(), number == 0, shares, addresses)))
+            answer = applied_decoder.decode(await link.receive_bytes(timeout=30))
+        return answer
+
+
+async def saturate(handsets, for_s):
+    """Each one's bytes a second, while all send as fast as they can."""
+
+    class Sink(asyncio.Protocol):
+        pass
+
+    async def pour(handset):
+        with await handset.open(STATION, SERVERS[1].port) as connection:
+            while True:
+                await loop.sock_sendall(connection, bytes(4096))
+                await asyncio.sleep(0)
+
+    loop, began = asyncio.get_running_loop(), time.monotonic()
+    with closing(await loop.create_server(Sink, STATION, SERVERS[1].port)):
+        pouring = [asyncio.create_task(pour(handset)) for handset in handsets]
+        await asyncio.sleep(for_s)
+        assert not any(task.done() for task in pouring)
+        return [handset.sent_bytes() / (time.monotonic() - began) for handset in handsets]
+
+
+def test_a_full_uplink_is_divided_as_the_shares_say(tmp_path):
+    with station(3) as handsets, enforcer_alone(tmp_path):
+        addresses = {name: handset.address for name, handset in zip("abc", handsets, strict=True)}
+        assert not asyncio.run(tell(({"a": 800_000, "b": 200_000}, addresses))).refusal
+        large, small, none = asyncio.run(saturate(handsets, 6))
+        assert large + small + none < 1.1 * CAPACITY_BYTES_S
+        assert large > 2 * small > 4 * none
+
+
+def test_classes_follow_the_shares_and_the_addresses(tmp_path):
+    one, two = "10.77.1.9", "10.77.2.9"
+    with station(0), enforcer_alone(tmp_path) as (fleet, enforcer):
+        table = {"a": 500_000, "b": 100_000, "c": 1000, "d": 1000}, {"a": one, "b": one, "c": "::1", "d": "1 x\nqdisc"}
+        assert asyncio.run(tell(table)).unbound == ["c", "d"]
+        assert rates_bit_s() == {one: 600_000}
+        asyncio.run(tell(table, ({}, {"b": two}), ({"a": 200_000}, {"a": ""})))
+        assert rates_bit_s() == {one: 200_000, two: 100_000}
+        assert "capacity" in asyncio.run(tell(({"a": 999_000, "b": 2000}, {}))).refusal
+        asyncio.run(tell(({"b": 300_000}, {})))
+        assert rates_bit_s() == {two: 300_000}
+
+        run("ip link del dcell0")
+        assert "tc -batch" in asyncio.run(tell(({"b": 400_000}, {}))).refusal
+        assert not asyncio.run(tell(({"b": 400_000}, {}))).refusal
+        assert rates_bit_s() == {two: 400_000}
+
+        assert "cannot listen" in fleet.run("enforce", "--device", BRIDGE).stderr
+        assert rates_bit_s() == {two: 400_000}
+        enforcer.process.terminate()
+        assert enforcer.process.wait(30) == 0
+        assert "dcell0" not in run("ip link") + run(f"tc filter show dev {BRIDGE} ingress")
+        missing = fleet.run("enforce", "--device", "wlan9")
+        assert (missing.returncode, missing.stderr.count("\n"), "wlan9" in missing.stderr) == (2, 1, True)
+
+
+def test_a_rider_is_served_beside_a_flood_through_restarts_of_the_enforcer_and_the_primary(tmp_path):
+    (secret := tmp_path / "secret").write_text(secrets.token_urlsafe(32))
+    settings = {"servers": SERVERS, "cells": CELLS, "secret_file": str(secret), "plaintext": True}
+    request = Request(secrets.token_hex(50_000), 5, 400)
+
+    async def ride(fleet, enforcer, rider, flooder):
+        network, drafter = WebSocketNetwork(opener=rider.open), HashDrafter(RealClock(), 1, 1, 60.0, 0.8)
+        async with fleet.client("ada", network=network, drafter=drafter) as client:
+            began = time.monotonic()
+            async for _ in (reply := client.ask(request)):
+                if len(reply.tokens) > 40 and enforcer.running:
+                    assert rider.sent_bytes() + flooder.sent_bytes() < 1.1 * CAPACITY_BYTES_S * (
+                        time.monotonic() - began
+                    )
+                    assert rider.address in rates_bit_s()
+                    enforcer.process.kill()
+                    enforcer.process.wait()
+                    fleet.kill("a")
+                    await asyncio.to_thread(start_enforcer, fleet, "second")
+                    await asyncio.to_thread(until, lambda: rider.address in rates_bit_s())
+            return reply.tokens
+
+    async def both(fleet, enforcer, rider, flooder):
+        network = WebSocketNetwork(opener=flooder.open)
+        link = network.dial(fleet.settings.phone_url(SERVERS[0]), Deaf())
+        link.send(wire.encode(wire.Hello(wire.VERSION, 0, fleet.credentials.issue("phone", "eve"))))
+        for _ in range(200):
+            link.send(wire.encode(wire.Draft(0, [1], False, 0, 0, 0, bytes(100_000))))
+        tokens = await ride(fleet, enforcer, rider, flooder)
+        assert flooder.sent_bytes() > 50_000
+        return tokens
+
+    with station(2) as handsets, real_fleet(tmp_path, **settings) as fleet:
+        assert asyncio.run(both(fleet, start_enforcer(fleet), *handsets)) == target_reply(1, request)
+
+
+class Deaf:
+    def received(self, data):
+        pass
+
+    def closed(self, reason):
+        pass
