@@ -36,3 +36,5 @@ the two causes.
 
 A flag in the protocol that marks a draft as ended would remove the second cause. With at most 7% to gain, it was not built, and
 only the one threshold was run on a real cell. Confidence may pay on a verifier whose cost is mostly in its tokens.
+
+[Trees](trees.md) later made confidence pay, with a threshold for each phone and with drafting ahead kept.

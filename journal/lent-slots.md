@@ -21,3 +21,9 @@ so each further slot adds only that one token. The drafts add about 6,500 more, 
 **A wrong guess.** At 30 ms a lent turn takes twice as long, so I marked down the best drafters' bids for far verifiers by the profit of that
 time. Goodput fell from 1.56x to 1.44x, and to 1.40x at four times the weight. I did not find out why; a likely cause is that a good drafter then
 waits for a home batch for longer than the detour takes. It was three lines, and was not committed.
+
+## Once the stand-in had a cache
+
+The price stood in for a cost that the bench did not charge. It now charges prefill where a scenario has a cache, so since 959d6f2 the price applies
+only there. Without a cache, `ranked-match-day` went from 2.085 to 2.167 in the simulator (2.150 at a price of 0.1). A phone now takes the next batch
+of any of four verifiers, which shortens its wait.
