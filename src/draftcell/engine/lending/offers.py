@@ -15,7 +15,7 @@ from draftcell.protocol.peer import Offer, PeerMessage
 
 NEED_KEPT_S = 0.6
 OWN_SLOWDOWN = 0.04  # the most that guests may lengthen a batch that holds this server's own riders
-MARGIN_S = 0.003
+MARGIN_S = 0.001
 
 
 @dataclass
