@@ -36,6 +36,16 @@ def advance(state: bytes, tokens: Iterable[int]) -> bytes:
     return state
 
 
+def _child(job: Job, parent: int, token: int) -> int | None:
+    """The drafted token that follows `parent` and is this one. Parents come before their children."""
+    draft, node = job.draft, parent
+    while token in draft[node + 1 :]:
+        node = draft.index(token, node + 1)
+        if job.parents[node] == parent:
+            return node
+    return None
+
+
 class HashVerifier:
     patience_s = 0.7
     tokenizer = TOKENIZER
@@ -115,7 +125,6 @@ class HashVerifier:
             state = advance(state, job.tokens[position : job.position])
         room = job.request.max_tokens - job.position
         tokens: list[int] = []
-        guesses = dict(zip(zip(job.parents, job.draft, strict=False), range(len(job.draft)), strict=True))
         node: int | None = -1
         while node is not None:
             token = next_token(state)
@@ -124,7 +133,7 @@ class HashVerifier:
                 return Verdict(tokens, Finish.END_TOKEN)
             if len(tokens) == room:
                 return Verdict(tokens, Finish.LENGTH)
-            state = advance(state, (token,))
-            node = guesses.get((node, token))
+            state = sha256(state + token.to_bytes(4, "little")).digest()
+            node = _child(job, node, token)
         self._states[job.session] = job.position + len(tokens), state
         return Verdict(tokens, Finish.NOT_YET)
