@@ -99,7 +99,7 @@ class Service:
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch)
-        placement, outbox = Placement(resources.prefill, self.helpers), Outbox(primary, clock)
+        placement, outbox = Placement(resources.prefill, self.helpers), Outbox(primary, clock, self._next_batch_at)
         self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
         self.scheduler = CellScheduler(primary, table, controller, seats, outbox, resources.verifier, placement, meter)
         migrations = Migrations(context.cell, primary.epoch, resources.holders, context.send)
@@ -151,7 +151,7 @@ class Service:
         )
         neighbours = resources.fleet.neighbours(self._context.me.name) if packed else []
         self.borrower.tick(now, neighbours, resources.verifier.max_batch)
-        self.scheduler.save(now)
+        self.scheduler.tick(now)
         if now - self._counts[-1][0] >= 1:
             self._counts.append((now, self.scheduler.meter.tokens))
 
@@ -198,6 +198,11 @@ class Service:
             return {seat.phone: 0.0 for seat in owed}
         on_floor_s, shares = self.scheduler.controller.excused_s, self.shares.shares
         return {s.phone: on_floor_s(s.number) * FLOOR_SHARE / (shares.get(s.phone) or FLOOR_SHARE) for s in owed}
+
+    def _next_batch_at(self) -> float:
+        """When a batch should next be saved, for a cell that is busy enough to be in each."""
+        runner = self._resources.loop.runner
+        return runner.ends_at if self.scheduler.running > self._resources.verifier.max_batch else 0.0
 
     def _sweep_s(self) -> float:
         scheduler, cost = self.scheduler, self._resources.cost

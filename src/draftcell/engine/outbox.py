@@ -10,17 +10,19 @@ from draftcell.protocol.phone import ToPhone, encode
 from draftcell.replication.primary import Primary
 
 GATHER_S = 0.004  # what happens between batches shares a write
+BATCH_NEAR_S = 0.035  # in a busy cell it shares the next batch's, if that ends so soon
 
 
 class Outbox:
     """Owns the pieces for the next write, and the messages and callbacks that are held until it is saved."""
 
-    def __init__(self, primary: Primary, clock: Clock) -> None:
+    def __init__(self, primary: Primary, clock: Clock, next_batch_at: Callable[[], float]) -> None:
         self._pieces: list[Piece] = []
         self._messages: list[tuple[PhoneConnection, ToPhone]] = []
         self._afterwards: list[Callable[[], object]] = []
         self._primary = primary
         self._clock = clock
+        self._next_batch_at = next_batch_at
         self._timer: Timer | None = None
 
     def close(self) -> None:
@@ -40,8 +42,13 @@ class Outbox:
     def post(self, connection: PhoneConnection, message: ToPhone) -> None:
         """Add a message that no batch is about to flush."""
         self.add_message(connection, message)
-        if self._timer is None:
-            self._timer = self._clock.call_at(self._clock.time() + GATHER_S, self.flush)
+        self._flush_at(self._write_at(self._clock.time()) + GATHER_S)
+
+    def flush_soon(self, now: float) -> None:
+        if (write_at := self._write_at(now)) == now:
+            self.flush()
+        elif self._pieces or self._messages or self._afterwards:
+            self._flush_at(write_at + GATHER_S)
 
     def flush(self) -> None:
         self.close()
@@ -49,6 +56,14 @@ class Outbox:
             pieces, release = self._pieces, partial(_release, self._messages, self._afterwards)
             self._pieces, self._messages, self._afterwards = [], [], []
             self._primary.write(pieces, release)
+
+    def _write_at(self, now: float) -> float:
+        batch_at = self._next_batch_at()
+        return batch_at if now < batch_at < now + BATCH_NEAR_S else now
+
+    def _flush_at(self, when: float) -> None:
+        if self._timer is None:
+            self._timer = self._clock.call_at(when, self.flush)
 
 
 def _release(messages: list[tuple[PhoneConnection, ToPhone]], afterwards: list[Callable[[], object]]) -> None:

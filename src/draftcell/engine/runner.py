@@ -56,6 +56,11 @@ class BatchRunner:
             self._probes, self._probing_again = probes(self._verifier, self._prefill, now), True
             self._probe(None)
 
+    @property
+    def ends_at(self) -> float:
+        """When the running batch should end."""
+        return self.due_at - self._last_s * (self.batches > 1)
+
     def hung(self, now: float) -> bool:
         return self.measured and self.batches > 0 and now > self.due_at + self._verifier.patience_s
 

@@ -199,12 +199,23 @@ class CellScheduler:
 
     def save(self, now: float) -> None:
         """Start the write that releases the acks, and any orders that do not wait for one."""
-        for number, order in self.controller.orders(now):
+        self._write_orders(now)
+        self.outbox.flush()
+
+    def tick(self, now: float) -> None:
+        if self._write_orders(now):
+            self.outbox.flush()
+        else:
+            self.outbox.flush_soon(now)
+
+    def _write_orders(self, now: float) -> bool:
+        """Also the gathered acks that are due. True if there were orders."""
+        for number, order in (orders := self.controller.orders(now)):
             seat = self.seats.by_number[number]
             if seat.running:
                 self._acks.write(seat, order, now, stamp(now))
         self._acks.write_due(now)
-        self.outbox.flush()
+        return bool(orders)
 
     def _finish(self, seat: Seat, session: Session, now: float) -> None:
         """The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long."""
