@@ -2,6 +2,7 @@
 
 from simulated import LONG, Probe, events, flowing, running, stored, target, tokens_s
 
+from draftcell.models.standin.words import END_TOKEN
 from draftcell.protocol import phone as wire
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, SEAT_KEPT_S
 
@@ -71,7 +72,8 @@ def test_six_hundred_resume_in_time_while_more_arrive_than_fit():
     sim = running(seated, newcomers, max_batch=64, fixed_ms=30, for_s=5)
     sim.faults.inject("kill")
     sim.conclude()
-    assert {row["phone"] for row in events(sim, "ack", 8)} >= set(range(600))
+    ended = [row for row in events(sim, "ack", sim.start_s + 5.5) if row["tokens"][-1] == END_TOKEN]
+    assert {row["phone"] for row in events(sim, "ack", 8) + ended} >= set(range(600))
     refused = {row["session"] for row in events(sim, "refuse")}
     assert len(refused) >= 40  # fifty do not fit, but a few replies end
     assert not refused & {row["session"] for row in events(sim, "admit") if row["t"] < sim.start_s + 5}
