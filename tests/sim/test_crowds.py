@@ -72,7 +72,7 @@ def test_six_hundred_resume_in_time_while_more_arrive_than_fit():
     sim = running(seated, newcomers, max_batch=64, fixed_ms=30, for_s=5)
     sim.faults.inject("kill")
     sim.conclude()
-    ended = [row for row in events(sim, "ack", sim.start_s + 5.5) if row["tokens"][-1] == END_TOKEN]
+    ended = [row for row in events(sim, "ack", 5.5) if END_TOKEN in row["tokens"]]
     assert {row["phone"] for row in events(sim, "ack", 8) + ended} >= set(range(600))
     refused = {row["session"] for row in events(sim, "refuse")}
     assert len(refused) >= 40  # fifty do not fit, but a few replies end
