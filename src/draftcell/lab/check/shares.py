@@ -1,13 +1,13 @@
 """The uplink half of fair: shares fit the capacity, and every admitted phone holds the floor."""
 
 from collections import defaultdict
-from math import fsum
+from math import fsum, inf
 
-from draftcell.control.estimates.crowd import FLOOR
 from draftcell.lab.check.events import Shares
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.check.waits import IN_FLIGHT_S, RESUME_WITHIN_S, Waits
 
+FLOOR = 0.001  # as promised, whatever the server takes it to be
 ROUNDING = 1e-9
 # A phone speaks at least every 3 s and keeps its seat for 10 s, so being cut off for longer than this may cost it.
 SEAT_AT_RISK_S = 7.0
@@ -25,12 +25,14 @@ class ShareTables:
         self._admitted: dict[str, int] = {}  # phone to cell
         self._moved: set[str] = set()  # during their current reply
         self._short_since_s: dict[str, float] = {}
+        self._full_until_s: dict[int, float] = {}  # by cell, when every share was last held
 
     def apply(self, shares: Shares) -> None:
         cell, t = shares.cell, shares.t
         if shares.epoch < self._epochs.get(cell, 0):
             self._verdicts.broken("fair", t, f"cell {cell} took shares of epoch {shares.epoch} after a later one")
         self._epochs[cell] = max(shares.epoch, self._epochs.get(cell, 0))
+        self._note_if_full(cell, t)
         table = self._tables[cell]
         table.update(shares.set)
         for phone, share in shares.set.items():
@@ -62,14 +64,19 @@ class ShareTables:
     def release(self, phone: int, t: float) -> None:
         name = str(phone)
         if name in self._short_since_s:
+            self._note_if_full(self._admitted[name], t)
             self._end_shortage(name, t)
         self._admitted.pop(name, None)
 
+    def _note_if_full(self, cell: int, t: float) -> None:
+        if len(self._tables[cell]) * FLOOR >= 1 - ROUNDING:
+            self._full_until_s[cell] = t
+
     def _end_shortage(self, phone: str, t: float) -> None:
         since_s, cell = self._short_since_s.pop(phone), self._admitted[phone]
-        too_long = t - max(since_s, self._waits.from_s) > self._grace_s
         # A rider who moves into a cell whose every share is held must wait for one, but not for tokens.
-        none_left = phone in self._moved and (len(self._tables[cell]) + 1) * FLOOR >= 1 - ROUNDING
-        if too_long and not none_left and self._waits.cut_off_s(cell, since_s, t) <= SEAT_AT_RISK_S:
+        none_left_s = self._full_until_s.get(cell, -inf) if phone in self._moved else -inf
+        too_long = t - max(since_s, self._waits.from_s, none_left_s) > self._grace_s
+        if too_long and self._waits.cut_off_s(cell, since_s, t) <= SEAT_AT_RISK_S:
             what = f"admitted phone {phone} in cell {cell} had under 0.1% of the uplink for {t - since_s:.3f} s"
             self._verdicts.broken("fair", since_s, what)

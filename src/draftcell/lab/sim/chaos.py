@@ -183,7 +183,7 @@ class Storm:
     def _all_at_once(self, trial: Trial) -> float:
         """Each run favours a few kinds of fault, since a mix of everything rarely repeats any one race."""
         rng = self._rng
-        kinds = rng.sample(KINDS, rng.randint(2, 9))
+        kinds, late_disks = rng.sample(KINDS, rng.randint(2, 9)), self.outcome.faults["one_good_disk"]
         gap_s, end_s = rng.choice((0.2, 0.6, 1.5)), trial.now_s + rng.uniform(5, 20)
         while trial.now_s < end_s:
             kind = rng.choice(kinds)
@@ -199,7 +199,8 @@ class Storm:
         for number in list(self._repairs):
             self._repair(number)
         # The cells get as long as after a power cut, and then a wait may still last its 2 s.
-        return trial.now_s + RESUME_WITHIN_S + _prefill_s(trial) + LATE_DISK_S * trial.watch.short_copies
+        late_s = LATE_DISK_S if self.outcome.faults["one_good_disk"] > late_disks else 0.0
+        return trial.now_s + RESUME_WITHIN_S + _prefill_s(trial) + late_s
 
     def _strike(self, trial: Trial, kind: str, for_s: float, alone: bool = False) -> None:
         rng = self._rng
