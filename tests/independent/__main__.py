@@ -24,7 +24,11 @@ LAYOUTS = {
     "etcd": Layout(servers=3, phones=(300,), etcd=True),
     "secure": Layout(servers=3, phones=(200,), etcd=False, secure=True),
     "expiry": Layout(servers=3, phones=(300,), etcd=False, retention_s=30),
-    "network": Layout(servers=4, phones=(220, 40, 25, 15), etcd=True),
+    "network": Layout(servers=4, phones=(220, 40, 25, 15), etcd=True, lend=True),
+    "reserve": Layout(servers=5, phones=(200,), etcd=True, secure=True, retention_s=30),
+    "cache": Layout(servers=3, phones=(250,), etcd=True, cache_tokens=250_000),
+    "small-cache": Layout(servers=3, phones=(250,), etcd=False, cache_tokens=30_000, may_refuse=True),
+    "cache-network": Layout(servers=6, phones=(200, 40, 25, 15), etcd=True, lend=True, cache_tokens=250_000),
 }
 app = cyclopts.App(name="python -m tests.independent")
 
@@ -53,14 +57,16 @@ def faults(
     seconds: float = 150,
     only: tuple[str, ...] = (),
     policy: str = "flow",
+    released: Path | None = None,
     out: Path = Path("out/independent"),
 ):
-    """Play random faults on one layout: sqlite, etcd, secure, expiry or network."""
+    """Play random faults on one of the README's layouts, after an upgrade from the `src` folder in --released."""
     seed = secrets.randbelow(10**6) if seed is None else seed
     folder = out.resolve() / f"{layout}-{seed}"
     folder.mkdir(parents=True)
     print(f"Playing faults for {seconds} s in {folder}", flush=True)
-    events = asyncio.run(run(dataclasses.replace(LAYOUTS[layout], policy=policy), seed, seconds, folder, only))
+    chosen = dataclasses.replace(LAYOUTS[layout], policy=policy, released=released and released.resolve())
+    events = asyncio.run(run(chosen, seed, seconds, folder, only))
     return verdict(f"{layout}, seed {seed}, {folder}", RecordCheck(events))
 
 

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from .check_cache import check_cache
 from .record import Violation
 from .shares import Shares
 from .target import reply
@@ -10,6 +11,7 @@ from .waits import PROGRESS_S, Wait, judge_waits, outage, primary_fault
 
 FAULT = {"kind": str, "target": str, "cell": int, "server": int}
 FORMATS = {
+    "prefix": {"name": str, "text": str},
     "ask": {"phone": int, "cell": int, "session": str, "prompt": str, "seed": int, "max_tokens": int},
     "admit": {"phone": int, "session": str},
     "refuse": {"phone": int, "session": str},
@@ -46,12 +48,14 @@ class BenchCheck:
         self._sessions, self._seeds, self._current, self._seats = {}, set(), {}, Counter()
         self._goodput, self._batch_ends, self._slots = Counter(), {}, 0
         self._waits, self._allowances, self._faults = [], [], defaultdict(list)
-        self._t = float("-inf")
+        self._t, self._prefixes = float("-inf"), {None: ""}
         for event in history:
             if self._well_formed(event) and event["event"] in FORMATS:
                 getattr(self, f"_on_{event['event']}")(event)
         self._finish()
         self._check_report(report)
+        if scenario["verifier"].get("prefill_token_ms"):
+            self.violations += check_cache(scenario, history)
 
     def _broken(self, check, detail):
         self.violations.append(Violation(check, self._t, detail))
@@ -67,11 +71,17 @@ class BenchCheck:
             self._broken("format", f"{event['event']} has a missing or wrong {wrong}")
         return not wrong
 
+    def _on_prefix(self, event):
+        self._prefixes[event["name"]] = event["text"]
+        if len(event["text"].encode()) != self._scenario["prefix_bytes"][event["name"]]:
+            self._broken("format", f"the prefix {event['name']} is not of the scenario's length")
+
     def _on_ask(self, event):
         if event["seed"] in self._seeds or event["session"] in self._sessions:
             self._broken("seed", f"the session seed {event['seed']} is used again")
         self._seeds.add(event["seed"])
-        answer = reply(self._scenario["seed"], event["prompt"], event["seed"], event["max_tokens"])
+        text = self._prefixes[event.get("prefix")] + event["prompt"]
+        answer = reply(self._scenario["seed"], text, event["seed"], event["max_tokens"])
         self._on_leave(event)
         self._sessions[event["session"]] = Session(event["phone"], event["cell"], answer)
         self._current[event["phone"]] = self._sessions[event["session"]]
@@ -130,8 +140,12 @@ class BenchCheck:
         self._slots += sequences + event["drafted"]
         cost_ms = verifier["fixed_ms"] + verifier["per_sequence_ms"] * sequences
         cost_ms += verifier["per_token_ms"] * (event["drafted"] + sequences)
-        if not 1 <= sequences <= verifier["max_batch"]:
-            self._broken("batch_size", f"server {server} ran {sequences} sequences")
+        prefilled = sum(job[1] for job in event.get("jobs") or ())
+        cost_ms += verifier.get("prefill_token_ms", 0) * prefilled
+        self.counts["prefilled"] += prefilled
+        tokens = sequences + event["drafted"] + prefilled
+        if not 1 <= sequences <= verifier["max_batch"] or tokens > verifier.get("max_batch_tokens", tokens):
+            self._broken("batch_size", f"server {server} ran {sequences} sequences of {tokens} tokens")
         if event["end"] - self._t < cost_ms / 1000 - CLOCK_S:
             self._broken("batch_time", f"server {server} ran a batch of {cost_ms} ms in {event['end'] - self._t} s")
         if self._t < self._batch_ends.get(server, self._t) - CLOCK_S:
@@ -142,6 +156,7 @@ class BenchCheck:
         self._faults[event["kind"], event["cell"], event["target"]].append(self._t)
         if event["target"] == "primary" and event["kind"] not in FROM_REPAIR:
             self._allowances.append(primary_fault(event["cell"], self._t))
+        self._allowances += [primary_fault(cell, self._t) for cell in event.get("leads", ())]
 
     def _on_repair(self, event):
         if event["kind"] in FROM_REPAIR:

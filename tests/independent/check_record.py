@@ -2,17 +2,21 @@
 
 from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
+from math import inf
 from typing import NamedTuple
 
-from .record import ACK, ADMIT, ASK, DRAFT, ERROR, REFUSE, RESUME, STATUS, Violation
+from .record import ACK, ADMIT, ASK, COMPOSE, DRAFT, ERROR, PREFIXES, REFUSE, RESUME, STATUS, Violation
 from .shares import Shares
 from .target import END, reply
 from .waits import PROGRESS_S, RESUME_S, Wait, judge_waits, outage, primary_fault
 
 # New sessions may be refused, but no cell in these runs is full, so one that is kept out this long is stuck.
 ADMISSION_S = 15
+# With a cache, new sessions wait through one recovery after another, and so do replies that were abandoned.
+CACHED_ADMISSION_S = 45
 # Expiry counts only the time in which the cell was served, and an abandoned reply runs on for 10 s.
 EXPIRY_LATE = 2
+EMPTY_CACHES = ("power_cut", "two_old_disks")
 
 
 @dataclass
@@ -22,6 +26,7 @@ class Session:
     id: str | None = None
     held: int = 0
     served_at: float = 0
+    own_tokens: int = 0  # of its prompt, without a named prefix
 
 
 class Request(NamedTuple):
@@ -63,6 +68,7 @@ class RecordCheck:
         self._links, self._wants = {}, {}
         self._newest_epoch, self._leaders, self._primaries = defaultdict(int), {}, {}
         self._waits, self._allowances, self._stopped_at = [], [], {}
+        self._prefixes, self._rotated, self._short_until = [{}], False, float("-inf")
         for event in events:
             self._t = event["t"]
             if handler := getattr(self, f"_on_{event['event']}", None):
@@ -79,6 +85,19 @@ class RecordCheck:
 
     def _on_start(self, event):
         self._model_seed, self._retention_s = event["model_seed"], event.get("retention_s", 900)
+        self._prefill_s = event.get("prefill_s", 0)
+        self._admission_s = inf if event.get("full") else CACHED_ADMISSION_S if self._prefill_s else ADMISSION_S
+
+    def _on_prefixes(self, event):
+        self._prefixes.append(event["texts"])
+
+    def _on_rotation(self, event):
+        self._rotated = True
+
+    def _on_gone(self, event):
+        self.counts[f"{event['why']}_texts"] += 1
+        if event["files"] or event["answer"] != "unknown_session":
+            self._broken("kept", f"{event['why']} text is in {event['files']}, and a resume got {event['answer']}")
 
     def _on_trouble(self, event):
         self._broken("recovery", event["what"])
@@ -101,6 +120,8 @@ class RecordCheck:
     def _on_fault(self, event):
         if event["stops"]:
             self._stopped_at[event["kind"]] = self._t
+        if event.get("short_copies"):
+            self._short_until = inf
         if event["kind"] == "restart_shaper":
             self.shares.shaper_down(float("inf"))
         # The phones' own view says who led. A cell between two primaries may be losing its next one.
@@ -110,15 +131,24 @@ class RecordCheck:
 
     def _on_repair(self, event):
         if event["stops"]:
-            self._allowances += [outage(cell, self._stopped_at[event["kind"]], self._t) for cell in self._primaries]
+            since, cold_s = self._stopped_at[event["kind"]], self._cold_s() * (event["kind"] in EMPTY_CACHES)
+            self._allowances += [outage(cell, since, self._t, cold_s) for cell in event.get("cells", self._primaries)]
+        if event.get("short_copies"):
+            self._short_until = self._t + RESUME_S
         if event["kind"] == "restart_shaper":
             self.shares.shaper_down(self._t + RESUME_S)
+
+    def _cold_s(self):
+        """How long one verifier takes to prefill every text that a phone is waiting on."""
+        sessions = (self._tickets.get((phone, want.ticket)) for phone, want in self._wants.items())
+        return self._prefill_s * sum(session.own_tokens + session.held for session in sessions if session)
 
     def _on_open(self, event):
         self._links[event["link"]] = Link(event["server"], event["cell"])
 
     def _on_close(self, event):
-        if event["reason"].startswith("by server: denied"):
+        renewable = self._rotated and event["reason"].startswith("by server: denied: the token")
+        if event["reason"].startswith("by server: denied") and not renewable:
             self._broken("denied", f"phone {event['phone']}: {event['reason']}")
 
     def _on_want(self, event):
@@ -129,8 +159,10 @@ class RecordCheck:
         if not event["expect"]:
             if key not in self._sessions:
                 self._sessions[key] = Session(phone, reply(self._model_seed, *event["request"]))
+                self._sessions[key].own_tokens = (len(event["request"][0].encode()) - event.get("named_bytes", 0)) // 4
             self._tickets[phone, event["ticket"]] = self._sessions[key]
-        limit_s = ADMISSION_S if why in ("ask", "probe") else RESUME_S
+        is_new = why in ("ask", "probe") or (why == "read_back" and self._prefill_s)
+        limit_s = self._admission_s if is_new else RESUME_S
         self._wants[phone] = Want(
             event["ticket"], why, self._t, limit_s, event["cell"], tuple(event["cells"]), event["expect"]
         )
@@ -157,7 +189,9 @@ class RecordCheck:
     def _on_send(self, event):
         link, (tag, *fields) = self._links[event["link"]], event["message"]
         self.counts["drafts"] += tag == DRAFT
-        if tag in (ASK, RESUME) and (session := self._tickets.get((event["phone"], fields[0]))):
+        self.counts["trees"] += tag == DRAFT and len(fields) > 7
+        self.counts["composed"] += tag == COMPOSE
+        if tag in (ASK, COMPOSE, RESUME) and (session := self._tickets.get((event["phone"], fields[0]))):
             self.counts["resumes"] += tag == RESUME
             position = fields[2] if tag == RESUME else 0
             link.unanswered[fields[0]].append(Request(position, session.held, self._newest_epoch[link.cell]))
@@ -167,11 +201,16 @@ class RecordCheck:
         if tag == STATUS:
             self._status(link, *fields[:2])
             return
+        if tag == PREFIXES:
+            if fields[1] not in self._prefixes:
+                self._broken("prefix", f"phone {phone} was sent prefixes that the operator never set")
+            return
         ticket = fields[0]
         who = f"phone {phone} ticket {ticket} on link {event['link']} to s{link.server}"
         session = self._tickets.get((phone, ticket))
         if tag in (REFUSE, ERROR):
             self.counts["refusals"] += tag == REFUSE
+            self.counts["missing_texts"] += fields[1] == "missing_text"
             self._take_request(link, ticket)
         elif session is None:
             self._broken("owner", f"{who} was served a session or position that is not its to have")
@@ -221,7 +260,10 @@ class RecordCheck:
         if position > session.held:
             self._broken("gap", f"{who} held {session.held} tokens and got position {position}")
         is_answer = ticket in link.answering
-        if (request := link.answering.pop(ticket, None)) and end < request.held:
+        request = link.answering.pop(ticket, None)
+        # An old copy cannot know that a phone holds more than it claims, but must never serve one that says so.
+        claimed = request and min(each.position for each in (request, *link.unanswered[ticket]))
+        if request and end < (claimed if self._t < self._short_until else request.held):
             self._broken("lost", f"{who} had {request.held} tokens acknowledged, and then only {end} were saved")
         if not is_answer and tokens and position < link.acked_to.get(ticket, 0):
             self._broken("once", f"{who} had position {position} committed again, after {link.acked_to[ticket]}")

@@ -16,6 +16,7 @@ from .phone import Phone
 from .record import Recorder
 from .rider import Rider
 from .target import END, reply
+from .texts import spellings
 
 TICK_S = 0.1
 
@@ -28,13 +29,21 @@ def early_enders(model_seed):
 
 
 class Crowd:
-    def __init__(self, urls, names, cell_weights, seed, record):
-        self.names = names
+    def __init__(self, urls, folder, cell_weights, seed, record):
+        self._folder, self._names_at, self.names, self.spellings = folder, 0, [], spellings()
         self.urls, self.cell_weights, self.model_seed, self.record = urls, cell_weights, seed, record
         self.early_enders = early_enders(seed)
         self.radio_up, self.reading_back, self.recent_lag_s = True, False, 0.0
         cells = [cell for cell, count in enumerate(cell_weights) for _ in range(count)]
         self.riders = [Rider(Phone(n, cell, self, random.Random(f"{seed} {n}"))) for n, cell in enumerate(cells)]
+
+    def _renew(self, ssl):
+        """Take the credentials and authorities that the operator has handed out."""
+        path = self._folder / "names"
+        if (changed_at := path.stat().st_mtime_ns) != self._names_at:
+            self._names_at, self.names = changed_at, path.read_text().split()
+            if ssl is not True:
+                ssl.load_verify_locations(self._folder / "ca.pem")
 
     async def run(self, ssl, radio_down, read_back):
         parent = os.getppid()
@@ -50,6 +59,7 @@ class Crowd:
                 if self.recent_lag_s > TICK_S:
                     self.record("lag", late_s=round(self.recent_lag_s, 3))
                 self.radio_up, self.reading_back = not radio_down.is_set(), read_back.is_set()
+                self._renew(ssl)
                 for rider in self.riders:
                     rider.phone.tick()
             for rider in self.riders:
@@ -57,13 +67,13 @@ class Crowd:
                 rider.phone.hang_up()
 
 
-def run_crowd(folder, origin, urls, names, cell_weights, seed, radio_down, read_back):
+def run_crowd(folder, origin, urls, cell_weights, seed, radio_down, read_back):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     # A full collection would show as a wait that the servers did not cause.
     gc.set_threshold(50_000, 50, 1000)
     record = Recorder(folder / "phones.jsonl", origin)
     try:
-        uvloop.run(Crowd(urls, names, cell_weights, seed, record).run(trust(folder), radio_down, read_back))
+        uvloop.run(Crowd(urls, folder, cell_weights, seed, record).run(trust(folder), radio_down, read_back))
     finally:
         record.close()

@@ -3,6 +3,28 @@
 from .target import END, VOCABULARY
 
 
+def tree(rng, answer, held, agreement):
+    """Return (tokens, shape). Wrong guesses get right children too, which must not be taken."""
+    nodes, shape = [(None, 0)], bytearray()
+    for _ in range(rng.choice([2, 5, 9, 16, 64])):
+        back = min(rng.choice([1, 1, 1, 2, 3, rng.randint(1, 64)]), len(nodes))
+        depth = nodes[-back][1]
+        right = held + depth < len(answer) and rng.random() < agreement
+        nodes.append((answer[held + depth] if right else rng.randrange(VOCABULARY), depth + 1))
+        shape += bytes([back, rng.choice([0, 8, 30, 255])])
+    return [token for token, _ in nodes[1:]], bytes(shape)
+
+
+def tree_drafts(rng, answer, held, agreement):
+    """Return the (position, tokens, follows, shape) of a tree's messages, some of them late or repeated."""
+    start = max(0, held - rng.choice([0, 0, 0, 0, 1, 3]))
+    tokens, shape = tree(rng, answer, start, agreement)
+    cut = rng.choice([len(tokens), rng.randint(1, len(tokens))])
+    messages = [(start, tokens[:cut], False, shape[: 2 * cut])]
+    messages += [(start + cut, tokens[cut:], True, shape[2 * cut :])] * rng.choice([1, 1, 2]) * (cut < len(tokens))
+    return messages
+
+
 def drafts(rng, answer, held, length, agreement):
     """Return the (position, tokens, follows) of the messages to send after an ack."""
 

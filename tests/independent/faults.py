@@ -11,6 +11,7 @@ from pathlib import Path
 from .limits import break_limits
 
 SETTLE_S = 20
+DRAIN_S = 27
 # A primary reads its record every 5 s.
 REWRITE_S = 6.5
 
@@ -67,7 +68,7 @@ class Faults:
 
     @contextlib.contextmanager
     def fault(self, kind, servers=(), stops=False, **keys):
-        """With `stops`, the promises page lets every cell wait for the repair."""
+        """With `stops`, the promises page lets every cell, or those in `cells`, wait for the repair."""
         self.record("fault", kind=kind, servers=list(servers), stops=stops, **keys)
         yield
         self.record("repair", kind=kind, servers=list(servers), stops=stops, **keys)
@@ -129,10 +130,7 @@ class Faults:
         if bad_disk == "rollback":
             await self.keep_old_copy(victim)
         with self.fault("power_cut", self.everyone, stops=True, bad_disk=bad_disk and [bad_disk, victim]):
-            for server in self.fleet.servers:
-                server.signal(signal.SIGKILL)
-            for server in self.fleet.servers:
-                server.kill()
+            self.fleet.cut_power()
             self.damage(victim, bad_disk)
             await self.wait(0.1, 1)
             for number in self.everyone:
@@ -193,17 +191,19 @@ class Faults:
         await self.pause(self.standbys[0], partial(self.wait, 0.2, 1.5))
         await self.crash(self.primary)
 
+    async def restart_gently(self, number):
+        server, deadline = self.fleet.servers[number], time.monotonic() + DRAIN_S
+        with self.fault("drain", drained=number):
+            server.signal(signal.SIGTERM)
+            while server.exit_code() is None and time.monotonic() < deadline:
+                await asyncio.sleep(0.02)
+            if server.exit_code() != 0:
+                self.record("trouble", what=f"{server.name} answered SIGTERM with exit code {server.exit_code()}")
+            server.restart()
+
     async def rolling_restart(self):
         for number in self.rng.sample(self.everyone, len(self.everyone)):
-            server, deadline = self.fleet.servers[number], time.monotonic() + SETTLE_S
-            with self.fault("drain", drained=number):
-                server.signal(signal.SIGTERM)
-                while server.exit_code() is None and time.monotonic() < deadline:
-                    await asyncio.sleep(0.02)
-                if server.exit_code() != 0:
-                    self.record("trouble", what=f"{server.name} answered SIGTERM with exit code {server.exit_code()}")
-                server.kill()
-                server.start()
+            await self.restart_gently(number)
             await asyncio.sleep(1)
             await self.settle()
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import secrets
 import shutil
 import signal
@@ -12,6 +13,7 @@ import time
 
 import aiohttp
 import msgspec
+import trustme
 
 from . import credentials
 from .cell_records import EtcdRecords, SqliteRecords
@@ -19,20 +21,28 @@ from .credentials import DRAFTCELL
 from .proxy import Wires
 
 START_S = 40
+CACHED_MODEL = {"fixed_ms": 16.0, "per_sequence_ms": 0.05, "per_token_ms": 0.1, "prefill_token_ms": 0.1, "jitter": 0.1}
 
 
 class Process:
-    def __init__(self, name, command, folder):
+    def __init__(self, name, command, folder, source=None):
+        self.source = source  # another version's `src` folder
         self.name, self.command, self.folder = name, [str(word) for word in command], folder
         self.data = folder / name
         self._child = None
 
     def start(self):
+        env = os.environ | ({"PYTHONPATH": str(self.source)} if self.source else {})
         with (self.folder / f"{self.name}.log").open("ab") as log:
-            self._child = subprocess.Popen(self.command, cwd=self.folder, stdout=log, stderr=log)
+            self._child = subprocess.Popen(self.command, cwd=self.folder, env=env, stdout=log, stderr=log)
+
+    def restart(self):
+        self.kill()
+        self.start()
 
     def signal(self, number):
-        self._child.send_signal(number)
+        if self._child:
+            self._child.send_signal(number)
 
     def kill(self):
         if self._child:
@@ -46,7 +56,8 @@ class Process:
     def copy_data(self, to):
         shutil.rmtree(to, ignore_errors=True)
         self.signal(signal.SIGSTOP)
-        shutil.copytree(self.data, to)
+        with contextlib.suppress(shutil.Error):  # a file was deleted as the signal arrived
+            shutil.copytree(self.data, to)
         self.signal(signal.SIGCONT)
 
 
@@ -61,8 +72,7 @@ class Fleet:
         self._ports = [list(itertools.islice(self._free, 3)) for _ in range(layout.servers)]
         self._etcd_urls = []
         self._s = "s" if layout.secure else ""
-        self.names = [*map(str, range(sum(layout.phones))), "rude"]
-        self._headers = {}
+        self.names, self._headers, self._authority = [], {}, trustme.CA()
         self.urls = [f"ws{self._s}://{self.host}:{ports[0]}" for ports in self._ports]
 
     @property
@@ -75,10 +85,10 @@ class Fleet:
             return EtcdRecords(self._http, self._etcd_urls[0])
         return SqliteRecords(self.folder / "records.sqlite")
 
-    async def start(self):
-        settings = {
+    async def start(self, rng, record):
+        settings = self._settings = {
             "retention_s": self.layout.retention_s,
-            "lend": len(self.layout.phones) > 1,
+            "lend": self.layout.lend,
             "servers": [
                 {"name": f"s{n}", "host": self.host, "port": phone, "peer_port": peer, "admin_port": admin}
                 for n, (phone, peer, admin) in enumerate(self._ports)
@@ -87,24 +97,28 @@ class Fleet:
             "model": {"seed": self.seed, "fixed_ms": 30.0, "per_sequence_ms": 0.0, "per_token_ms": 0.0},
             "control": {"policy": self.layout.policy},
         }
+        if self.layout.cache_tokens:
+            settings["model"] |= CACHED_MODEL | {"cache_tokens": self.layout.cache_tokens}
         if self.layout.etcd:
             self._add_etcd()
             settings["records"] = {"etcd": self._etcd_urls}
         if self.layout.secure:
-            credentials.issue(self.folder, self.host)
+            await self._new_secret("secret")
+            credentials.name_authorities(self.folder, self._authority)
+            credentials.issue(self.folder, self.host, self._authority)
             settings |= credentials.SETTINGS
-        (self.folder / "fleet.toml").write_bytes(msgspec.toml.encode(settings))
-        if self.layout.secure:
-            self.names = credentials.tokens(self.folder, "phone", self.names)
-            self._headers = {"Authorization": f"Bearer {credentials.tokens(self.folder, 'metrics', ['check'])[0]}"}
-        connector = aiohttp.TCPConnector(ssl=credentials.trust(self.folder))
+        if not self.layout.released:
+            record("prefixes", texts=self.new_prefixes(rng))
+        await self._hand_out()
+        self._ssl = credentials.trust(self.folder)
+        connector = aiohttp.TCPConnector(ssl=self._ssl)
         self._http = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=0.5))
         for n in range(self.layout.servers):
             command = [DRAFTCELL, "serve", "--fleet", "fleet.toml", "--name", f"s{n}", "--data", f"s{n}"]
             for peer, ports in enumerate(self._ports):
                 if peer != n:
                     command += ["--via", f"s{peer}={self.host}:{await self.wires.lay(n, peer, self.host, ports[1])}"]
-            self.servers.append(Process(f"s{n}", command, self.folder))
+            self.servers.append(Process(f"s{n}", command, self.folder, self.layout.released))
         for process in self.processes:
             process.start()
         if not await self.settle(START_S):
@@ -118,6 +132,76 @@ class Fleet:
             process.kill()
         self.wires.close()
         await self._http.close()
+
+    def cut_power(self):
+        for server in self.servers:
+            server.signal(signal.SIGKILL)
+        for server in self.servers:
+            server.kill()
+
+    async def command(self, *words):
+        """Run an operator's command, and return its exit code and what it printed."""
+        options = {"cwd": self.folder, "env": os.environ | {"DRAFTCELL_FLEET": "fleet.toml"}}
+        child = await asyncio.create_subprocess_exec(
+            DRAFTCELL, *words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **options
+        )
+        output = (await child.communicate())[0].decode()
+        return child.returncode, output
+
+    async def credential(self, name, kind="phone"):
+        return (await self.command("token", kind, name))[1].strip() if self.layout.secure else name
+
+    def new_prefixes(self, rng):
+        """One name keeps its text, and the other gets a new one."""
+        prefixes = {"trips": "You help with trips. " * 100, "news": f"Delays: {rng.getrandbits(64)}. " * 40}
+        self._change(prefixes=prefixes)
+        return prefixes
+
+    def rotation(self):
+        """Yield the work to be done before each reload."""
+        old, new = self._authority, trustme.CA()
+        was, name = self._settings["secret_file"], f"secret-{secrets.token_hex(3)}"
+        self._authority = new
+        credentials.name_authorities(self.folder, old, new)
+        self._ssl.load_verify_locations(self.folder / "ca.pem")
+        self._change(other_secret_files=[name])
+        yield asyncio.gather(self._new_secret(name), self._hand_out(sign=False))
+        credentials.issue(self.folder, self.host, new)
+        self._change(secret_file=name, other_secret_files=[was])
+        yield self._hand_out()
+        credentials.name_authorities(self.folder, new)
+        self._change(other_secret_files=[])
+        yield self._hand_out(sign=False)
+
+    async def new_etcd(self):
+        for member in self.etcd:
+            member.kill()
+            shutil.rmtree(member.data)
+        token = secrets.token_hex(4)
+        for member in self.etcd:
+            member.command.append(f"--initial-cluster-token={token}")
+            member.start()
+        await self.etcd_leader()
+
+    def _change(self, **settings):
+        self._settings |= settings
+        (self.folder / "fleet.toml").write_bytes(msgspec.toml.encode(self._settings))
+
+    async def _new_secret(self, name):
+        await asyncio.to_thread(
+            subprocess.run, [DRAFTCELL, "secret", name], cwd=self.folder, check=True, capture_output=True
+        )
+
+    async def _hand_out(self, sign=True):
+        """Give the phones their credentials, in a file that they watch."""
+        self._change()
+        if sign:
+            self.names = [*map(str, range(sum(self.layout.phones))), "rude"]
+        if sign and self.layout.secure:
+            self.names = (await self.command("token", "phone", *self.names))[1].split()
+            self._headers = {"Authorization": f"Bearer {await self.credential('check', 'metrics')}"}
+        (self.folder / "new-names").write_text("\n".join(self.names))
+        (self.folder / "new-names").replace(self.folder / "names")
 
     async def members(self):
         """Each served cell's servers, the primary first. Used to aim faults, never to judge them."""
@@ -140,10 +224,13 @@ class Fleet:
         return None
 
     async def etcd_leader(self):
-        for member, url in zip(self.etcd, self._etcd_urls, strict=True):
-            status = await self._json(f"{url}/v3/maintenance/status", method="POST", json={})
-            if status and status.get("leader") == status["header"]["member_id"]:
-                return member
+        deadline = time.monotonic() + START_S
+        while time.monotonic() < deadline:
+            for member, url in zip(self.etcd, self._etcd_urls, strict=True):
+                status = await self._json(f"{url}/v3/maintenance/status", method="POST", json={})
+                if "header" in status and status.get("leader") == status["header"]["member_id"]:
+                    return member
+            await asyncio.sleep(0.1)
         return self.etcd[0]
 
     async def _json(self, url, method="GET", **options):
@@ -163,7 +250,8 @@ class Fleet:
 
     def _add_cell(self, cell):
         command = [DRAFTCELL, "shaper", "--fleet", "fleet.toml", "--cell", cell, "--listen", self._address()]
-        self.shapers.append(Process(f"shaper{cell}", [*command, "--history", f"shares{cell}.jsonl"], self.folder))
+        command += ["--history", f"shares{cell}.jsonl"]
+        self.shapers.append(Process(f"shaper{cell}", command, self.folder, self.layout.released))
         return {"id": cell, "home": f"s{cell}", "shaper": self._address()}
 
     def _add_etcd(self):

@@ -18,11 +18,13 @@ def misdeeds(cell, name):
     after_hello = {
         "text frame": "hello",
         "not MessagePack": b"\xc1",
-        "unknown tag": [9],
+        "unknown tag": [15],
         "float seed": [ASK, 1, ["Hi", 2.0, 5]],
         "long draft": [DRAFT, 0, [1] * 65, False, 0, 0, 0],
         "negative position": [DRAFT, -1, [1], False, 0, 0, 0],
-        "large message": [DRAFT, 0, [1], False, 0, 0, 0, bytes(20480)],
+        "large message": [DRAFT, 0, [1], False, 0, 0, 0, bytes(139_264)],
+        "short shape": [DRAFT, 0, [1, 2], False, 0, 0, 0, b"", b"\1\0"],
+        "own parent": [DRAFT, 0, [1], False, 0, 0, 0, b"", b"\0\0"],
     }
     return {
         "no Hello": ([[ALIVE]], ""),
@@ -31,7 +33,7 @@ def misdeeds(cell, name):
         "wrong tokenizer": ([[HELLO, 1, cell, name, 2]], "denied: "),
         "no tokens": ([hello, [ASK, 1, ["Hi", 2, 0]]], "Error bad_request"),
         "too many tokens": ([hello, [ASK, 1, ["Hi", 2, 8193]]], "Error bad_request"),
-        "long prompt": ([hello, [ASK, 1, ["é" * 8193, 2, 5]]], "Error bad_request"),
+        "long prompt": ([hello, [ASK, 1, ["é" * 65_537, 2, 5]]], "Error bad_request"),
         "too fast": ([hello, *[[ALIVE]] * 800], ""),
     } | {what: ([hello, message], "") for what, message in after_hello.items()}
 

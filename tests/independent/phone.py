@@ -8,8 +8,9 @@ from dataclasses import dataclass, field
 import aiohttp
 from msgspec import msgpack
 
-from .drafts import drafts
-from .record import ACK, ADMIT, ALIVE, ASK, DRAFT, ERROR, HELLO, LEAVE, REFUSE, RESUME, STATUS
+from .drafts import drafts, tree_drafts
+from .record import ACK, ADMIT, ALIVE, DRAFT, ERROR, HELLO, LEAVE, PREFIXES, REFUSE, RESUME, STATUS
+from .texts import Text
 
 DEAD_S = 2.5
 _link_ids = itertools.count()
@@ -22,6 +23,7 @@ class Session:
     id: bytes | None = None
     held: int = 0
     home: int | None = None
+    text: Text | None = None
 
 
 @dataclass(eq=False)
@@ -32,6 +34,7 @@ class Link:
     heard_at: float = field(default_factory=time.monotonic)
     outbox: asyncio.Queue = field(default_factory=asyncio.Queue)
     closed: bool = False
+    stalled_until: float = 0
 
 
 class Phone:
@@ -40,6 +43,8 @@ class Phone:
         self.keeps_spares = rng.random() < 0.7
         self.agreement = rng.choice([0, 0.4, 0.6, 0.75, 0.9, 1])
         self.pace_s = 1 / rng.uniform(5, 60)
+        self.drafts_trees = rng.random() < 0.4
+        self.version, self.prefixes = 0, {}
         self.online = True
         self.links, self.dialling, self.dial_at = [], set(), {}
         self.primary, self.epoch = None, 0
@@ -59,9 +64,8 @@ class Phone:
         self.answered.clear()
         self.over.clear()
         cells = sorted({self.cell, session.home} - {None})
-        self.note(
-            "want", why=why, ticket=self.ticket, request=session.request, cell=self.cell, cells=cells, expect=expect
-        )
+        keys = {"cell": self.cell, "cells": cells, "named_bytes": session.text.named_bytes if session.text else 0}
+        self.note("want", why=why, ticket=self.ticket, request=session.request, expect=expect, **keys)
         self.request()
 
     def look_away(self, leave):
@@ -76,7 +80,7 @@ class Phone:
         session, rng = self.session, self.rng
         moving = session.home not in (None, self.cell)
         if session.id is None or (self.claim is None and not moving and rng.random() < 0.1):
-            message = [ASK, self.ticket, session.request]
+            message = session.text.ask(self.ticket, *session.request[1:])
         else:
             position = self.claim
             if position is None:
@@ -131,6 +135,15 @@ class Phone:
             self.dial(old.server)
             asyncio.get_running_loop().call_later(1, self.close, old, "replaced")
 
+    def stall_primary_link(self):
+        """Give a link up, with messages on it that TCP will deliver much later."""
+        if link := self.primary:
+            link.stalled_until = time.monotonic() + self.rng.uniform(1, 25)
+            self.request()
+            if self.rng.random() < 0.5:
+                self.send(link, [LEAVE])
+            self.close(link, "stalled")
+
     def close(self, link, reason):
         if link.closed:
             return
@@ -145,7 +158,7 @@ class Phone:
     async def _run_link(self, server, cell):
         try:
             async with asyncio.timeout(DEAD_S):
-                socket = await self.crowd.http.ws_connect(self.crowd.urls[server])
+                socket = await self.crowd.http.ws_connect(self.crowd.urls[server], autoping=False)
         except (aiohttp.ClientError, OSError):
             self.dial_at[server] = time.monotonic() + self.rng.uniform(0.3, 0.5 if not self.primary else 2)
             return
@@ -158,16 +171,23 @@ class Phone:
         if cell != self.cell or not self.online:
             self.close(link, "hung up")
             return
-        self.send(link, [HELLO, 1, cell, self.crowd.names[self.number], 1])
-        while (frame := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
-            if not link.closed:
+        self.send(link, [HELLO, 1, cell, self.crowd.names[self.number], 1, self.version])
+        while (frame := await socket.receive()).type in (aiohttp.WSMsgType.BINARY, aiohttp.WSMsgType.PING):
+            if link.closed:
+                continue
+            if frame.type is aiohttp.WSMsgType.PING:
+                link.outbox.put_nowait(frame)
+            else:
                 self._receive(link, msgpack.decode(frame.data))
         self.close(link, f"by server: {frame.extra or ''}")
 
     async def _write(self, link):
         try:
             while (data := await link.outbox.get()) is not None:
-                await link.socket.send_bytes(data)
+                if link.stalled_until:
+                    await asyncio.sleep(link.stalled_until - time.monotonic())
+                await (link.socket.send_bytes(data) if isinstance(data, bytes) else link.socket.pong(data.data))
+            await asyncio.sleep(3 if link.stalled_until else 0)
         except (aiohttp.ClientError, OSError):
             self.close(link, "write failed")
         await link.socket.close()
@@ -179,6 +199,9 @@ class Phone:
         if tag == STATUS:
             self._status(link, *fields[:2])
             return
+        if tag == PREFIXES:
+            self.version, self.prefixes = fields[:2]
+            return
         if not self.session or fields[0] != self.ticket:
             return
         if tag == ADMIT:
@@ -189,6 +212,10 @@ class Phone:
             self._ack(link, *fields[1:6])
         elif tag == REFUSE and link is self.primary:
             self.retry_at = time.monotonic() + fields[1] / 1000
+        elif tag == ERROR and fields[1] == "missing_text" and self.session.answer:
+            if link is self.primary:
+                self.session.text.passages = []
+                self.request()
         elif tag == ERROR and link is self.primary:
             self.note("gave_up", ticket=self.ticket, code=fields[1])
             self.answered.set()
@@ -216,7 +243,7 @@ class Phone:
             return
         if self.draft_timer:
             self.draft_timer.cancel()
-        send_at, _, send_max, _ = order
+        send_at, _, send_max, *_ = order
         if link is self.primary and (send_at or self.rng.random() < 0.1):
             delay_s = min(send_at * self.pace_s, self.rng.uniform(0, 0.15))
             length = self.rng.randint(min(send_at, send_max), send_max)
@@ -228,9 +255,14 @@ class Phone:
             return
         twins = sum(link.server == self.primary.server for link in self.links) > 1
         links = self.links if twins or self.rng.random() < 0.03 else [self.primary]
-        for position, tokens, follows in drafts(self.rng, session.answer, session.held, length, self.agreement):
+        if self.drafts_trees and self.prefixes:  # prefixes are named last in an upgrade, so every server takes trees
+            messages = tree_drafts(self.rng, session.answer, session.held, self.agreement)
+        else:
+            messages = drafts(self.rng, session.answer, session.held, length, self.agreement)
+        for position, tokens, follows, *shape in messages:
+            timing = stamp, held_ms, int(self.pace_s * 1e6)
             for link in links:
-                self.send(link, [DRAFT, position, tokens, follows, stamp, held_ms, int(self.pace_s * 1e6)])
+                self.send(link, [DRAFT, position, tokens, follows, *timing, *([b"", *shape] if shape else [])])
 
     def _end(self):
         self.session = None

@@ -7,6 +7,7 @@ import msgspec
 
 HELLO, ASK, RESUME, DRAFT, ALIVE, LEAVE = range(6)
 STATUS, ADMIT, ACK, REFUSE, ERROR = range(16, 21)
+COMPOSE, PREFIXES = 8, 24
 
 
 class Violation(NamedTuple):

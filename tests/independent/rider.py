@@ -6,8 +6,10 @@ import random
 
 from .phone import Session
 from .target import reply
+from .texts import Text, next_turn, with_prefix
 
 PATIENCE_S = 20
+MOST_TURNS = 4
 PROMPTS = ["Next train to Harrow?", "", "Zug nach Zürich? 🚆", "platform " * 30, "x" * 16384]
 
 
@@ -30,6 +32,8 @@ class Rider:
             await self._converse(self._new_session())
             if self.rng.random() < 0.1:
                 await self._probe()
+            if self.rng.random() < 0.1:
+                await self._revisit()
             if self.rng.random() < 0.3:
                 self.phone.look_away(leave=True)
                 await asyncio.sleep(self.rng.uniform(0, 1))
@@ -44,11 +48,30 @@ class Rider:
         rng = self.rng
         prompt = rng.choices(PROMPTS, [40, 5, 20, 34, 1])[0]
         request = [prompt, rng.getrandbits(64), rng.choice([1, 2, 9, rng.randint(10, 150), rng.randint(50, 600)])]
+        text = self._shortened(prompt) or Text(prompt)
         if self.early_enders and rng.random() < 0.1:
             prompt, seed, length = self.early_enders.pop()
-            request = [prompt, seed, length + rng.choice([-1, 0, 1, 50])]
-        self.sessions.append(Session(request, reply(self.crowd.model_seed, *request)))
+            text, request = Text(prompt), [prompt, seed, length + rng.choice([-1, 0, 1, 50])]
+        request[0] = text.whole
+        self.sessions.append(Session(request, reply(self.crowd.model_seed, *request), text=text))
         return self.sessions[-1]
+
+    def _shortened(self, prompt):
+        phone, rng, last = self.phone, self.rng, self.sessions[-1] if self.sessions else None
+        if not phone.prefixes or rng.random() < 0.3:
+            return None
+        if last and last.id and last.text.prompt and len(last.text.blocks) < MOST_TURNS and rng.random() < 0.5:
+            said = b"".join(self.crowd.spellings[token] for token in last.answer[: last.held]).decode(errors="replace")
+            return next_turn(last.text, last.id, said[: rng.choice([30, 400])], prompt)
+        name = rng.choice(sorted(phone.prefixes))
+        return with_prefix(name, phone.version, phone.prefixes[name], prompt)
+
+    async def _revisit(self):
+        """Read an earlier reply again, which by now may be only on disk."""
+        session = self.rng.choice(self.sessions)
+        if session.id and session.home == self.phone.cell:
+            self.phone.attend(session, "read_back", claim=0)
+            await happens(self.phone.answered, PATIENCE_S)
 
     async def _converse(self, session):
         phone, rng = self.phone, self.rng
@@ -82,6 +105,9 @@ class Rider:
                 case 7:
                     phone.look_away(leave=rng.random() < 0.5)
                     return
+                case 12 if phone.prefixes:  # 0.1.0 obeys late messages
+                    phone.note("relink")
+                    phone.stall_primary_link()
                 case 8 | 9 | 10 | 11 if len(self.crowd.cell_weights) > 1:
                     weights = self.crowd.cell_weights
                     self._go_to(rng.choices(range(len(weights)), weights)[0])
@@ -99,6 +125,9 @@ class Rider:
         theirs = other.sessions[-1] if other is not self and other.sessions else None
         if own.id and own.home == self.phone.cell and self.rng.random() < 0.4:
             session, claim, expect = Session(own.request, [], own.id), len(own.answer) + 1, "position_not_saved"
+        elif theirs and theirs.id and self.phone.prefixes and self.rng.random() < 0.5:
+            text = next_turn(theirs.text, theirs.id, "", "What did they ask?")
+            session, claim, expect = Session(["", 0, 1], [], text=text), 0, "missing_text"
         elif theirs and theirs.id:
             session, claim, expect = Session(theirs.request, [], theirs.id, home=theirs.home), 0, "unknown_session"
         else:

@@ -5,10 +5,11 @@ import multiprocessing
 import random
 import time
 from dataclasses import dataclass
+from pathlib import Path
 
+from .combinations import Combinations
 from .crowd import run_crowd
-from .faults import Faults
-from .fleet import Fleet
+from .fleet import CACHED_MODEL, Fleet
 from .record import Recorder, read, write
 
 READ_BACK_S = 90
@@ -22,24 +23,33 @@ class Layout:
     secure: bool = False
     retention_s: int = 900
     policy: str = "flow"
+    lend: bool = False
+    cache_tokens: int = 0
+    may_refuse: bool = False  # the cell cannot hold its crowd
+    released: Path | None = None  # the `src` folder of the version that the fleet starts on
+
+    @property
+    def expires(self):
+        return self.retention_s < 100
 
 
 async def run(layout, seed, for_s, folder, only=()):
     """Return the merged record, which is also left in the folder."""
     origin, rng = time.time(), random.Random(seed)
     record = Recorder(folder / "driver.jsonl", origin)
-    record("start", model_seed=seed, origin=origin, retention_s=layout.retention_s)
+    keys = {"prefill_s": CACHED_MODEL["prefill_token_ms"] / 1000 * bool(layout.cache_tokens)}
+    record("start", model_seed=seed, origin=origin, retention_s=layout.retention_s, full=layout.may_refuse, **keys)
     spawn = multiprocessing.get_context("spawn")
     radio_down, read_back = spawn.Event(), spawn.Event()
     fleet = Fleet(layout, seed, folder)
     crowd = None
     try:
-        await fleet.start()
-        arguments = (folder, origin, fleet.urls, fleet.names, layout.phones, seed, radio_down, read_back)
+        await fleet.start(rng, record)
+        arguments = (folder, origin, fleet.urls, layout.phones, seed, radio_down, read_back)
         crowd = spawn.Process(target=run_crowd, args=arguments, daemon=True)
         crowd.start()
         await asyncio.sleep(5)
-        await _play(Faults(fleet, rng, record, radio_down), for_s, only)
+        await _play(Combinations(fleet, rng, record, radio_down), for_s, only)
         read_back.set()
         await asyncio.to_thread(crowd.join, READ_BACK_S)
         if crowd.exitcode != 0:
@@ -53,6 +63,8 @@ async def run(layout, seed, for_s, folder, only=()):
 
 
 async def _play(faults, for_s, only):
+    if faults.fleet.layout.released:
+        await faults.upgrade()
     end, hand = time.monotonic() + for_s, []
     while time.monotonic() < end:
         if not hand:
@@ -66,6 +78,7 @@ async def _play(faults, for_s, only):
     await faults.play("power_cut_bad_disk")
     await faults.settle()
     await asyncio.sleep(3)
+    await faults.look_for_old_text()
 
 
 def _merge(folder, origin):

@@ -10,6 +10,10 @@ ROUNDING = 1e-9
 SKEW_S = 0.1
 
 
+def number(name):
+    return int(name) if name.isdigit() else name
+
+
 class Shares:
     def __init__(self):
         self.violations = []
@@ -23,7 +27,7 @@ class Shares:
         if epoch < self._epochs[cell]:
             self.violations.append(Violation("share_epoch", t, f"cell {cell} took shares from the old epoch {epoch}"))
         self._epochs[cell] = max(epoch, self._epochs[cell])
-        table, changes = self._tables[cell], {int(phone): share for phone, share in event["set"].items()}
+        table, changes = self._tables[cell], {number(phone): share for phone, share in event["set"].items()}
         touched = {*table, *changes} if event.get("whole") else changes
         table.update({phone: changes.get(phone, 0) for phone in touched})
         if sum(table.values()) > 1 + ROUNDING or min(changes.values(), default=0) < 0:

@@ -2,7 +2,7 @@
 
 import pytest
 from independent.check_record import RecordCheck
-from independent.record import ACK, ADMIT, ASK, ERROR, RESUME, STATUS
+from independent.record import ACK, ADMIT, ASK, ERROR, PREFIXES, RESUME, STATUS
 from independent.target import reply
 
 REQUEST = ["Next train to Harrow?", 2, 5]
@@ -119,6 +119,13 @@ PLANTED = {
     "an error in place of a close": ("limit", {"a": event(9, "limit", name="text", prefix="", reason="Error x")}),
     "a denial in place of a close": ("limit", {"a": event(9, "limit", name="cell", prefix="", reason="denied: x")}),
     "a session that outlives its time": ("expiry", {"start": event(0, "start", model_seed=1, retention_s=5)}),
+    "prefixes that nobody set": ("prefix", {"a": recv(9, 1, PREFIXES, 7, {"trips": "Hi"})}),
+    "erased text on a disk": ("kept", {"a": event(9, "gone", why="erased", files=["s0/a"], answer="unknown_session")}),
+    "an erased reply is served": ("kept", {"a": event(9, "gone", why="erased", files=[], answer="served")}),
+    "an old copy serves a phone that holds more": (
+        "lost",
+        {"fault": fault(3, [0]) | {"short_copies": True}, "saved": ack(4.2, 1, 0, 0)},
+    ),
     "a server that exits": ("recovery", {"a": event(9, "trouble", what="s0 exited by itself")}),
 }
 

@@ -31,8 +31,8 @@ def primary_fault(cell, t):
     return Allowance(cell, t, t + IN_FLIGHT_S, t + RESUME_S)
 
 
-def outage(cell, t, repaired_at):
-    return Allowance(cell, t, repaired_at + IN_FLIGHT_S, repaired_at + RESUME_S)
+def outage(cell, t, repaired_at, prefill_s=0):
+    return Allowance(cell, t, repaired_at + IN_FLIGHT_S, repaired_at + RESUME_S + prefill_s)
 
 
 def judge_waits(waits, allowances):
