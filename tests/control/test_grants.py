@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from draftcell.control.estimates.crowd import FLOOR, Crowd, Uplink
+from draftcell.control.estimates.links import LinkEstimates
 from draftcell.control.flow.grants import Grants
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
@@ -22,7 +23,10 @@ TICK_S = 0.02
 @pytest.fixture
 def grants():
     """Every phone drafts a token in 50 ms, and has a channel of 0.8 and a round trip of 100 ms."""
-    grants = Grants(UPLINK, Crowd(*np.repeat([[0.8], [0.05], [0.1], [0.8]], MAX_SEATS, axis=1)))
+    crowd = Crowd(*np.repeat([[0.8], [0.05], [0.1], [0.8]], MAX_SEATS, axis=1))
+    links = LinkEstimates(crowd)
+    links.round_trip_s[:] = 0.1
+    grants = Grants(UPLINK, crowd, links)
     grants.review(SEATED, 1.0)
     for tick in range(-100, 1):
         grants.grant(tick * TICK_S, SEATED, LEAST)

@@ -73,3 +73,10 @@ def test_cohorts_in_a_cell_that_its_verifier_can_only_just_serve_keep_slack_for_
     verifier, uplink = replace(whole.verifier, fixed_ms=120), replace(whole.uplink, bytes_per_draft_token=500)
     scenario = replace(whole, duration_s=15, warmup_s=5, phones=(crowd,), verifier=verifier, uplink=uplink)
     assert simulate(scenario, ControlSettings(policy="cohorts")).longest_wait_s < 1.4
+
+
+def test_distant_standbys_are_not_taken_for_weak_channels():
+    whole = load_scenario("far-stations")
+    crowd = replace(whole.phones[0], count=400, join_s=(0, 3))
+    scenario = replace(whole, duration_s=8, warmup_s=4, station_round_trip_ms=500, phones=(crowd,), faults=())
+    assert simulate(scenario, ControlSettings()).refusals == 0

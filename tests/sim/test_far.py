@@ -1,5 +1,7 @@
 """Stations that are far apart."""
 
+import re
+
 import pytest
 from simulated import running
 
@@ -38,7 +40,7 @@ def test_over_500_ms_a_cell_fails_over_in_time_and_stays_away_and_both_limits_ar
     assert sim.primary().name != "s0"
     said = {concern.cause: concern.text for concern in sim.primary().node.concerns()}
     assert "a failover keeps its 5 s only up to 450 ms" in said["round_trip"]
-    assert "with a round trip of 500 ms to s0, and the limit is 2 s" in said["handover"]
+    assert re.search("with a round trip of 50[01] ms to s0, and the limit is 2 s", said["handover"])  # with jitter
     sim.conclude()
 
 

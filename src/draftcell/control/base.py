@@ -79,6 +79,12 @@ class Controller(Protocol):
     def orders(self, now: float) -> list[tuple[int, Order]]:
         """Orders that should not wait for an ack, as when a round begins. Asked after every batch and tick."""
 
+    def saved(self, seconds: float) -> None:
+        """A batch's acks were held for this long after they were stamped."""
+
+    def shares_take(self, seconds: float) -> None:
+        """A change of shares takes effect this long after it is asked for."""
+
     def plan(self, now: float) -> None:
         """Revise lengths and shares, if it is time to. Called at every tick."""
 

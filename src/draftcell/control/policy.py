@@ -84,6 +84,12 @@ class Policy(ABC):
         self.estimates.heard(seat, now, alive, size)
         self.uploads.heard(seat, now)
 
+    def saved(self, seconds: float) -> None:
+        self.estimates.links.saved(seconds)
+
+    def shares_take(self, seconds: float) -> None:
+        self.estimates.links.shaper_s = seconds
+
     def most_seats(self) -> int:
         return self.reserves.most_seats
 

@@ -191,6 +191,7 @@ class CellScheduler:
             if self.placement.texts:
                 self.placement.served([seat.number for seat in gained], now)
             self.outbox.when_saved(partial(self.meter.acknowledged, now, outcomes))
+            self.outbox.time_save(self.controller.saved)
             self._acks.gained(gained, self.controller.verified(now, outcomes), now)
         for seat, session in finished:
             self._finish(seat, session, now)

@@ -12,6 +12,7 @@ from draftcell.replication.context import Context
 
 RETURNING_SHARE = WHOLE_UPLINK // 50  # the largest boost that a phone is given to reconnect with
 HEADROOM_SEATS = 4  # left free after a squeeze, so that the next joins do not change every share
+DELAY_CREEP_S = 0.002  # the most that one slow answer adds to the measured delay
 REDIAL_S = 0.1
 PING_EVERY_S = 0.5
 ANSWER_WITHIN_S = 2.5
@@ -44,6 +45,8 @@ class ShareTable:
         self.shares: dict[str, int] = {}
         self.serial = 0  # of the last message sent
         self.applied = 0
+        self.delay_s = 0.0  # until a change takes effect
+        self._timed = (0, 0.0)  # the serial of a message whose answer is awaited, and when it was sent
         self.inherited: dict[str, int] = {}  # the last primary's, which knew each phone's channel
         self.heard_at = context.clock.time()
         self.url = url
@@ -123,6 +126,8 @@ class ShareTable:
             self.closed(applied.refusal)
         else:
             self.applied, self.trouble = applied.serial, ""
+            if applied.serial == self._timed[0]:
+                self.delay_s = min((self.heard_at - self._timed[1]) / 2, self.delay_s + DELAY_CREEP_S)
             self.inherited = applied.before or self.inherited
             self._unbound.update(phone for phone in applied.unbound if phone in self._addresses)
             self._on_applied()
@@ -138,6 +143,8 @@ class ShareTable:
         if self.url is None:
             self.applied = self.serial
         elif self._link is not None:
+            if whole or self.applied >= self._timed[0]:
+                self._timed = self.serial, self._sent_at
             self._link.send(
                 encode(Shares(self._context.cell, self._epoch, self.serial, whole, shares, addresses or {}))
             )

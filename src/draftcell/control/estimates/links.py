@@ -13,6 +13,7 @@ ROUND_TRIP_DRIFT_S, SLOWNESS_DRIFT = 0.002, 0.15  # within a second, the latter 
 JITTER_S, UPLOAD_JITTER = 0.005, 0.05
 HELD_UP = 0.3  # the doubt about a delay, since much else can hold a message up and nothing can hasten it
 CAUTION = 0.5  # standard errors
+SAVE_SMOOTHING = 0.05
 EDGE_S = 0.01  # a share is read over this long on each side of an upload's start and end
 BOUND_FADE = 0.8  # at each message, since a channel may get worse
 
@@ -23,15 +24,24 @@ class LinkEstimates:
     def __init__(self, crowd: Crowd) -> None:
         self.airtime = Airtime()
         self.least_channel = np.zeros(MAX_SEATS)  # what a recent message proves, whatever its round trip; 0 if none
+        self.round_trip_s = np.zeros(MAX_SEATS)  # over the air; the crowd's figure adds the save
+        self.save_s = 0.0  # from an ack's stamp until it leaves
+        self.shaper_s = 0.0  # from a change of shares until it takes effect
         self._crowd = crowd
         self._covariance = np.zeros((3, MAX_SEATS))  # of the round trip, of both, and of the slowness
         self._updated_at = np.zeros(MAX_SEATS)
 
     def reset(self, seat: int) -> None:
-        self._crowd.round_trip_s[seat], self._crowd.channel[seat] = PRIOR_ROUND_TRIP_S, 1 / PRIOR_SLOWNESS
+        self.round_trip_s[seat], self._crowd.channel[seat] = PRIOR_ROUND_TRIP_S, 1 / PRIOR_SLOWNESS
+        self._crowd.round_trip_s[seat] = PRIOR_ROUND_TRIP_S + self.save_s
         self._covariance[:, seat] = ROUND_TRIP_SPREAD_S**2, 0.0, SLOWNESS_SPREAD**2
         self.least_channel[seat] = 0.0
         self._updated_at[seat] = np.inf
+
+    def saved(self, seconds: float) -> None:
+        """Distant standbys would otherwise pass for weak channels. One stall moves the figure only a little."""
+        usual_s = self.save_s or seconds
+        self.save_s = usual_s + SAVE_SMOOTHING * (min(seconds, 2 * usual_s + JITTER_S) - usual_s)
 
     def cautious_slowness(self, seats: Ints) -> Floats:
         """Somewhat more than is likeliest, since part of a delay may have been put down to the round trip."""
@@ -41,7 +51,9 @@ class LinkEstimates:
     def observe(self, seats: Ints, heard_at: Floats, transit_s: Floats, gap_s: Floats, airtime_s: Floats) -> None:
         """Take one message from each of these seats. `gap_s` is the time since the one before."""
         crowd, airtime = self._crowd, self.airtime
-        round_trip_s, slowness = crowd.round_trip_s[seats], 1 / crowd.channel[seats]
+        transit_s = (transit_s - self.save_s).clip(0)
+        heard_at = heard_at - self.shaper_s  # on the timeline of the shares
+        round_trip_s, slowness = self.round_trip_s[seats], 1 / crowd.channel[seats]
         # A message that queued behind the one before shows the channel alone, in the gap between the two.
         alone = transit_s - round_trip_s < gap_s
         end = heard_at - round_trip_s / 2
@@ -73,8 +85,9 @@ class LinkEstimates:
             both - trip_gain * slow_gain * weight,
             slow - slow_gain**2 * weight,
         )
-        crowd.round_trip_s[seats] = (round_trip_s + trip_gain * weight * error_s).clip(
+        self.round_trip_s[seats] = (round_trip_s + trip_gain * weight * error_s).clip(
             0, np.minimum(transit_s + JITTER_S, 2.0)
         )
+        crowd.round_trip_s[:] = self.round_trip_s + self.save_s
         # Whatever else held a message up, such as a handshake on another link, the quickest shows what is possible.
         crowd.channel[seats] = 1 / (slowness + slow_gain * weight * error_s).clip(1, 1 / (BOUND_FADE * least_channel))

@@ -3,6 +3,7 @@
 import numpy as np
 
 from draftcell.control.estimates.crowd import Crowd, Floats, Ints
+from draftcell.control.estimates.links import LinkEstimates
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Draft
 
@@ -12,11 +13,15 @@ NEARLY = 0.02  # of a token
 
 
 class Forecast:
-    """Owns, for each seat, when its ordered tokens are drafted and how many of them have had their airtime."""
+    """Owns, for each seat, when its ordered tokens are drafted and how many of them have had their airtime.
 
-    def __init__(self, crowd: Crowd, token_s: float) -> None:
+    Its times are those at which a share must be asked for, in order to be in force then.
+    """
+
+    def __init__(self, crowd: Crowd, links: LinkEstimates, token_s: float) -> None:
         self.tokens = np.zeros(MAX_SEATS)  # ordered, and not yet heard
         self._crowd = crowd
+        self._links = links
         self._token_s = token_s  # the airtime of one, on a perfect channel
         self._acked_at = np.zeros(MAX_SEATS)  # when the order reaches the phone
         self._first_at = np.zeros(MAX_SEATS)  # when the first of those tokens is drafted
@@ -29,7 +34,8 @@ class Forecast:
     def ordered(self, seat: int, tokens: int, now: float) -> None:
         self.tokens[seat] = tokens
         if tokens:
-            acked_at = self._acked_at[seat] = now + self._crowd.round_trip_s[seat] / 2
+            links = self._links
+            acked_at = self._acked_at[seat] = now + links.save_s + links.round_trip_s[seat] / 2 - links.shaper_s
             self._first_at[seat] = acked_at + self._crowd.pace_s[seat]
             self._sent[seat] = self._topped_up[seat] = self._hoped[seat] = False
 
@@ -66,7 +72,7 @@ class Forecast:
         had = shares * (now - np.maximum(first_at, acked_at)).clip(0, elapsed_s) / token_s
         sent = np.maximum(np.minimum(sent + had, drafted()), sent)
 
-        late = now > self._sending_at[seats] + crowd.round_trip_s / 2 + LATE_S
+        late = now > self._sending_at[seats] + self._links.round_trip_s[seats] / 2 + self._links.shaper_s + LATE_S
         hoped_wrongly = late & self._hoped[seats]
         self._hoped[seats[late]] = False
         first_at = self._first_at[seats] = np.where(hoped_wrongly, acked_at + crowd.pace_s, first_at)

@@ -6,6 +6,7 @@ A phone spends most of its cycle drafting or waiting for an ack, and a standing 
 import numpy as np
 
 from draftcell.control.estimates.crowd import FLOOR, MOST_SHARES, Crowd, Floats, Ints, Uplink
+from draftcell.control.estimates.links import LinkEstimates
 from draftcell.control.flow.forecast import Forecast
 from draftcell.control.flow.market import PRECIOUS_FILLERS
 from draftcell.protocol.limits import MAX_SEATS
@@ -20,14 +21,15 @@ PRICE_MEMORY_S = 1.0
 class Grants:
     """Owns the shares from tick to tick, and the price of airtime, which is set by the best upload that goes short."""
 
-    def __init__(self, uplink: Uplink, crowd: Crowd) -> None:
+    def __init__(self, uplink: Uplink, crowd: Crowd, links: LinkEstimates) -> None:
         self.on = False
         self._token_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0])
         self.price = 0.5 / self._token_s  # tokens for a second of the whole uplink
-        self.forecast = Forecast(crowd, self._token_s)
+        self.forecast = Forecast(crowd, links, self._token_s)
         self.worth = np.zeros(MAX_SEATS)  # the price up to which each seat's drafts pay for a quick upload
         self.steady = np.full(MAX_SEATS, FLOOR)  # the share on which its draft arrives before its turn is due
         self._crowd = crowd
+        self._links = links
         self._token_by_token = uplink.piece_tokens == 1
         self._shares = np.full(MAX_SEATS, FLOOR)
         self._granted_at = -np.inf
@@ -54,7 +56,7 @@ class Grants:
         surplus = profit * (1 - self.price / max(self.worth[seat], 1e-9))  # tokens a second, after paying for airtime
         saved_s = min(ahead_s, tokens * pace_s)
         wasted_s = min(tokens, saved_s / pace_s + 0.5) * self._token_s / crowd.channel[seat]
-        delay_s = max(crowd.round_trip_s[seat] / 2 + self._tick_s - tokens * pace_s, 0)
+        delay_s = max(self._links.round_trip_s[seat] / 2 + self._tick_s - tokens * pace_s, 0)
         if surplus > 0 and odds * saved_s * surplus > self.price * wasted_s + surplus * delay_s:
             forecast.hope(seat)
 

@@ -40,7 +40,7 @@ class Flow(Policy):
         self.market = Market(cost, settings.floor_tokens_s, self.uplink.padded)
         self.bidders: dict[int, Bidder] = {}
         self._auction = Auction()
-        self._grants = Grants(self.uplink, self.estimates.crowd)
+        self._grants = Grants(self.uplink, self.estimates.crowd, self.estimates.links)
         self._planned_at = self._ticked_at = -np.inf
         self._planning: Iterator[None] = iter(())
         self._longest = 4 * SPARE_LENGTHS

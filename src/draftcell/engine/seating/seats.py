@@ -86,6 +86,7 @@ class Seats:
 
     def follow_controller(self) -> None:
         if (wishes := self._controller.shares()) is not None:
+            self._controller.shares_take(self.table.delay_s)
             self._wishes = wishes
             self.share_out()
 
