@@ -130,7 +130,7 @@ class Cluster:
             if live != list(record.members) or len(live) <= self.fleet.standbys or not self.serving(cell.id):
                 return False
             service = self.primary(cell.id).node.cells[cell.id].service
-            if service is None or service.primary.in_sync.late:
+            if service is None or any(name in service.primary.in_sync.late for name in record.names):
                 return False
         return True
 
