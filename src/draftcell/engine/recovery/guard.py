@@ -20,7 +20,7 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
 
 REVIEW_EVERY_S, HOSTED_REVIEW_EVERY_S = 0.25, 0.1
-COLD_S = 1.5  # of prefill that a recovery is kept to, which leaves time for a second loss
+COLD_S = 1.25  # of prefill that a recovery is kept to, which leaves time for a second loss
 MOST_COLD_S = 2.5  # no session is admitted past this
 MOVE_COLD_S = 0.25  # that it is brought down to for a planned move
 MUCH_QUICKER_S = 0.5

@@ -118,10 +118,10 @@ class Placement:
         text, queue = self.texts[seat], self.prefill.queue
         rank = Rank.NEW if seat in self.unadmitted else Rank.URGENT
         self.with_checks -= self._with_check.pop(seat, 0)
-        lacking = text.own_missing()
-        ready = not text.shared_missing() and (
-            not lacking or self.with_checks + lacking <= self.prefill.pace.with_checks
-        )
+        lacking, pace = text.own_missing(), self.prefill.pace
+        # While phones wait for the queue, a check prefills only a little, or it would pass those that are due sooner.
+        most = min(pace.with_checks - self.with_checks, pace.top_up if queue.waiting[Rank.URGENT] else NO_LIMIT)
+        ready = not text.shared_missing() and lacking <= max(most, 0)
         if ready:
             self._leave_home(seat)
             text.rank = rank
