@@ -25,7 +25,8 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
 from draftcell.protocol.phone import Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
 
-PLAN_EVERY_S, HURRIED_PLAN_EVERY_S = 0.25, 0.7
+PLAN_EVERY_S, STEADY_PLAN_EVERY_S = 0.25, 0.7
+STEADY = 0.04  # the most that the slot price moves between plans, and the most new phones, as fractions
 SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
 LEND_WITHIN_S = 0.9  # a longer wait could not absorb a failed loan
@@ -42,6 +43,7 @@ class Flow(Policy):
         self._auction = Auction()
         self._grants = Grants(self.uplink, self.estimates.crowd, self.estimates.links)
         self._planned_at = self._ticked_at = -np.inf
+        self._steady = False
         self._planning: Iterator[None] = iter(())
         self._longest = 4 * SPARE_LENGTHS
         self._picked = np.zeros((MAX_SEATS, 2))  # when, and in which batch
@@ -159,7 +161,7 @@ class Flow(Policy):
 
     def _tick(self, now: float) -> None:
         self._ticked_at = now
-        every_s = HURRIED_PLAN_EVERY_S if self.market.hurried else PLAN_EVERY_S
+        every_s = STEADY_PLAN_EVERY_S if self._steady or self.market.hurried else PLAN_EVERY_S
         if next(self._planning, True) and now >= self._planned_at + every_s:
             self._planned_at = now
             self._planning = self._plan_steps(now)
@@ -169,7 +171,7 @@ class Flow(Policy):
 
     def _plan_steps(self, now: float) -> Iterator[None]:
         """One step at each tick, since a fast verifier would run dry during all of them together."""
-        market = self.market
+        market, last_price = self.market, self.market.slot_price
         market.settle()
         self.estimates.token_price = market.token_price
         if not len(seats := self._refresh(now)):
@@ -177,6 +179,8 @@ class Flow(Policy):
         # A seat that changes hands meanwhile has a new bidder, which this plan does not reach.
         bidders = [self.bidders[seat] for seat in seats.tolist()]
         crowd, timed = self.estimates.crowd[seats], self.estimates.timed[seats]
+        change = max(abs(market.slot_price - last_price) / max(last_price, FREE_SLOT), 1 - float(timed.mean()))
+        self._steady = change < STEADY and len(seats) > self.cost.max_batch and not self.uplink.padded
         yield
         options = Options(crowd, self.uplink, market.terms(), self._longest)
         shares = self._plan_shares(self._ticked_at, seats, options)
