@@ -33,6 +33,7 @@ def gateway(
     port: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=65_535))] = 8000,
     api_key: Annotated[str | None, Parameter(env_var="DRAFTCELL_API_KEY")] = None,
     allow_origin: Annotated[list[str] | None, Parameter(negative=())] = None,
+    model_alias: Annotated[list[str] | None, Parameter(negative=())] = None,
     cert: Path | None = None,
     key: Path | None = None,
     plaintext: Annotated[bool, Parameter(negative=())] = False,
@@ -56,6 +57,8 @@ def gateway(
         The key that callers must present.
     allow_origin
         Let web pages of this origin call it, such as https://app.example; may be repeated.
+    model_alias
+        Another name by which requests may ask for the cell's model, or * for any; may be repeated.
     cert
         Serve HTTPS with this certificate chain.
     key
@@ -100,6 +103,7 @@ def gateway(
             access,
             stations=source.stations,
             context_tokens=source.context_tokens,
+            aliases=model_alias or (),
         )
         async with app.listening(host, port, tls) as bound:
             url = f"http{'s' if tls else ''}://{host}:{bound}/v1"

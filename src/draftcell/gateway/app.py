@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 from functools import partial
 from http import HTTPStatus
 
@@ -19,6 +19,7 @@ from draftcell.gateway.access import Access, is_preflight
 from draftcell.gateway.answers import Answer, Json
 from draftcell.gateway.bodies import ChatBody, CompletionBody, Move
 from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
+from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.pool import Pool
 from draftcell.gateway.stations import Stations
 from draftcell.models.text import Text
@@ -44,11 +45,14 @@ class Gateway:
         *,
         stations: Stations | None = None,
         context_tokens: int | None = None,
+        aliases: Collection[str] = (),
     ) -> None:
         self._pool = pool
         self._text = text
         self._model = {"id": model, "object": "model", "created": int(time.time()), "owned_by": "draftcell"}
         self._name = model
+        unpinned = model.partition("@")[0].rstrip("/")
+        self._names = {model, unpinned, unpinned.rpartition("/")[2], *ANY_MODEL, *aliases}
         self._max_tokens = max_tokens
         self._access = access
         self._stations = stations
@@ -112,9 +116,13 @@ class Gateway:
         return web.json_response({"object": "list", "data": [self._model]})
 
     async def _one_model(self, http: web.Request) -> web.Response:
-        if http.match_info["name"] != self._name:
-            raise ApiError(HTTPStatus.NOT_FOUND, "model_not_found", f"the only model here is {self._name}")
+        self._check_model(http.match_info["name"])
         return web.json_response(self._model)
+
+    def _check_model(self, name: str) -> None:
+        if name not in self._names and "*" not in self._names:
+            message = f"the only model here is {self._name}; the gateway's --model-alias gives it other names"
+            raise ApiError(HTTPStatus.NOT_FOUND, "model_not_found", message, param="model")
 
     async def _station(self, stations: Stations, http: web.Request) -> web.Response:
         return web.json_response({"cell": stations.cell, "cells": sorted(stations.servers)})
@@ -144,6 +152,7 @@ class Gateway:
     async def _answer(self, kind: type[ChatBody | CompletionBody], http: web.Request) -> web.StreamResponse:
         try:
             body = kind.parse(await http.read())
+            self._check_model(body.model)
             request = body.request(self._text, self._max_tokens)
         except (msgspec.DecodeError, UnicodeError, RecursionError, UserError) as error:
             raise bad_field(None, str(error)) from error

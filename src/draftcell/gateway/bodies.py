@@ -27,6 +27,7 @@ class StreamOptions(Strict):
 
 
 class Body(Strict, kw_only=True):
+    model: str = ""
     max_tokens: int | None = None
     temperature: float = 0.0
     top_p: float = 1.0

@@ -5,8 +5,11 @@ from typing import Any
 
 from draftcell.gateway.errors import bad_field
 
-# These say who is asking, or how to cache. A cell has one model, which every answer names.
-LABELS = {"model", "user", "metadata", "safety_identifier", "prompt_cache_key", "request_id", "service_tier"}
+# These say who is asking, or how to cache.
+LABELS = {"user", "metadata", "safety_identifier", "prompt_cache_key", "request_id", "service_tier"}
+
+# As `model`, these ask for whichever model the cell has. The manual's examples say "hash".
+ANY_MODEL = {"", "any", "default", "draftcell", "hash"}
 
 # The defaults of OpenAI's and vLLM's other fields, which some libraries always send.
 DEFAULTS: dict[str, tuple[object, ...]] = {
