@@ -26,8 +26,9 @@ The primary keeps a sample of nine phones, and pings only when most have been qu
 
 A pong queues behind its phone's draft, while one on a spare link does not, so a slow upload can look like a cut. I first excused silence
 for as long as the controller does, which assumes the floor share. For an untimed phone that is 120 s, and no handover ever came. The
-excuse now applies only to padded drafts, at the phone's real share, and for 6 s at most. When some phones are still heard, the
-primary waits those 6 s, so a cut of most phones but not all is mended later than the promised 5 s. A cut of a minority is not detected.
+excuse now applies only to padded drafts, at the phone's real share, and for 6 s at most. When some phones were still heard, the
+primary always waited those 6 s, and a cut of 80 phones in 100 cost them 7.2 s. With plain drafts it now waits 2 s, which keeps the 5 s.
+With padded drafts such a cut is still mended late. A cut of a minority is not detected.
 
 ## Slowness
 
@@ -39,6 +40,10 @@ It is now 1.6 s, and one stall counts for 0.7 s at most, so two are needed and a
 
 A server that was slow only from its own load looks well once it has handed over. It therefore rests for 15 s, doubling each time. A slow
 verifier is probed again before its cell returns, and those probes stay out of the cost model, or slow would become usual.
+
+A standby that ran for 50 ms in every 750 was listed again, and took 12% of 100 phones' simulated goodput. I first kept an unhealthy follower out until
+it had kept up for 2 s, and it was still listed. On waking it echoed its oldest message, so every sample of its round trip was 0.7 s, and
+it was excused as a far station. It now also echoes a fresh message after a stall. With both changes it stays out, and goodput is unchanged.
 
 ## Far stations
 

@@ -2,11 +2,12 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import events, flowing, running, scenario
+from simulated import events, flowing, running, scenario, tokens_s
 
 from draftcell.cell.cell import Cell
 from draftcell.lab.scenario.spec import fleet_for
 from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.radio import Station
 from draftcell.lab.sim.trial import Trial
 from draftcell.settings import ControlSettings
 
@@ -52,6 +53,24 @@ def test_a_primary_that_phones_cannot_reach_hands_over_and_stays_out_until_they_
     assert longest_gap_s(sim, since_s) < 2
 
 
+def test_so_does_one_that_only_a_few_phones_reach(monkeypatch):
+    dial = Station.dial
+
+    def dial_by_two_ways(station, spec, url, receiver):
+        station._air.name = "another way" if str(spec.phone).endswith(("0", "5")) else "phones0"
+        return dial(station, spec, url, receiver)
+
+    monkeypatch.setattr(Station, "dial", dial_by_two_ways)
+    sim = without_shaper({"count": 100, "reply_tokens": 3000})
+    since_s = sim.now_s
+    sim.faults.cut_from_phones(sim.primary())
+    sim.run_for(1)
+    assert len(flowing(sim, 1)) == 20
+    sim.run_for(8)
+    assert len(flowing(sim)) == 100
+    assert longest_gap_s(sim, since_s) < 5
+
+
 def test_so_does_one_whose_shaper_still_answers():
     sim = running(20)
     repair = sim.faults.inject("cut_from_phones")
@@ -87,6 +106,20 @@ def test_a_primary_that_runs_in_short_bursts_hands_over(phones):
     assert sim.record(0).epoch == epoch
     repair()
     sim.settle()
+    sim.conclude()
+
+
+@pytest.mark.parametrize("servers", [3, 5])
+def test_a_standby_that_runs_in_short_bursts_stays_unlisted_until_it_is_well(servers):
+    sim = running({"count": 100, "reply_tokens": 3000}, max_batch=64, fixed_ms=30, servers=servers)
+    phones, slow = flowing(sim), sim.members()[2]
+    usual = tokens_s(sim, phones)
+    repair = sim.faults.stutter(slow)
+    sim.run_for(5)
+    assert tokens_s(sim, phones, 10) > 0.95 * usual
+    assert slow.name not in sim.record(0).names
+    repair()
+    sim.run_until(lambda: slow.name in sim.record(0).names, 8, "it to be listed again")
     sim.conclude()
 
 

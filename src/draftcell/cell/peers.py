@@ -20,6 +20,7 @@ from draftcell.settings import Fleet
 
 REDIAL_S = 0.09
 ECHO_EVERY_S = 0.3
+ECHO_AGAIN_S = 0.01
 ECHO_WITHIN_S = 2.0  # after that, a new connection gets through sooner than TCP's backed-off retries
 POKE_AFTER_S = 0.2  # a machine that lost power and is back closes a link only when it is sent something
 HANDSHAKE_TRIPS = 3  # TCP, TLS and WebSocket
@@ -207,7 +208,8 @@ class Inbound:
         if self._sender is None:
             return
         if now >= self._echo_at:
-            self._echo_at = now + ECHO_EVERY_S
+            # After a stall this answers an old message, which would pass for distance. So a fresh one is echoed too.
+            self._echo_at = now + (ECHO_AGAIN_S if now > self._echo_at + ECHO_EVERY_S else ECHO_EVERY_S)
             news, self._told = None if self._told is peers.settings else peers.settings, peers.settings
             self.link.send(peer.encode(peer.Echo(self._received, news, peers.greeting.sender.start)))
         if not isinstance(message, peer.Greeting):

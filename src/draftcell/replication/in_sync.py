@@ -16,6 +16,7 @@ from draftcell.replication.follower import Follower, Stage
 ANSWER_WITHIN_S = 1.0  # or the next candidate is called as well
 LATE_S = 0.3  # behind another follower
 RECENT_S = 1.5
+STEADY_S = 2.0  # that an unhealthy follower must keep up before acks wait for it again
 CATCH_UP_TRIPS = 4
 RESERVES = 1
 
@@ -32,6 +33,7 @@ class InSyncSet:
         self._context = context
         self._answering: list[Follower] = []
         self._confirming: list[Follower] = []
+        self._unsteady: list[str] = []  # unhealthy, and late not long ago
 
     def of(self, member: Member) -> Follower | None:
         follower = self.followers.get(member.name)
@@ -61,7 +63,7 @@ class InSyncSet:
                     (leaving if follower.draining else self._answering).append(follower)
         self._judge(now)
         hopeful = [f for f in self._answering if f.name not in self.late or f.catching_up]
-        hopeful.sort(key=lambda follower: follower.name in self.late)
+        hopeful.sort(key=lambda follower: follower.name in self.late or follower.name in self._unsteady)
         # Without any standby the cell would stop, so a draining one must do until another answers.
         self.preferred = [follower.name for follower in hopeful[: context.standbys] or leaving[:1]]
         listed = [member.name for record in records for member in record.standbys]
@@ -73,6 +75,8 @@ class InSyncSet:
         """What the record should say, or None while it must stay as it is. `bound` are or may yet be listed."""
         fit = {f.member: f for f in self._confirming if f.name not in self.late and f.member is not None}
         self.joining = [member for member in fit if member not in bound and member.name in self.preferred]
+        if any(member in fit for member in bound):
+            self.joining = [member for member in self.joining if member.name not in self._unsteady]
         # A newcomer is awaited first. Nobody is listed until it has all that was shown.
         ready = [member for member in self.joining if fit[member].confirmed >= released]
         kept = [member for member in (*bound, *ready) if member.name not in self.late and not self._restarted(member)]
@@ -104,6 +108,10 @@ class InSyncSet:
             return freshest - max(follower.owes_since, first_in_step_at) > LATE_S + farther_s
 
         self._confirming, self.late = confirming, [follower.name for follower in followers if late(follower)]
+        for name in self.late:
+            self.followers[name].late_at = now
+        unhealthy = (f for f in followers if f.condition is not None and not f.condition.healthy)
+        self._unsteady = [follower.name for follower in unhealthy if now - follower.late_at < STEADY_S]
 
     def _restarted(self, member: Member) -> bool:
         return self.followers[member.name].member not in (member, None)

@@ -18,7 +18,8 @@ SAMPLE_KEPT_S = 2.0
 QUIET_S = 0.5  # before a phone with a session is pinged
 IDLE_QUIET_S = 2.0
 ANSWER_WITHIN_S = 1.5  # while no phone at all is heard
-UPLOAD_WITHIN_S = 6.0  # while others are, since an answer queues behind its phone's draft or handshake
+MOST_WITHIN_S = 2.0  # while a few are
+UPLOAD_WITHIN_S = 6.0  # the same where drafts are padded, since an answer queues behind its phone's draft
 FRESH_S = 1.2
 DIAL_WITHIN_S = 4.0  # for a phone that has found a standby to find the primary
 UNREACHED = Trouble(Cause.UNREACHED, "phones do not reach it")
@@ -91,7 +92,7 @@ class Reach:
         # A few phones may all be in the middle of an upload, but a crowd never is.
         all_excused_s = excused_s if len(seated) < SAMPLE_PHONES else 0.0
         nobody = now > max(self.heard_at, self._quiet_since) + ANSWER_WITHIN_S + all_excused_s
-        return nobody or now > self._quiet_since + UPLOAD_WITHIN_S + excused_s
+        return nobody or now > self._quiet_since + (UPLOAD_WITHIN_S + excused_s if excused_s else MOST_WITHIN_S)
 
     def _draw(self, now: float) -> None:
         """Keep a sample long enough for its pings to return. One that is silent is kept until its seats are gone."""
