@@ -29,6 +29,11 @@ export class Reply extends EventTarget {
     return this.#session.finish;
   }
 
+  /** Why the cell has told the phone to wait, such as that it is full. Null once it has a seat. */
+  get refusal() {
+    return this.#session.refusal;
+  }
+
   cancel() {
     this.#session.abandon();
   }

@@ -12,6 +12,7 @@ const FINISHES = [null, "end", "length", "stop"];
 export class Session extends EventTarget {
   finish = null;
   error = null;
+  refusal = null;
 
   #ticket;
   #drafting;
@@ -81,7 +82,7 @@ export class Session extends EventTarget {
     if (message.type === "Ack") this.#takeAck(message, fromPrimary);
     else if (message.type === "Admit") this.#admit(message.session, fromPrimary);
     else if (!fromPrimary) return;
-    else if (message.type === "Refuse") this.#refuse(message.retry_ms);
+    else if (message.type === "Refuse") this.#refuse(message);
     else if (message.code === "missing_text") this.#askWithMore();
     else if (message.type === "Error") this.#end({ error: new PhoneError(message.code, message.message) });
   }
@@ -125,8 +126,9 @@ export class Session extends EventTarget {
     };
   }
 
-  #refuse(retryMs) {
-    this.#askAt = performance.now() + retryMs;
+  #refuse({ retry_ms, reason }) {
+    this.#askAt = performance.now() + retry_ms;
+    this.refusal = reason;
     this.#repeats = 0;
     this.#refused = true;
   }
@@ -135,7 +137,7 @@ export class Session extends EventTarget {
     if (!this.#admitted) this.#quoter.remember(session, this.request, this.chain.final);
     this.#admitted = { session, cell: this.#cell };
     if (!fromPrimary) return;
-    this.#askAt = null;
+    this.#askAt = this.refusal = null;
     this.chain.unsend();
   }
 
@@ -190,6 +192,7 @@ export class Session extends EventTarget {
   #end({ finish = null, error = null }) {
     this.finish = finish;
     this.error = error;
+    this.refusal = null;
     this.chain.clear();
     this.#links?.pacer.clear();
     this.#drafting.restart(null);
