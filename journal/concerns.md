@@ -17,8 +17,8 @@ metric's label is the cause and never the text, so its series are fixed.
 **`/health` stays narrow.** Failing it for a dead etcd would take every server out of a load balancer at once. Failing it for denials would let any
 stranger with a bad token do so to a quiet server. It fails only while phones are not being served.
 
-**The certificate in use is checked, not the file.** A handshake in memory gives its dates, and needs no X.509 library. That misses intermediate
-authorities and the client certificate for etcd. The second shows as `records`, but only once it has ended.
+**The certificate in use is checked, not the file.** A handshake in memory gives its dates, and needs no X.509 library. The public calls give
+only the leaf, which missed intermediate authorities, so the chain comes from the `ssl` module's private ones. A test would catch their loss.
 
 ## The false outage
 
@@ -28,3 +28,17 @@ confirmed. A deposed primary never gets that confirmation. The price is that a r
 
 The first version compared the page's clock with the core's, which differ by the start of 1970. The simulator has one clock, so only the test
 on real processes caught it.
+
+A jump of the system's clock was suspected of the same false wait. On a real process it causes none, since the core's clock is monotonic.
+The simulator's jump moves that clock too, and there it cannot be told from a pause.
+
+## A ranking that can be read
+
+Sorting by the wait now going on put a new phone on top each second, since every phone's wait is a sawtooth. The server now gives the longer of
+the last whole wait and the current one, and the page keeps each phone's peak for 30 s. Even so, hundreds of phones tie within 10 ms under `flow`,
+so the order is also held for 10 s.
+
+## Another model's name
+
+The released gateway ignored `model`, so an app that asked for a large model got a small one's reply. Refusing every other name, as vLLM does,
+would break the manual's own `model="hash"` on a real model. So that and a few names that mean no model still pass, and the rest get a 404.

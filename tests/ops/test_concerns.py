@@ -5,18 +5,25 @@ import datetime
 import json
 import secrets
 import signal
+import sys
 import time
 
 import pytest
 import trustme
+from client.stub_cell import in_loop
+from cryptography import x509
 from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 from real_fleet import real_fleet, riders, until
+from storage.test_folder import flip
 from tools import need
 
 from draftcell.client import Client, DeniedError, Request
+from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.lab.cluster.processes import DRAFTCELL
-from draftcell.settings import save_fleet
+from draftcell.net.expiry import shown_chain_ends, verified_chain_ends
+from draftcell.net.tls import client_context, server_context
+from draftcell.settings import TlsSettings, save_fleet
 
 pytestmark = pytest.mark.cluster
 
@@ -29,6 +36,16 @@ def metric(fleet, name, series):
 def told(fleet, name, cause, words):
     until(lambda: metric(fleet, name, f'concern{{cause="{cause}"}}'))
     until(lambda: words in fleet.run("status").stdout.splitlines()[1])
+
+
+def issue(authority, folder, days):
+    folder.mkdir(exist_ok=True)
+    tls = TlsSettings(ca=str(folder / "ca.pem"), cert=str(folder / "cert.pem"))
+    issued = authority.issue_cert("127.0.0.1", not_after=datetime.datetime.now() + datetime.timedelta(days=days))
+    issued.private_key_and_cert_chain_pem.write_to_path(tls.cert)
+    issued.private_key_pem.write_to_path(folder / "key.pem")
+    authority.cert_pem.write_to_path(tls.ca)
+    return replace(tls, key=str(folder / "key.pem"))
 
 
 def test_denials_a_certificate_near_its_end_and_another_secret(tmp_path):
@@ -75,6 +92,64 @@ def test_a_server_that_found_its_folder_damaged_says_so(tmp_path):
         fleet.start("c")
         fleet.settled("a")
         told(fleet, "c", "damage", "on c: at this server's start")
+
+
+@in_loop
+async def test_etcds_client_certificate_near_its_end_and_a_dead_etcd(tmp_path):
+    need("etcd")
+    authority = trustme.CA()
+    theirs, ours = issue(authority, tmp_path / "theirs", 300), issue(authority, tmp_path / "ours", 5)
+    async with LocalEtcd(tmp_path / "etcd", tls=theirs) as etcd:
+        with real_fleet(tmp_path, records=replace(etcd.settings, tls=ours)) as fleet:
+            told(fleet, "a", "certificate", "the client certificate for etcd ends in 5 days")
+            issue(authority, tmp_path / "ours", 300)
+            assert metric(fleet, "a", 'concern{cause="certificate"}') == 1  # the old one is still in use
+            assert fleet.run("reload").returncode == 0
+            assert metric(fleet, "a", 'concern{cause="certificate"}') == 0
+            etcd.kill(0)
+            for name in "abc":
+                told(fleet, name, "records", "no failover is possible, as the record store fails")
+            assert fleet.http("a", "/health")[0] == 200
+            etcd.start(0)
+            until(lambda: not any(metric(fleet, name, 'concern{cause="records"}') for name in "abc"))
+
+
+def test_an_intermediate_authority_that_ends_first_sets_the_end(tmp_path):
+    root = trustme.CA()
+    middle, soon = root.create_child_ca(), datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=4)
+    old = middle._certificate
+    dates = old.not_valid_before_utc, soon
+    short = x509.CertificateBuilder(old.issuer, old.subject, old.public_key(), 7, *dates, list(old.extensions))
+    middle._certificate = short.sign(root._private_key, old.signature_hash_algorithm)
+    tls = issue(middle, tmp_path, 300)
+    root.cert_pem.write_to_path(tls.ca)
+    ends_at = verified_chain_ends(server_context(tls), client_context(tls), "127.0.0.1")
+    assert ends_at == shown_chain_ends(tls) == int(soon.timestamp())
+
+
+def test_a_flipped_bit_in_the_wal_reaches_status_and_a_metric(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        with riders(fleet, ["ada"]) as times:
+            until(lambda: len(times) > 30)
+            fleet.kill("c")
+        flip(tmp_path / "c" / "entries.sqlite-wal", 100)
+        fleet.start("c")
+        fleet.settled("a")
+        told(fleet, "c", "damage", "entries.sqlite-wal is damaged")
+
+
+def test_a_jump_of_the_system_clock_exports_no_wait(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        fleet.kill("a")
+        options = "--fleet", fleet.file, "--name", "a", "--data", tmp_path / "a"
+        rigged = fleet.children.start("rigged", sys.executable, "-m", "draftcell.lab.cluster.rigged", "serve", *options)
+        fleet.settled("a")
+        with riders(fleet, ["ada"]) as times:
+            rigged.process.stdin.write(b'["clock_jump"]\n')
+            before = len(times)
+            until(lambda: len(times) > before + 100)
+            assert 0 < metric(fleet, "a", 'longest_wait_seconds{cell="0"}') < 60
+            assert 0 < metric(fleet, "a", 'inter_token_latency_seconds_sum{cell="0"}') < 600
 
 
 def test_the_badge_shows_a_missing_standby_and_a_woken_primary_shows_no_outage(tmp_path):

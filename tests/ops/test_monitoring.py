@@ -86,7 +86,7 @@ def test_the_page_signs_in_keeps_text_as_text_and_follows_a_failover(tmp_path):
         sees("#health", "needs a token")
         for audience, answer in ("phone", "that token was refused"), ("metrics", "served by a"):
             page.fill("#token", fleet.credentials.issue(audience, "tester"))
-            page.click("button")
+            page.click("#sign-in button")
             sees("#health", answer)
         sees("#waiting", MARKUP)
         expect(page.locator("#share-plot circle")).to_have_count(2, timeout=WITHIN_MS)

@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
+from sim.test_prefill import running as prefilling
 from simulated import LONG, Probe, running
 
 from draftcell.net.admin_client import AdminError
@@ -65,6 +66,19 @@ def test_a_standby_that_no_phone_can_reach_is_told_of():
 def test_standbys_that_have_no_room_for_the_cell_are_told_of():
     sim = running(14, 14, 14, max_batch=2, fixed_ms=120, for_s=8)
     assert "no standby has room" in state(sim).note
+
+
+def test_a_cell_that_no_other_verifier_could_inherit_is_told_of():
+    sim = prefilling(50)
+    assert "room" not in causes(sim)
+    repairs = [sim.faults.hang_verifier(machine) for machine in sim.members()[1:]]
+    sim.run_for(8)
+    told = " / ".join(concern.text for concern in sim.primary().node.concerns() if concern.cause == "room")
+    assert "no other verifier is working and has room for the text of cell 0" in told
+    assert "s of prefill, and the 5 s allow for 2.5 s" in told
+    for repair in repairs:
+        repair()
+    sim.run_until(lambda: "room" not in causes(sim), 20, "the standbys to be warm again", step_s=0.25)
 
 
 def test_a_frozen_shaper_is_named_as_the_reason_that_nobody_is_served():

@@ -70,6 +70,7 @@ class CellMeter:
         self.full_at = -inf  # when a phone was last refused for lack of a seat
         self.longest_wait_s = 0.0  # among those that have ended since the live view last looked
         self.served_at = [0.0] * MAX_SEATS
+        self.waited_s = [0.0] * MAX_SEATS  # for the last ack
         self.length = [0.0] * MAX_SEATS
         self._asked_at: list[float | None] = [None] * MAX_SEATS  # None for a session that began elsewhere or earlier
         self._doubtful: list[tuple[float, Times]] = []
@@ -80,7 +81,7 @@ class CellMeter:
         self.cached_prompt_tokens += tokens - uncached
 
     def started(self, seat: int, now: float, position: int) -> None:
-        self.served_at[seat], self.length[seat] = now, 0.0
+        self.served_at[seat], self.waited_s[seat], self.length[seat] = now, 0.0, 0.0
         self._asked_at[seat] = None if position else now
 
     def refused(self, reason: str) -> None:
@@ -98,15 +99,16 @@ class CellMeter:
     def acknowledged(self, committed_at: float, outcomes: list[Outcome]) -> None:
         """The batch is saved, and its acks have gone out."""
         now, served_at, length, asked_at = self._clock.time(), self.served_at, self.length, self._asked_at
-        waits, firsts = [], []
+        waited_s, waits, firsts = self.waited_s, [], []
         tokens = drafts = drafted = accepted = 0
         for outcome in outcomes:
             seat, checked, gained = outcome.seat, outcome.checked, outcome.gained
             since = served_at[seat]
             served_at[seat] = now
-            waits.append(now - since)
+            waited_s[seat] = wait_s = now - since
+            waits.append(wait_s)
             if since == asked_at[seat]:
-                firsts.append(now - since)
+                firsts.append(wait_s)
             length[seat] += (checked - length[seat]) * LENGTH_FADE
             tokens += gained
             if checked:

@@ -41,21 +41,13 @@ def renew(listener: asyncio.Server, context: ssl.SSLContext | None) -> None:
 def handshake_problem(server: ssl.SSLContext, client: ssl.SSLContext, host: str) -> str:
     """Why the client would refuse the server at `host`; empty if it would not."""
     try:
-        _shake_hands(server, client, host)
+        shake_hands(server, client, host)
     except ssl.SSLError as error:
         return str(getattr(error, "verify_message", None) or error.reason)
     return ""
 
 
-def certificates_end(server: ssl.SSLContext, client: ssl.SSLContext, host: str) -> float:
-    """When the server's certificate ends, or the trusted authority that signed it, in seconds since 1970."""
-    own = _shake_hands(server, client, host).getpeercert() or {}
-    authorities = [ca["notAfter"] for ca in client.get_ca_certs() if ca["subject"] == own["issuer"]]
-    own_end, *others = (ssl.cert_time_to_seconds(str(end)) for end in (own["notAfter"], *authorities))
-    return min(own_end, max(others, default=own_end))
-
-
-def _shake_hands(server: ssl.SSLContext, client: ssl.SSLContext, host: str) -> ssl.SSLObject:
+def shake_hands(server: ssl.SSLContext, client: ssl.SSLContext, host: str) -> ssl.SSLObject:
     up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
     dialler, listener = client.wrap_bio(down, up, server_hostname=host), server.wrap_bio(up, down, server_side=True)
     for end in (dialler, listener) * 3:

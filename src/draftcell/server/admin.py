@@ -36,6 +36,7 @@ PAGE = {
     "/page.css": ("page.css", "text/css"),
     "/page.js": ("page.js", "text/javascript"),
     "/plot.js": ("plot.js", "text/javascript"),
+    "/ranking.js": ("ranking.js", "text/javascript"),
     "/watch.js": ("watch.js", "text/javascript"),
 }
 

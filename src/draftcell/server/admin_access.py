@@ -2,6 +2,7 @@
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 
 from draftcell.cell.node import Node
 from draftcell.errors import UserError
@@ -9,6 +10,7 @@ from draftcell.net.credentials import Audience, Credentials
 from draftcell.net.origins import LOCAL_HOST
 
 READERS: tuple[Audience, ...] = ("metrics", "admin")
+LOOPBACK = ("127.0.0.1", "localhost")
 
 
 class Access:
@@ -62,7 +64,9 @@ class Access:
         return origin is not None and origin.partition("://")[2] != request.host and origin not in self._origins()
 
     def _origins(self) -> list[str]:
-        """The servers that share a cell with this one."""
+        """The servers that share a cell with this one. Those on this machine also answer to its usual names."""
         fleet = self._node.resources.fleet
         names = {self._node.me.name, *(name for cell in self._node.cells.values() for name in cell.context.candidates)}
-        return [fleet.admin_url(server) for server in fleet.servers if server.name in names]
+        servers = [server for server in fleet.servers if server.name in names]
+        servers += [replace(server, host=host) for server in servers if server.host in LOOPBACK for host in LOOPBACK]
+        return list(dict.fromkeys(map(fleet.admin_url, servers)))

@@ -6,9 +6,11 @@ from collections.abc import Iterator
 from math import inf
 from pathlib import Path
 
+from draftcell.net.expiry import verified_chain_ends
 from draftcell.net.security import Security
-from draftcell.net.tls import certificates_end, handshake_problem
+from draftcell.net.tls import handshake_problem
 from draftcell.protocol.admin import Concern
+from draftcell.storage.store import Store
 
 CERTIFICATE_WARNING_S = 14 * 86_400
 CHECK_EVERY_S = 60.0
@@ -19,10 +21,11 @@ LEAST_FREE_BYTES = 256_000_000
 class HostChecks:
     """Owns the last look at the certificates in use, which are not always those in the files."""
 
-    def __init__(self, security: Security, host: str, data: Path, damage: str) -> None:
+    def __init__(self, security: Security, store: Store, host: str, data: Path, damage: str) -> None:
         """`damage` is what the start found in the data folder."""
         self._damage, self._damage_until = damage, time.monotonic() + DAMAGE_SHOWN_S
         self._security = security
+        self._store = store
         self._host = host
         self._data = data
         self._checked: tuple[object, float] = (None, -inf)
@@ -33,11 +36,8 @@ class HostChecks:
         self._check_certificates()
         if self._problem:
             yield Concern("certificate", f"callers refuse this server's certificate: {self._problem}")
-        elif (left_s := self._ends_at - time.time()) < CERTIFICATE_WARNING_S:
-            ends = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(self._ends_at))
-            yield Concern(
-                "certificate", f"the certificate or its authority ends in {left_s / 86_400:.0f} days, on {ends}"
-            )
+        yield from _ending("the certificate or one of its authorities", self._ends_at)
+        yield from _ending("the client certificate for etcd", self._store.certificate_ends_at)
         if self._damage and time.monotonic() < self._damage_until:
             yield Concern("damage", f"at this server's start, {self._damage}")
         try:
@@ -51,4 +51,10 @@ class HostChecks:
         if server and client and (server is not self._checked[0] or now > self._checked[1] + CHECK_EVERY_S):
             self._checked = server, now
             self._problem = handshake_problem(server, client, self._host)
-            self._ends_at = inf if self._problem else certificates_end(server, client, self._host)
+            self._ends_at = inf if self._problem else verified_chain_ends(server, client, self._host)
+
+
+def _ending(what: str, ends_at: float) -> Iterator[Concern]:
+    if (left_s := ends_at - time.time()) < CERTIFICATE_WARNING_S:
+        when = f"ends in {left_s / 86_400:.0f} days, on" if left_s > 0 else "ended on"
+        yield Concern("certificate", f"{what} {when} {time.strftime('%Y-%m-%d %H:%M UTC', time.gmtime(ends_at))}")

@@ -126,7 +126,7 @@ async def _build_node(
     start = secrets.randbits(48) + 1
     node = Node(launch.name, start, fleet, clock, network, disk, records, verifier, security.credentials, on_batch)
     (me,) = [server for server in fleet.servers if server.name == launch.name]
-    node.host_concerns = HostChecks(security, me.host, launch.data, disk.damage)
+    node.host_concerns = HostChecks(security, store, me.host, launch.data, disk.damage)
     binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
     return node, store
 

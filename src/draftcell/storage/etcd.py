@@ -7,6 +7,7 @@ from pathlib import Path
 import aiohttp
 
 from draftcell.errors import UserError
+from draftcell.net.expiry import shown_chain_ends
 from draftcell.net.tls import client_context
 from draftcell.settings import RecordSettings
 from draftcell.storage.etcd_member import EtcdCredentials, EtcdMember, Range, Transaction
@@ -30,13 +31,14 @@ class EtcdStore:
         self._prefix = settings.prefix
         self._settings = settings
         credentials = _credentials(settings)
+        self.certificate_ends_at = shown_chain_ends(settings.tls)
         connector = aiohttp.TCPConnector(keepalive_timeout=KEEP_CONNECTIONS_S, limit=0)
         self._http = aiohttp.ClientSession(connector=connector)
         self._members = [EtcdMember(self._http, url, credentials) for url in settings.etcd]
 
     async def read_credentials(self) -> None:
         """Cells run on without etcd, so credentials that it refuses would otherwise show only at the next failover."""
-        credentials = _credentials(self._settings)
+        credentials, ends_at = _credentials(self._settings), shown_chain_ends(self._settings.tls)
         trials = [EtcdMember(self._http, member.url, credentials) for member in self._members]
         try:
             new, old = await asyncio.gather(self._survey(trials, patient=False), self.survey(patient=False))
@@ -49,6 +51,7 @@ class EtcdStore:
             )
         for member in self._members:
             member.credentials = credentials
+        self.certificate_ends_at = ends_at
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         return await self._survey(self._members, patient)

@@ -25,6 +25,8 @@ CLUSTER = "a SQLite file"
 
 
 class SqliteStore:
+    certificate_ends_at = float("inf")
+
     def __init__(self, path: str) -> None:
         self.name = path
         file = Path(path).absolute()

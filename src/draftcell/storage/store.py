@@ -28,6 +28,7 @@ class Store(Protocol):
     name: str
     place: str  # which records these are, among all that the cluster holds
     site: str  # equal on two servers of one lineage only if they use the same records
+    certificate_ends_at: float  # of the client certificate in use, in seconds since 1970
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         """Each endpoint's identity, or why it gave none. Unless `patient`, slow ones are not awaited."""

@@ -7,6 +7,7 @@ from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Peers
 from draftcell.cell.service import STALLED_DISK_S, Resources, Service
 from draftcell.control.estimates.cost import SLACK_FROM_S
+from draftcell.engine.recovery.guard import MOST_COLD_S
 from draftcell.engine.seating.connections import Denials
 from draftcell.ports import TOKEN_REFUSED
 from draftcell.protocol.admin import Concern
@@ -21,7 +22,6 @@ UNHEARD_S = 4.0
 LINKED_WITHIN_S = 30.0
 MANY_PHONES = 10
 HELD_S = 10.0
-LONGEST_PREFILL_S = 3.5  # what is left of the 5 s once a silent primary has been replaced
 
 
 def of_server(resources: Resources, probes: Probes, now: float) -> Iterator[Concern]:
@@ -100,8 +100,11 @@ def _of_successors(cell: Cell, service: Service, now: float) -> Iterator[Concern
         yield Concern(
             "room", f"cell {number} has {sessions} sessions, and no standby has room for over {max(rooms)}", number
         )
-    if (recovery_s := service.guard.recovery_s) > LONGEST_PREFILL_S:
-        yield Concern("room", f"after a failover, cell {number} would need {recovery_s:.1f} s of prefill", number)
+    if (recovery_s := service.guard.recovery_s) > MOST_COLD_S:
+        needed = f"{recovery_s:.1f} s of prefill, and the 5 s allow for {MOST_COLD_S} s"
+        yield Concern("room", f"after a failover, cell {number} would need {needed}", number)
+    if sessions and now - service.guard.inheritable_at > LASTING_S:
+        yield Concern("room", f"no other verifier is working and has room for the text of cell {number}", number)
     for successor in successors:
         if sessions >= MANY_PHONES and now - successor.linked_at > LINKED_WITHIN_S:
             yield Concern("spare_links", f"no phone of cell {number} has a spare link to {successor.name}", number)

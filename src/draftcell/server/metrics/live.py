@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import re
 from collections import deque
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from draftcell.replication.context import logger
 SAMPLE_EVERY_S = 1.0
 KEPT_SAMPLES = 120
 KEPT_EVENTS = 50
+TAKEOVER = re.compile(r"\S+, cell (\d+): primary in epoch (\d+): (.*)")
 RECENT_SAMPLES = 60  # so that a scrape each minute misses no long wait
 
 
@@ -46,12 +48,23 @@ class Phone(Struct, array_like=True):
     agreement: float | None
     length: float
     share: float
-    wait_s: float
+    wait_s: float  # its last wait, or the one that is going on if that is longer
 
 
-class Event(Struct):
+class Takeover(Struct):
+    cell: int
+    reason: str
+
+
+class Event(Struct, omit_defaults=True):
     at: float
     text: str
+    took: Takeover | None = None
+
+
+class CacheUse(Struct):
+    used: float  # from 0 to 1
+    recovery_s: float | None  # of prefill, if this primary were lost now
 
 
 class View(Struct):
@@ -65,6 +78,7 @@ class View(Struct):
     samples: list[Sample]  # only from seconds in which this server led it
     phones: list[Phone]
     events: list[Event]
+    cache: CacheUse | None = None  # if the verifier has one
 
 
 class Live(logging.Handler):
@@ -73,12 +87,17 @@ class Live(logging.Handler):
         self._node = node
         self._time = asyncio.get_running_loop().time
         self._events: deque[Event] = deque(maxlen=KEPT_EVENTS)
+        self._takeovers: dict[int, Event] = {}  # the last of each cell, which outlasts the other events
         self._samples: dict[int, deque[Sample]] = {}
         self._totals: dict[tuple[int, int], Totals] = {}  # by cell and epoch
         self._unconfirmed: dict[tuple[int, int], deque[Sample]] = {}
 
     def emit(self, record: logging.LogRecord) -> None:
-        self._events.append(Event(self._time(), record.getMessage()))
+        event = Event(self._time(), record.getMessage())
+        self._events.append(event)
+        if (found := TAKEOVER.fullmatch(event.text)) and found[2] != "1":
+            event.took = Takeover(int(found[1]), found[3])
+            self._takeovers[event.took.cell] = event
 
     async def record(self) -> None:
         logger.addHandler(self)
@@ -132,6 +151,11 @@ class Live(logging.Handler):
             view.cell, view.phones = cell.settings.id, _phones(cell)
             view.servers = {server.name: fleet.admin_url(server) for server in holders}
             view.samples = list(self._samples.get(view.cell, ()))
+            if (takeover := self._takeovers.get(view.cell)) and takeover not in view.events:
+                view.events.insert(0, takeover)
+            if (prefill := node.resources.prefill).needed:
+                recovery_s = cell.service.guard.recovery_s if cell.service else None
+                view.cache = CacheUse(prefill.cache.held / prefill.cache.limit, recovery_s)
         return view
 
     def _count(self, cell: Cell) -> Totals:
@@ -167,7 +191,7 @@ def _phones(cell: Cell) -> list[Phone]:
             agreement and agreement[number],
             int(meter.length[number] * 100) / 100,
             shares.get(seat.phone, 0) / WHOLE_UPLINK,
-            int((now - meter.served_at[number]) * 100) / 100,
+            int(max(now - meter.served_at[number], meter.waited_s[number]) * 100) / 100,
         )
         for number, seat in cell.service.scheduler.seats.by_number.items()
         if seat.running

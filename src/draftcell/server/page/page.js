@@ -1,12 +1,13 @@
 // Draws what the watch has seen. Anything that a server sent goes in as text, never as markup.
 
 import { byAgreement, overTime } from "./plot.js";
+import { Ranking } from "./ranking.js";
 import { Watch, clock } from "./watch.js";
 
 const EVERY_MS = 1000;
 const PROMISED_WAIT_S = 2;
 const FLOOR_PERCENT = 0.1;
-const WAITING_ROWS = 9;
+const WAITING_ROWS = 8;
 const NONE = "–";
 
 const $ = (id) => document.getElementById(id);
@@ -15,6 +16,8 @@ const figure = (value, digits = 0, unit = "") =>
 const percent = (value, digits = 0) => figure(value == null ? null : value * 100, digits, "%");
 
 let watch = new Watch();
+let ranking = new Ranking();
+let paused = false;
 
 function element(name, ...children) {
   const made = document.createElement(name);
@@ -24,14 +27,17 @@ function element(name, ...children) {
 
 const row = (...cells) => element("tr", ...cells.map((cell) => element("td", String(cell))));
 
-/** The class and the text of the worst thing that is true of the cell. */
-function badge(answering, primary) {
-  if (!answering.length) return ["", "no server answers"];
-  const concerns = answering
+/** What the cell's servers say is wrong, worst first. */
+function concernsOf(answering) {
+  return answering
     .filter(({ standing }) => standing && standing.role !== "spare")
     .flatMap(({ name, view }) => (view.status.concerns ?? []).map((concern) => ({ ...concern, name })))
     .filter(({ cell }) => cell === null || cell === watch.cell)
     .sort((one, other) => one.rank - other.rank);
+}
+
+/** The class and the text of the worst thing that is true of the cell. */
+function badge(concerns, primary) {
   const outage = concerns.find(({ outage, name }) => outage && (!primary?.standing.serving || name === primary.name));
   if (outage || !primary?.standing.serving) return ["", outage?.text ?? "no primary in sight"];
   const [worst] = concerns;
@@ -40,7 +46,11 @@ function badge(answering, primary) {
 
 function showHealth({ servers, primary }) {
   const answering = servers.filter(({ up }) => up);
-  [$("health").className, $("health").textContent] = badge(answering, primary);
+  const concerns = concernsOf(answering);
+  [$("health").className, $("health").textContent] = answering.length ? badge(concerns, primary) : ["", "no server answers"];
+  if (paused) return;
+  $("concerns").replaceChildren(...concerns.map(({ name, text }) => element("li", `${name}: ${text}`)));
+  $("concerns").hidden = concerns.length < 2;
   document.querySelector("main").classList.toggle("stale", !answering.length);
   if (!answering.length) return;
   $("about").textContent = (primary ?? answering[0]).view.about;
@@ -60,64 +70,96 @@ function showFigures(primary, samples) {
   $("kept").textContent = percent(last.kept);
   $("wait").textContent = figure(last.wait_s, 2, " s");
   $("save").textContent = figure(last.save_s && last.save_s * 1000, 1, " ms");
+  if (primary) for (const tile of document.querySelectorAll(".cache")) tile.hidden = !primary.view.cache;
+  $("cache").textContent = percent(primary?.view.cache?.used);
+  $("recovery").textContent = figure(primary?.view.cache?.recovery_s, 1, " s");
 }
 
-function showHistory(samples) {
+function showHistory(samples, failovers) {
   const now = clock();
-  const marks = samples
-    .filter((sample, index) => index && sample.epoch > samples[index - 1].epoch)
-    .map(({ at, server }) => [now - at, server]);
+  const marks = failovers.map(({ at, server }) => [now - at, server]);
   const series = (read) => samples.map((sample) => [now - sample.at, read(sample), sample.epoch]);
   overTime($("goodput-plot"), series((sample) => sample.goodput_tokens_s), marks, 10);
   overTime($("fill-plot"), series((sample) => sample.fill * 100), marks, 100);
   overTime($("wait-plot"), series((sample) => sample.wait_s), marks, PROMISED_WAIT_S + 0.5, [PROMISED_WAIT_S, "promised"]);
 }
 
-function showPhones(rows) {
-  const phones = rows.map(([name, agreement, length, share, wait]) => ({ name, agreement, length, share, wait }));
+function showPhones(phones) {
   const dots = (read) => phones.filter(({ agreement }) => agreement !== null).map((phone) => [phone.agreement, read(phone), phone.name]);
   byAgreement($("length-plot"), dots(({ length }) => length), 4);
   byAgreement($("share-plot"), dots(({ share }) => share * 100), 2 * FLOOR_PERCENT, [FLOOR_PERCENT, "floor"]);
-  const longest = phones.sort((one, other) => other.wait - one.wait).slice(0, WAITING_ROWS);
-  $("waiting").replaceChildren(
-    ...longest.map(({ name, wait, agreement, length, share }) =>
-      row(name, figure(wait, 2, " s"), percent(agreement), figure(length, 1), percent(share, 2)),
-    ),
-  );
 }
 
-function showServers(servers, events) {
+function showRanking() {
+  const found = ranking.matching($("search").value);
+  const rows = found.slice(0, WAITING_ROWS).map(({ rank, name, seated, longest, agreement, length, share }) => {
+    const made = row("", figure(longest, 2, " s"), percent(agreement), figure(length, 1), percent(seated ? share : null, 2));
+    made.firstChild.append(element("small", `#${rank}`), element("bdi", name));
+    made.className = longest > PROMISED_WAIT_S ? "down" : seated ? "" : "left";
+    return made;
+  });
+  $("waiting").replaceChildren(...rows);
+  $("listed").textContent = found.length ? `${rows.length} of ${figure(found.length)}, ranked every 10 s. Grey: reply over.` : "No phone.";
+}
+
+function showServers({ servers, primary }) {
+  const unseen = ({ name, up }) => !up && primary?.standing.standbys.includes(name);
+  $("unseen").hidden = !servers.some(unseen);
   $("roles").replaceChildren(
-    ...servers.map(({ name, up, view, standing }) => {
-      const role = up ? (standing?.role ?? "spare") + (view.status.draining ? ", draining" : "") : "no answer";
+    ...servers.map((server) => {
+      const { name, up, view, standing } = server;
+      const silent = unseen(server) ? "standby*" : "no answer";
+      const role = up ? (standing?.role ?? "spare") + (view.status.draining ? ", draining" : "") : silent;
       const made = row(name, role, figure(standing?.epoch), figure(standing?.sessions));
-      made.className = up ? (standing?.role === "primary" ? "leading" : "") : "down";
+      made.className = standing?.role === "primary" ? "leading" : role === "no answer" ? "down" : "";
       return made;
     }),
   );
+}
+
+function showEvents(events, failovers) {
   const ours = events.filter(({ text }) => (text.match(/^[^ ]+, cell (\d+):/)?.[1] ?? watch.cell) == watch.cell);
-  const time = (at) => new Date(Date.now() - (clock() - at) * 1000).toLocaleTimeString("en-GB");
+  const time = (at) => new Date(at * 1000).toLocaleTimeString("en-GB");
   const lines = ours.reverse().map(({ at, text }) => element("li", element("time", time(at)), text));
   $("events").replaceChildren(...lines);
+  // The last is often the cell's return home, and the one before it the failure.
+  const date = (at) => new Date(at * 1000).toLocaleString("en-GB");
+  const moves = failovers.slice(-2).map(({ at, server, reason }) => element("li", element("time", date(at)), `${server} took over: ${reason}`));
+  $("failover").replaceChildren(...moves.reverse());
 }
 
 async function refresh() {
   const allowed = await watch.poll(sessionStorage.getItem("token"));
   $("sign-in").hidden = allowed;
-  document.querySelector("main").hidden = $("choice").hidden = !allowed;
+  document.querySelector("main").hidden = $("choice").hidden = $("pause").hidden = !allowed;
   if (!allowed) {
     $("health").className = "";
     $("health").textContent = sessionStorage.getItem("token") ? "that token was refused" : "needs a token";
     return;
   }
-  const samples = watch.merged("samples");
   showHealth(watch);
+  if (paused) return;
+  const [samples, events] = [watch.merged("samples"), watch.merged("events")];
+  const failovers = events.filter(({ took }) => took?.cell === watch.cell).map((event) => ({ ...event, ...event.took }));
+  const rows = watch.primary?.view.phones ?? [];
+  const phones = rows.map(([name, agreement, length, share, wait]) => ({ name, agreement, length, share, wait }));
+  ranking.take(phones, clock(), $("waiting").matches(":hover") && matchMedia("(hover: hover)").matches);
   showFigures(watch.primary, samples);
-  showHistory(samples);
-  showPhones(watch.primary?.view.phones ?? []);
-  showServers(watch.servers, watch.merged("events"));
+  showHistory(samples, failovers);
+  showPhones(phones);
+  showRanking();
+  showServers(watch);
+  showEvents(events, failovers);
 }
 
+$("search").addEventListener("input", showRanking);
+$("pause").addEventListener("click", () => {
+  paused = !paused;
+  $("pause").textContent = paused ? "Paused: resume" : "Pause";
+  $("pause").ariaPressed = paused;
+});
+addEventListener("pagehide", () => sessionStorage.setItem("watch", JSON.stringify(watch.save())));
+if (sessionStorage.getItem("watch")) watch.restore(JSON.parse(sessionStorage.getItem("watch")));
 $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   // Anything else could not go in a header.
@@ -126,7 +168,8 @@ $("sign-in").addEventListener("submit", (event) => {
 });
 $("cell").addEventListener("change", () => {
   const home = watch.sources.get(location.origin);
-  watch = new Watch();
+  [watch, ranking] = [new Watch(), new Ranking()];
+  if (paused) $("pause").click();
   watch.cell = Number($("cell").value);
   watch.sources.set(location.origin, { view: home.view });
 });

@@ -3,12 +3,24 @@
 const WITHIN_MS = 900;
 const KEPT_S = 120;
 
-export const clock = () => performance.now() / 1000;
+export const clock = () => (performance.timeOrigin + performance.now()) / 1000;
 
 export class Watch {
   cell = null;
   /** For each admin URL: the last answer, whether the last call was answered, and what turns its clock into ours. */
   sources = new Map([[location.origin, {}]]);
+
+  /** What `restore` needs after a reload. Servers forget what they did before a restart, so the tab keeps it. */
+  save() {
+    const sources = [...this.sources].filter(([, { samples }]) => samples);
+    const past = ({ view, samples, events }) => ({ view: { status: view.status }, name: view.status.name, samples, events });
+    return { cell: this.cell, sources: sources.map(([url, source]) => [url, { ...past(source), before: source.before }]) };
+  }
+
+  restore({ cell, sources }) {
+    this.cell = cell;
+    for (const [url, source] of sources) this.sources.set(url, source);
+  }
 
   /** Asks every known server, and then those that they name. Returns false if one of them wants a token, or a better one. */
   async poll(token) {

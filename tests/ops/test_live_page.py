@@ -1,0 +1,87 @@
+"""The live page in Chromium, as an operator uses it."""
+
+import signal
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+from real_fleet import real_fleet, riders
+from tools import need
+
+from draftcell.settings import ModelSettings
+
+pytestmark = [pytest.mark.cluster, pytest.mark.timeout(180)]
+LONG_NAME = "rider-0f8fad5b-d9cb-469f-a165-70867728950e"
+expect.set_options(timeout=30_000)
+
+
+@pytest.fixture
+def page():
+    with sync_playwright() as driver:
+        page = driver.chromium.launch(executable_path=need("chromium")).new_page(viewport={"width": 390, "height": 800})
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert not errors
+
+
+def at_localhost(fleet, name):
+    return f"http://localhost:{fleet.settings.server(name).admin_port}/"
+
+
+def test_phones_can_be_found_and_read_on_a_narrow_screen_at_localhost(tmp_path, page):
+    model = ModelSettings(prefill_token_ms=0.1, cache_tokens=100_000)
+    with real_fleet(tmp_path, model=model) as fleet, riders(fleet, [LONG_NAME, "ada", "bo"]):
+        page.goto(at_localhost(fleet, "a"))
+        expect(page.locator("#roles td:nth-child(2)")).to_have_text(["primary", "standby", "standby"])
+        expect(page.locator("#cache")).to_contain_text("%")
+        expect(page.locator("#recovery")).to_contain_text(" s")
+        names = page.locator("#waiting bdi")
+        expect(names).to_have_count(3)
+        page.fill("#search", "0F8FAD")
+        expect(names).to_have_text([LONG_NAME])
+        cut = "[document.documentElement, ...document.querySelectorAll('td')].some(e => e.scrollWidth > e.clientWidth)"
+        assert not page.evaluate(cut)
+
+        page.click("#pause")
+        shown = page.inner_text("main")
+        fleet.kill("c")
+        expect(page.locator("#health")).to_have_class("risk")  # the badge is never paused
+        assert page.inner_text("main") == shown
+        page.click("#pause")
+        expect(page.locator("#roles .down")).to_contain_text("no answer")
+
+        # The ranking, on a clock of the test's own.
+        orders = page.evaluate("""async () => {
+            const ranking = new (await import("./ranking.js")).Ranking();
+            const steps = [[0, 0.2, 0.1], [1, 0.1, 0.5], [9, 0.1, 0.1], [10, 0.1, 0.1], [11, 2.5, 0.1], [45, 0.1, 0.3]];
+            return steps.map(([now, x, y]) => {
+                ranking.take([{ name: "x", wait: x }, { name: "y", wait: y }], now, false);
+                return ranking.matching("").map(({ name }) => name).join("");
+            });
+        }""")
+        assert orders == ["xy", "xy", "xy", "yx", "xy", "yx"]
+
+
+def test_a_failover_outlasts_a_reload_and_a_restart_of_the_server_that_took_over(tmp_path, page):
+    with real_fleet(tmp_path) as fleet, riders(fleet, ["ada"]):
+        page.goto(at_localhost(fleet, "a"))
+        expect(page.locator("#health")).to_have_class("good")
+        expect(page.locator(".cache:visible")).to_have_count(0)
+        assert page.inner_text("#failover") == ""
+        fleet.servers["a"].process.send_signal(signal.SIGSTOP)
+        expect(page.locator("#failover")).to_contain_text("a is lost")
+        heir = next(name for name in "bc" if fleet.cell(name)["role"] == "primary")
+        fleet.kill("a")
+        fleet.start("a")
+        fleet.settled("a")
+
+        fresh = page.context.browser.new_page()
+        fresh.goto(at_localhost(fleet, "a"))
+        expect(fresh.locator("#goodput-plot line.mark")).to_have_count(2)
+        fleet.kill(heir)
+        fleet.start(heir)
+        fleet.settled("a")
+        page.reload()
+        expect(page.locator("#health")).to_have_class("good")
+        expect(page.locator("#events")).to_contain_text("a is lost")
+        expect(page.locator("#goodput-plot line.mark")).to_have_count(2)
