@@ -43,7 +43,7 @@ its seat for longer than before: 30 to 60 s among 600 phones, against 22.
 
 ## What is left
 
-With the kill replaced by a power cut or a loss of every link, one seed of two had one late phone in about 770, and the other had none. Before the last two changes there
+With the kill replaced by a power cut or a loss of every link, three runs of eight, on four seeds, had one or two late phones in about 770. Before the last two changes there
 were 3 to 14. Those that were traced after a loss of links had been admitted in the last 3 s, so their channels were not yet known.
 
 A phone can feign a weak channel, and so take seats from others. It is counted as twelve phones at most. So a phone that truly needs more than that may be short of its
