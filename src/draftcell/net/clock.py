@@ -6,6 +6,8 @@ import operator
 import time
 from collections.abc import Callable
 
+LOOP_STEP_S = 0.001
+
 
 class RealClock:
     """Seconds since 1970 as of the process's start, so that histories merge, and monotonic from then on."""
@@ -23,6 +25,24 @@ class RealClock:
 
     def sleep_then(self, delay_s: float, callback: Callable[[], object]) -> asyncio.Handle:
         return self._loop.call_later(math.ceil(delay_s * 1000) / 1000, callback)
+
+
+class PunctualClock:
+    """For the stand-in verifier's wait. An accelerator wakes the loop at once, but a timer is up to a step late."""
+
+    def __init__(self, clock: RealClock) -> None:
+        self._clock = clock
+
+    def time(self) -> float:
+        return self._clock.time()
+
+    def call_at(self, when: float, callback: Callable[[], object]) -> "RealTimer":
+        def sleep_the_rest() -> None:
+            if (left_s := when - self.time()) > 0:
+                time.sleep(left_s)
+            callback()
+
+        return self._clock.call_at(when - LOOP_STEP_S, sleep_the_rest)
 
 
 class RealTimer:

@@ -64,6 +64,7 @@ class HashVerifier:
         self._states: dict[bytes, tuple[int, bytes]] = {}  # position and state, to save hashing a text again
         self._cache = hashed_cache.CountingCache()
         self._drops: deque[list[bytes]] = deque()  # for each batch submitted, the keys to drop after it
+        self._runs: deque[Callable[[], None]] = deque()  # the running batch, and those behind it
         self._jitter = Random(f"jitter {settings.seed}")
 
     def objection(self, request: Request) -> str:
@@ -83,7 +84,9 @@ class HashVerifier:
         start = max(self._clock.time(), self._busy_until)
         end = self._busy_until = start + took_ms * (1 + cost.jitter * self._jitter.random()) / 1000
         self._drops.append([])
-        self._clock.call_at(end, partial(self._finish, jobs, done, start, end))
+        self._runs.append(partial(self._run, jobs, done, start, end))
+        if len(self._runs) == 1:
+            self._clock.call_at(start, self._runs[0])
 
     def forget(self, session: bytes) -> None:
         self._states.pop(session, None)
@@ -92,7 +95,8 @@ class HashVerifier:
         else:
             self._cache.drop(session)
 
-    def _finish(self, jobs: list[Job], done: Callable[[Verified], object], start: float, end: float) -> None:
+    def _run(self, jobs: list[Job], done: Callable[[Verified], object], start: float, end: float) -> None:
+        """The hashing is part of the batch's time, and its verdicts come out at the end."""
         if self.cache_tokens:
             verdicts = [self._run_cached(job) for job in jobs]
         else:
@@ -102,9 +106,15 @@ class HashVerifier:
         cached = self._cache.tokens
         if cached > self.cache_tokens:
             raise BrokenPromiseError(f"a batch left {cached} tokens in a cache of {self.cache_tokens}")
+        self._clock.call_at(end, partial(self._finish, done, Verified(verdicts, start, end, cached=cached)))
+
+    def _finish(self, done: Callable[[Verified], object], verified: Verified) -> None:
         for key in self._drops.popleft():
             self._cache.drop(key)
-        done(Verified(verdicts, start, end, cached=cached))
+        self._runs.popleft()
+        if self._runs:
+            self._clock.call_at(verified.end, self._runs[0])
+        done(verified)
 
     def _run_cached(self, job: Job) -> Verdict:
         self._cache.prefill(job)
