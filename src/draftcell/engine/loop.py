@@ -28,6 +28,7 @@ class BatchLoop:
         self._clock = clock
         self._lead_s = LEAST_LEAD_S  # how long before a batch's end the next must be planned
         self._timer: Timer | None = None
+        self._held_until = 0.0
 
     def running(self) -> int:
         return sum(scheduler.running for scheduler in self.schedulers)
@@ -38,8 +39,14 @@ class BatchLoop:
 
     def wake(self) -> None:
         """There may be work for an idle verifier."""
-        if self.runner.idle:
+        if not self.runner.idle:
+            return
+        now = self._clock.time()
+        if (until := self._lender.offers.hold_until(now)) <= now:
             self._step()
+        elif until != self._held_until:
+            self._held_until = until
+            self._clock.call_at(until, self.wake)
 
     def tick(self, now: float) -> None:
         self.wake()

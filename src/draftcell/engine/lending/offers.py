@@ -8,6 +8,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec.structs import replace
+
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
@@ -16,12 +18,14 @@ from draftcell.protocol.peer import Offer, PeerMessage
 NEED_KEPT_S = 0.6
 OWN_SLOWDOWN = 0.04  # the most that guests may lengthen a batch that holds this server's own riders
 MARGIN_S = 0.001
+LONGEST_HOLD = 0.06  # of a batch's time, for guests that are a little late
 
 
 @dataclass
 class Demand:
     until: float = 0.0
     round_trip_s: float = 0.0
+    taking: bool = False  # it has taken an offer since the last was sent
 
 
 class Offers:
@@ -36,12 +40,15 @@ class Offers:
         self._send = send
         self._borrowers: dict[tuple[str, int], Demand] = {}
         self._offers = 0
+        self._expected: dict[float, float] = {}  # when each open offer was sent, and until when it is waited for
 
     def needed(self, server: str, cell: int) -> None:
         self._borrowers.setdefault((server, cell), Demand()).until = self._clock.time() + NEED_KEPT_S
 
     def taken(self, server: str, cell: int, offered_at: float) -> None:
+        self._expected.pop(offered_at, None)
         if (borrower := self._borrowers.get((server, cell))) is not None:
+            borrower.taking = True
             error_s = min(self._clock.time() - offered_at, NEED_KEPT_S) - borrower.round_trip_s
             borrower.round_trip_s += error_s * (0.2 if error_s > 0 else 0.03)
 
@@ -62,7 +69,12 @@ class Offers:
         if when < now:
             when = now + (when - now) % batch_s if planned_at > now else now
         within_s = borrower.round_trip_s + 2 * batch_s
-        self._clock.call_at(when, partial(self._send_offer, server, cell, slots, drafted, within_s))
+        self._clock.call_at(when, partial(self._send_offer, server, borrower, Offer(cell, slots, drafted, within_s, 0)))
+
+    def hold_until(self, now: float) -> float:
+        """An idle verifier waits for guests that are about to arrive, since they would otherwise miss a whole batch."""
+        until = min((until for until in self._expected.values() if until > now), default=now)
+        return until if until < now + self._hold_s() + MARGIN_S else now
 
     def room(self, own: int) -> tuple[int, int]:
         """The slots and drafted tokens that guests may have beside `own` sequences."""
@@ -76,5 +88,13 @@ class Offers:
         fitting = self._max_batch_tokens * slots // cost.max_batch - slots
         return slots, max(min(int(drafted), slots * MAX_DRAFT_TOKENS, fitting), 0)
 
-    def _send_offer(self, server: str, cell: int, slots: int, drafted: int, within_s: float) -> None:
-        self._send(server, Offer(cell, slots, drafted, within_s, self._clock.time()))
+    def _hold_s(self) -> float:
+        return LONGEST_HOLD * self._cost.predict(self._cost.max_batch, 0)
+
+    def _send_offer(self, server: str, borrower: Demand, offer: Offer) -> None:
+        now = self._clock.time()
+        self._expected = {sent_at: until for sent_at, until in self._expected.items() if until > now}
+        if borrower.taking:
+            self._expected[now] = now + borrower.round_trip_s + self._hold_s()
+        borrower.taking = False
+        self._send(server, replace(offer, sent_at=now))
