@@ -69,6 +69,7 @@ class Node:
         self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, prefixes)
         self._probes = Probes(self.cells, network)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
+        self.hear_phones: Callable[[], object] = lambda: None  # for a process that reads their messages in bulk
         self.accept_phone = self._listener.accept
         self.accept_peer = self._peers.accept
         self.reload(fleet)
@@ -228,6 +229,8 @@ class Node:
             self._send(sender.name, self.lender.stock(message, resources.loop.running(), working, resources.draining))
             resources.loop.wake()
         elif (cell := self.cells.get(message.cell)) is not None:
+            if isinstance(message, peer.Offer | peer.Lent):
+                self.hear_phones()
             cell.receive(sender, message)
         elif isinstance(message, peer.PreVote | peer.Lead):
             # A record may list this server from before the fleet file changed.

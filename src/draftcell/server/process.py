@@ -17,7 +17,7 @@ from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.models.load import load_verifier
-from draftcell.net.clock import RealClock
+from draftcell.net.clock import PunctualClock, RealClock
 from draftcell.net.credentials import is_loopback
 from draftcell.net.process import crash
 from draftcell.net.security import Security
@@ -91,13 +91,12 @@ async def run_server(launch: Launch) -> None:
         access = PeerAccess(launch.name, security.credentials, launch.data, upgrading)
         peers = partial(listen, tls=security.server_tls, authorized=access.allows)
         try:
-            stack.callback(
-                security.add(await peers(host, server.peer_port, phones.after_phones(node.accept_peer))).close
-            )
+            stack.callback(security.add(await peers(host, server.peer_port, node.accept_peer)).close)
             await stack.enter_async_context(admin_port(app, host, server.admin_port, security))
         except OSError as error:
             raise UserError(f"cannot listen on {host}: {error}") from error
         await _until_placed(node)
+        node.hear_phones = phones.read
         await phones.open(node.resources.fleet, node.accept_phone, node.resources.loop.occupied)
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
         _tune_interpreter()
@@ -107,7 +106,7 @@ async def run_server(launch: Launch) -> None:
 async def _build_node(
     launch: Launch, fleet: Fleet, security: Security, clock: RealClock, stack: contextlib.AsyncExitStack
 ) -> tuple[Node, Store]:
-    verifier = load_verifier(fleet.model, clock)
+    verifier = load_verifier(fleet.model, PunctualClock(clock))
     store = open_store(fleet.records)
     binding = Binding(store, fleet, launch.data, verifier.fingerprint)
     records = CellRecords(store, binding)

@@ -1,7 +1,7 @@
 """The phones' port as the server sees it.
 
 While the verifier is occupied, nothing that a phone says can be acted on. So the server is not woken for each message:
-it reads all that has come just before its next timer or peer's message, and sees the same events in the same order.
+it reads all that has come just before its next timer, or a lender's offer or answer.
 """
 
 import asyncio
@@ -15,7 +15,6 @@ import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 
 import msgspec
 
@@ -24,7 +23,7 @@ from draftcell.errors import UserError
 from draftcell.net.clock import RealClock
 from draftcell.net.process import CRASHED
 from draftcell.net.websocket import MOST_PINGS
-from draftcell.ports import Acceptor, Link, Receiver
+from draftcell.ports import Link
 from draftcell.server.front import MODULE, wire
 from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 from draftcell.settings import Fleet
@@ -122,16 +121,13 @@ class PhonePort:
 
     def in_order(self, callback: Callable[[], object]) -> None:
         """Call back after all that phones have said so far."""
-        if self._transport is None:
-            callback()
-            return
-        if not self._watching or time.monotonic() > self._heard_at + SILENT_S:
-            self._read()
+        self.read()
         callback()
-        self._watch(not self._occupied())
+        self._watch(self._transport is not None and not self._occupied())
 
-    def after_phones(self, accept: Acceptor) -> Acceptor:
-        return lambda link: _InOrder(self, accept(link))
+    def read(self) -> None:
+        if self._transport is not None and (not self._watching or time.monotonic() > self._heard_at + SILENT_S):
+            self._read()
 
     def tell(self, event: Down) -> None:
         if not self._events:
@@ -190,15 +186,3 @@ class PhonePort:
             self.links[number][0].answered(content)
         elif number in self.links:
             self.links.pop(number)[1].closed(content.decode())
-
-
-class _InOrder:
-    def __init__(self, port: PhonePort, receiver: Receiver) -> None:
-        self._port = port
-        self._receiver = receiver
-
-    def received(self, data: bytes) -> None:
-        self._port.in_order(partial(self._receiver.received, data))
-
-    def closed(self, reason: str) -> None:
-        self._receiver.closed(reason)
