@@ -213,3 +213,21 @@ def test_a_burst_on_a_processor_that_pays_for_every_token_keeps_the_waits(reply_
     sim = running(64, for_s=15, group=burst, max_batch=64, max_batch_tokens=512, **costs)
     assert len({row["phone"] for row in events(sim, "admit")}) == 64
     assert longest_wait_s(sim, 0) < 1.8
+
+
+def test_replies_that_were_given_up_do_not_keep_the_others_out_of_a_small_cache_after_a_failover():
+    sim = running(1, for_s=1, cache_tokens=4000)
+    for number in range(12):
+        quitter = Probe(sim, name=f"quitter{number}")
+        quitter.ask(wire.Request("Where? " * 30, number, max_tokens=1500))
+        sim.run_for(0.2)
+        quitter.send(wire.Leave())
+        sim.run_for(0.45)
+    request, probe = wire.Request("When?", 1, max_tokens=1500), Probe(sim)
+    probe.ask(request)
+    sim.faults.inject("kill")
+    sim.run_until(lambda: sim.primary().name != "s0" and sim.serving(), 2, "a takeover")
+    back = Probe(sim)
+    back.resume(request, len(probe.tokens()))
+    sim.run_until(back.tokens, 2, "the reply to go on")
+    assert not back.all(wire.Refuse)

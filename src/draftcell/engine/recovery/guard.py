@@ -16,6 +16,7 @@ from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.recovery.scatter import Scatter
 from draftcell.engine.recovery.sizes import Sizes
 from draftcell.engine.recovery.warming import Warming
+from draftcell.engine.seating.admission import LINE_KEPT_S
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
 
@@ -51,7 +52,7 @@ class RecoveryGuard:
         self._others_s = 0.0
         self._room = inf
         self._recovering = False
-        self._review_at = 0.0
+        self._review_at = self._resuming_until = 0.0
         self._move = PlannedMove()
 
     @property
@@ -80,11 +81,13 @@ class RecoveryGuard:
         prefill = self._placement.prefill
         if not prefill.needed or session in self._placement.seats:
             return True
-        if new and self.recovery_s > MOST_COLD_S:
+        if new and (self.recovery_s > MOST_COLD_S or now < self._resuming_until):
             return False
         text = prefill.cache.open(session, request, ())
         fits = prefill.budget.admits(text, new, self._room, now)
         prefill.close(text, now)
+        if not (fits or new):
+            self._resuming_until = now + LINE_KEPT_S  # the next room is for that session
         return fits
 
     def admit(self, seat: int, now: float) -> bool:

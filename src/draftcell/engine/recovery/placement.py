@@ -19,6 +19,7 @@ from draftcell.sessions.table import Session
 
 HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers
 RESUME_WITHIN_S = 3.5  # what is left of 5 s, once a loss has been noticed and with time for the turn itself
+CLAIM_WITHIN_S = 1.0
 TURN_WITHIN_S = 1.6
 
 
@@ -39,6 +40,7 @@ class Placement:
         self.prefill = prefill
         self._helpers = helpers
         self._with_check: dict[int, int] = {}
+        self._unclaimed_until: dict[int, float] = {}
         self._queued: dict[int, Text] = {}
         self._ready = np.ones(MAX_SEATS, dtype=bool)  # can be checked at home
 
@@ -65,11 +67,22 @@ class Placement:
             self.homeless = True
         return text
 
+    def await_phone(self, seat: int, now: float) -> None:
+        """The text was inherited, but its phone may have left. Until the phone claims it, others' texts come first."""
+        if seat in self.texts:
+            self._unclaimed_until[seat] = now + CLAIM_WITHIN_S
+            self.texts[seat].live_until = min(self.texts[seat].live_until, now + CLAIM_WITHIN_S)
+
+    def claim(self, seat: int) -> None:
+        if self._unclaimed_until.pop(seat, None) is not None and self.host[seat] == HOME:
+            self.bring_home(seat)
+
     def remove(self, seat: int, now: float) -> None:
         if (text := self.texts.pop(seat, None)) is not None:
             self._leave_home(seat)
             self._ready[seat], self.host[seat] = True, HOME
             self.unadmitted.discard(seat)
+            self._unclaimed_until.pop(seat, None)
             del self.seats[text.entry.key]
             self.prefill.close(text, now)
             for helper in self._helpers.all.values():
@@ -131,7 +144,7 @@ class Placement:
         elif text.rank != rank or not queue.holds(text):
             queue.add(text, rank, self.deadline[seat])
             self._queued[seat] = text
-        self._ready[seat], self.host[seat], text.live_until = ready, HOME, inf
+        self._ready[seat], self.host[seat], text.live_until = ready, HOME, self._unclaimed_until.get(seat, inf)
 
     def send_away(self, seat: int, host: int) -> None:
         if self.host[seat] == HOME:

@@ -189,6 +189,7 @@ class SessionManager:
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
                 if session.tokens and not session.finish:  # one with none may never have been admitted
                     self._scheduler.expect(seat, session, now, new=False)
+                    self._scheduler.placement.await_phone(seat.number, now)
         seats.review(now)
 
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
@@ -242,10 +243,12 @@ class SessionManager:
         if session is not None and resume.position <= len(session.tokens):
             if self._contested(connection, resume.ticket):
                 return
-            seated = connection.phone in self._seats.by_phone
-            if not seated and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
+            seat = self._seats.by_phone.get(connection.phone)
+            # A seat that has had no session here was inherited, and the last primary had found room for its reply.
+            has_room = session.finish or (seat is not None and seat.session is None and not new)
+            if seat is None and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
                 self._refuse(connection, resume.ticket, refusal, now)
-            elif not session.finish and not self._guard.has_room(session.id, session.head.request, now, new):
+            elif not has_room and not self._guard.has_room(session.id, session.head.request, now, new):
                 self._refuse(connection, resume.ticket, (RETRY_RESUME_S, NO_CACHE), now)
             else:
                 self._seat(connection, resume, session, now, new)
@@ -294,6 +297,7 @@ class SessionManager:
         waited_s = inf if seat.running and seat.session is session else claimed_s
         self._vacate(seat, now)
         self._scheduler.expect(seat, session, now, new)
+        self._scheduler.placement.claim(seat.number)
         within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
         self._admission.seated(connection.phone, session, now)
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
