@@ -224,10 +224,12 @@ def test_replies_that_were_given_up_do_not_keep_the_others_out_of_a_small_cache_
         quitter.send(wire.Leave())
         sim.run_for(0.45)
     request, probe = wire.Request("When?", 1, max_tokens=1500), Probe(sim)
+    sim.faults.inject("hang_verifier")  # so that it is admitted, and has no token yet
     probe.ask(request)
     sim.faults.inject("kill")
     sim.run_until(lambda: sim.primary().name != "s0" and sim.serving(), 2, "a takeover")
+    sim.run_for(0.3)
     back = Probe(sim)
-    back.resume(request, len(probe.tokens()))
+    back.resume(request, 0)
     sim.run_until(back.tokens, 2, "the reply to go on")
     assert not back.all(wire.Refuse)
