@@ -85,6 +85,7 @@ async def main(kind, seconds, name, *urls):
         work.result()
     figures = {
         "mbit_s": (counter.sent() - before) * 8 / seconds / 1e6,
+        "first_5_s_mbit_s": before * 8 / WARM_UP_S / 1e6,
         "tokens_s": sum(at > began for reply in replies for at in reply[1:]) / seconds,
         "longest_wait_s": max((late - early for reply in replies for early, late in pairwise(reply)), default=0),
     }

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-STATION, BRIDGE = "10.77.0.1", "radio"
+STATION, BRIDGE = "198.18.0.1", "radio"
 BYTES_ACKED_AT = 120  # in Linux's tcp_info
 UNITS = {"": 1, "K": 10**3, "M": 10**6}
 
@@ -74,7 +74,7 @@ def station(phones):
         run(f"ip link add name {BRIDGE} up type bridge")
         run(f"ip address add {STATION}/16 dev {BRIDGE}")
         # Their last bytes are alike, so that they meet in one bucket of the filters.
-        handsets = [Handset(add(), f"10.77.{number + 1}.9") for number in range(phones)]
+        handsets = [Handset(add(), f"198.18.{number + 1}.9") for number in range(phones)]
         for number, handset in enumerate(handsets):
             run(f"ip link add name phone{number} up master {BRIDGE} type veth peer name air netns {handset.namespace}")
             run(f"ip -n {handset.namespace} address add {handset.address}/16 dev air")

@@ -83,7 +83,7 @@ def test_a_full_uplink_is_divided_as_the_shares_say(tmp_path):
 
 
 def test_classes_follow_the_shares_and_the_addresses(tmp_path):
-    one, two = "10.77.1.9", "10.77.2.9"
+    one, two = "198.18.1.9", "198.18.2.9"
     with station(0), enforcer_alone(tmp_path) as (fleet, enforcer):
         table = {"a": 500_000, "b": 100_000, "c": 1000, "d": 1000}, {"a": one, "b": one, "c": "::1", "d": "1 x\nqdisc"}
         assert asyncio.run(tell(table)).unbound == ["c", "d"]
