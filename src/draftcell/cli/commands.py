@@ -29,6 +29,7 @@ COMMANDS = {
         "recover": "Rebuild a lost cell record.",
         "erase": "Erase one rider's sessions from every copy.",
         "switch-model": "Change the fleet's model, ending its saved sessions.",
+        "conform": "Check that an engine's replies are exact.",
         "adopt-store": "Move the fleet to a new record store, after the old one was lost.",
         "secret": "Make the secret that signs tokens.",
         "token": "Print tokens for phones, operators and scrapers.",

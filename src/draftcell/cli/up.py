@@ -34,7 +34,7 @@ def up(
     phones
         Keep this many simulated phones asking.
     model
-        A Hugging Face model's name or folder. The default is the hash stand-in.
+        A Hugging Face model's name or folder, or plugin:NAME. The default is the hash stand-in.
     prefix
         NAME=FILE: give the cell a named system prompt; may be repeated.
     policy

@@ -16,7 +16,7 @@ from draftcell.engine.seating.seat import READY, Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job, Verdict, Verifier
-from draftcell.protocol.phone import NO_DRAFT, Admit, Draft, stamp
+from draftcell.protocol.phone import NO_DRAFT, Admit, Draft, Error, stamp
 from draftcell.replication.primary import Primary
 from draftcell.sessions.table import Session, Table
 
@@ -197,6 +197,8 @@ class CellScheduler:
             self._finish(seat, session, now)
         if empty:
             self._give_back(now, empty)
+            for seat, job in empty:
+                self._reject_if_hopeless(seat, job, now)
 
     def save(self, now: float) -> None:
         """Start the write that releases the acks, and any orders that do not wait for one."""
@@ -224,6 +226,16 @@ class CellScheduler:
         self._end_turns(seat, now)
         seat.settle(finished=True)
         self.forget(seat, now)
+
+    def _reject_if_hopeless(self, seat: Seat, job: Job, now: float) -> None:
+        """A verifier that cannot get past one request must not be given it for ever. Its tokens stay saved."""
+        connection, session = seat.connection, seat.session
+        waiting = seat.state is READY and session is not None and session.id == job.session
+        if waiting and connection is not None and (reason := self._verifier.objection(job.request)):
+            self._acks.write(seat, NO_DRAFT, now, stamp(now))
+            self.outbox.add_message(connection, Error(seat.ticket, "bad_request", reason))
+            self.stop(seat, now)
+            self.forget(seat, now)
 
     def _end_turns(self, seat: Seat, now: float) -> None:
         self._acks.forget(seat)

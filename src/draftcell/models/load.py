@@ -1,4 +1,4 @@
-"""Models by name: "hash" for the stand-in, or a Hugging Face model's folder, `NAME` or `NAME@REVISION`.
+"""Models by name: "hash" for the stand-in, `plugin:NAME`, or a Hugging Face model's folder, `NAME` or `NAME@REVISION`.
 
 The libraries for real models are optional and slow to import, so they are imported only when one is named.
 """
@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from draftcell.models.real.model import Model
 
 STAND_IN = "hash"
+PLUGIN = "plugin:"
 # How long torch's threads spin for each other. At the usual 300,000, two models on the same cores run 18 times slower.
 SPIN_COUNT = "10000"
 
@@ -30,6 +31,10 @@ def load_verifier(settings: ModelSettings, clock: Clock) -> Verifier:
     """Call inside the event loop that the verifier is to answer on."""
     if settings.name == STAND_IN:
         return HashVerifier(settings, clock)
+    if settings.name.startswith(PLUGIN):
+        from draftcell.models.plugin.verifier import PluginVerifier
+
+        return PluginVerifier(settings, clock)
     model = load_model(settings.name, settings.threads, exact=True, context_tokens=settings.context_tokens)
     from draftcell.models.real.verifier import RealVerifier
 
@@ -39,6 +44,10 @@ def load_verifier(settings: ModelSettings, clock: Clock) -> Verifier:
 def load_text(name: str) -> Text:
     if name == STAND_IN:
         return Words()
+    if name.startswith(PLUGIN):
+        from draftcell.models.plugin.find import find_engine
+
+        return find_engine(name).text
     with _loading(name, weights=False):
         from draftcell.models.real.files import ModelFiles
         from draftcell.models.real.tokenizer import RealText
@@ -51,6 +60,10 @@ def load_drafter(name: str, threads: int = 1) -> RankedDrafter:
 
     The stand-in's drafter needs a simulated phone's speed and agreement, so it belongs to the lab.
     """
+    if name.startswith(PLUGIN):
+        from draftcell.models.plugin.drafter import PluginDrafter
+
+        return PluginDrafter(name, threads)
     model = load_model(name, threads, exact=False)
     from draftcell.models.real.drafter import RealDrafter
 

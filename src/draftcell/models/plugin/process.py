@@ -1,0 +1,105 @@
+"""A server's end of the process that runs a plug-in's verifier."""
+
+import subprocess
+import sys
+from multiprocessing import Pipe
+
+import msgspec
+
+from draftcell.models.base import Job
+from draftcell.models.plugin.interfaces import EngineError
+from draftcell.models.plugin.worker import Step, Traits
+from draftcell.protocol.phone import Request, encode
+from draftcell.settings import ModelSettings
+
+PROGRAM = (sys.executable, "-P", "-m", "draftcell.models.plugin.worker")
+STUCK_S = 60.0  # long after the server has handed its cells over
+MOST_TEXTS = 8192  # of a verifier with no cache, which is not told of every session's end
+
+decode_traits = msgspec.msgpack.Decoder(Traits | str).decode
+decode_tokens = msgspec.msgpack.Decoder(list[list[int]] | str).decode
+
+
+class VerifierProcess:
+    """Owns the process, and knows what it has been sent and what it has cached. Every call blocks."""
+
+    def __init__(self, settings: ModelSettings) -> None:
+        self.held: dict[bytes, int] = {}  # tokens, by key
+        self._sent: dict[bytes, tuple[Request, int]] = {}  # and how much of its reply
+        self._forgotten: list[bytes] = []
+        self._pipe, far = Pipe()
+        with far:
+            self._process = subprocess.Popen(
+                [*PROGRAM, str(far.fileno())], stdin=subprocess.PIPE, pass_fds=[far.fileno()]
+            )
+        traits = decode_traits(self._call(settings, None))
+        if isinstance(traits, str):
+            self.close()
+            raise EngineError(traits.removeprefix(f"model {settings.name} cannot be loaded: "))
+        self.traits: Traits = traits
+
+    @property
+    def running(self) -> bool:
+        return not self._pipe.closed
+
+    def close(self) -> None:
+        with self._process, self._pipe:
+            self._process.kill()
+
+    def forget(self, key: bytes) -> None:
+        self.held.pop(key, None)
+        if self._sent.pop(key, None) is not None:
+            self._forgotten.append(key)
+
+    def run(self, jobs: list[Job]) -> list[list[int]]:
+        """After an `EngineError`, nothing is held under the jobs' keys, or at all if the process has ended."""
+        while not self.traits.cache_tokens and len(self._sent) > MOST_TEXTS:
+            self.forget(next(iter(self._sent)))
+        forgotten, self._forgotten = self._forgotten, []
+        try:
+            answer = decode_tokens(self._call((forgotten, list(map(self._step, jobs))), STUCK_S))
+            if isinstance(answer, str):
+                raise EngineError(answer)
+            if len(answer) != len(jobs):
+                raise EngineError(f"it gave {len(answer)} answers to {len(jobs)} jobs")
+            for job, tokens in zip(jobs, answer, strict=True):
+                _check(job, tokens, self.traits.vocabulary)
+                self.held[job.session] = job.cached + job.prefill + len(tokens)
+        except EngineError:
+            for job in jobs:
+                self.forget(job.session)
+            raise
+        return answer
+
+    def _step(self, job: Job) -> Step:
+        known, kept = self._sent.pop(job.session, (None, 0))
+        new = known is not job.request and known != job.request
+        kept = 0 if new else min(kept, job.position)
+        self._sent[job.session] = job.request, job.position
+        request, added = job.request if new else None, list(job.tokens[kept : job.position])
+        parents = list(job.parents[: len(job.draft)])
+        return Step(job.session, request, kept, added, job.draft, parents, job.cached, job.prefill, job.check)
+
+    def _call(self, message: object, within_s: float | None) -> bytes:
+        try:
+            self._pipe.send_bytes(encode(message))
+            if self._pipe.poll(within_s):
+                return self._pipe.recv_bytes()
+        except (EOFError, OSError):
+            self.close()
+            raise EngineError("its process has ended") from None
+        self.close()
+        raise EngineError(f"it did not answer in {STUCK_S:g} s")
+
+
+def _check(job: Job, tokens: list[int], vocabulary: int) -> None:
+    """Whatever can be seen to be wrong without the model."""
+    if bool(tokens) != job.check:
+        raise EngineError("it must give tokens for a job that is checked, and for no other")
+    if tokens and not 0 <= tokens[-1] < vocabulary:
+        raise EngineError(f"it gave the token {tokens[-1]}, which is outside its vocabulary")
+    if len(tokens) > 1:
+        edges, nodes = list(enumerate(zip(job.parents, job.draft, strict=False))), {-1}
+        for token in tokens[:-1]:
+            if not (nodes := {node for node, (parent, guess) in edges if guess == token and parent in nodes}):
+                raise EngineError("it gave tokens that are not a path in the draft and one more")

@@ -1,0 +1,109 @@
+"""The process of a plug-in's verifier, and what it and its server tell each other."""
+
+import os
+import signal
+import sys
+import threading
+import traceback
+from multiprocessing.connection import Connection
+from operator import index
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from draftcell.errors import UserError
+from draftcell.models.base import Job
+from draftcell.models.plugin.find import describe, find_engine, loading
+from draftcell.models.plugin.interfaces import BlockingVerifier, EngineError
+from draftcell.protocol.phone import Request, encode
+from draftcell.settings import ModelSettings
+
+
+class Traits(Struct, frozen=True):
+    """The verifier's attributes."""
+
+    fingerprint: Annotated[str, Meta(min_length=1)]
+    vocabulary: Annotated[int, Meta(ge=2, le=2**31)]
+    end_tokens: frozenset[int]
+    context_tokens: Annotated[int, Meta(ge=16)]
+    cache_tokens: Annotated[int, Meta(ge=0)]
+    max_batch_tokens: Annotated[int, Meta(ge=2)]
+    obeys: frozenset[str]
+    patience_s: Annotated[float, Meta(gt=0)]
+
+
+class Step(Struct, array_like=True, gc=False):
+    """A job, without the text that earlier steps for its key have brought."""
+
+    key: bytes
+    request: Request | None
+    kept: int  # tokens of the reply
+    added: list[int]
+    draft: list[int]
+    parents: list[int]
+    cached: int
+    prefill: int
+    check: bool
+
+
+Call = tuple[list[bytes], list[Step]]  # keys to forget, and then a batch
+
+
+def serve(verifier: BlockingVerifier, server: Connection) -> None:
+    """Answers each call with the tokens, or with why there are none."""
+    texts: dict[bytes, tuple[Request, list[int]]] = {}
+    decode = msgspec.msgpack.Decoder(Call).decode
+
+    def job_of(step: Step) -> Job:
+        if step.request is not None:
+            texts[step.key] = step.request, []
+        request, tokens = texts[step.key]
+        tokens[step.kept :] = step.added
+        position = len(tokens)
+        return Job(step.key, request, tokens, position, step.draft, step.parents, step.cached, step.prefill, step.check)
+
+    while True:
+        forgotten, steps = decode(server.recv_bytes())
+        try:
+            for key in forgotten:
+                texts.pop(key, None)
+                verifier.forget(key)
+        except Exception:
+            traceback.print_exc()
+            return  # nobody knows what its cache now holds
+        try:
+            answer = encode([list(map(index, tokens)) for tokens in verifier.verify(list(map(job_of, steps)))])
+        except Exception as error:
+            if not isinstance(error, EngineError):
+                traceback.print_exc()
+            answer = encode(describe(error).encode(errors="replace").decode())
+        server.send_bytes(answer)
+
+
+def _end_with_the_server() -> None:
+    os.read(0, 1)
+    os._exit(0)
+
+
+def main(server: Connection) -> None:
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # these are for the server, which may need to drain
+        signal.signal(number, signal.SIG_IGN)
+    threading.Thread(target=_end_with_the_server, daemon=True).start()
+    settings = msgspec.msgpack.decode(server.recv_bytes(), type=ModelSettings)
+    try:
+        with loading(settings.name):
+            verifier = find_engine(settings.name).verifier(settings)
+            traits = msgspec.convert(verifier, Traits, from_attributes=True)
+    except UserError as error:
+        server.send_bytes(encode(str(error)))
+    else:
+        server.send_bytes(encode(traits))
+        serve(verifier, server)
+
+
+if __name__ == "__main__":
+    try:
+        main(Connection(int(sys.argv[1])))
+    except (EOFError, ConnectionError):
+        sys.exit()

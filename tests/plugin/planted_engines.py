@@ -1,0 +1,127 @@
+"""The example engine with one fault planted in it, which the plug-in's argument names."""
+
+import os
+from pathlib import Path
+
+from announcer import Announcer, Drafter, Verifier
+from msgspec.structs import replace
+
+from draftcell.models.plugin import EngineError
+
+
+class Planted(Announcer):
+    def __init__(self, argument):
+        super().__init__("")
+        self.fault, _, self.flag_file = argument.partition(":")
+
+    def verifier(self, settings):
+        return globals().get(self.fault, Verifier)(self, settings)
+
+    def drafter(self, threads):
+        return (Overconfident if self.fault == "overconfident" else Drafter)(self.learn())
+
+
+class Overconfident(Drafter):
+    def guess(self, request, tokens):
+        return [(65, 1.5)]
+
+
+class SeesItsNeighbours(Verifier):
+    def verify(self, jobs):
+        self.crowded = len(jobs) > 3
+        return super().verify(jobs)
+
+    def choose(self, request, recent, state):
+        return super().choose(request, recent, state + self.crowded)
+
+
+class SeededByProcess(Verifier):
+    def choose(self, request, recent, state):
+        return super().choose(request, recent, state + os.getpid() * bool(request.temperature))
+
+
+class BelievesTheDraft(Verifier):
+    def check(self, job, states):
+        tokens = super().check(job, states)
+        return [job.draft[0], tokens[0]] if job.draft and len(tokens) == 1 else tokens
+
+
+class CachesRejectedTokens(Verifier):
+    def check(self, job, states):
+        tokens = super().check(job, states)
+        states[-1] += len(tokens) <= len(job.draft)
+        return tokens
+
+
+class FollowsFirstChildren(Verifier):
+    def check(self, job, states):
+        draft = [token if job.parents.index(job.parents[node]) == node else -1 for node, token in enumerate(job.draft)]
+        return super().check(replace(job, draft=draft), states)
+
+
+class RestartsEachChunk(Verifier):
+    def prefill(self, job):
+        if job.cached and job.prefill == 1 and job.session in self.cache:
+            self.cache[job.session][job.cached] = 0
+        return super().prefill(job)
+
+
+class NeverRollsBack(Verifier):
+    def prefill(self, job):
+        held = len(self.cache.get(job.session, [0])) - 1
+        return super().prefill(replace(job, cached=held, prefill=max(job.cached + job.prefill - held, 0)))
+
+
+class PrefillsOnlyPrompts(Verifier):
+    def prefill(self, job):
+        return super().prefill(replace(job, tokens=[0] * job.position))
+
+
+class HasNoFingerprint(Verifier):
+    def __init__(self, engine, settings):
+        pass
+
+
+class HasNoCache(Verifier):
+    def __init__(self, engine, settings):
+        super().__init__(engine, settings)
+        self.cache_tokens = 0
+
+    def prefill(self, job):
+        state = 0
+        for token in (*job.request.text.encode(), *job.tokens):
+            state = self.advance(state, token)
+        return [state]
+
+
+class Flaky(Verifier):
+    """It fails after it has changed its cache, in each way that can be seen."""
+
+    def __init__(self, engine, settings):
+        super().__init__(engine, settings)
+        self.batches = 0
+
+    def verify(self, jobs):
+        answers = super().verify(jobs)
+        self.batches += 1
+        if self.batches == 120:
+            os._exit(1)
+        if self.batches % 17:
+            return answers
+        for job in jobs:
+            self.cache[job.session][-1] += 1
+        faults = [None, [*answers, []], *([wrong * job.check for job in jobs] for wrong in ([999], [1, 2, 3]))]
+        if (fault := faults[self.batches // 17 % 4]) and any(fault):
+            return fault
+        raise MemoryError("out of memory")
+
+
+class Poisoned(Verifier):
+    def verify(self, jobs):
+        if any("poison" in job.request.prompt and job.position >= 5 for job in jobs):
+            raise IndexError("a bug")
+        if any("crash" in job.request.prompt for job in jobs):
+            os._exit(1)
+        if Path(self.engine.flag_file).exists() and Path(self.engine.flag_file).read_text() == str(os.getppid()):
+            raise EngineError("the accelerator is gone")
+        return super().verify(jobs)

@@ -1,0 +1,88 @@
+"""Plug-in engines in a cell of real processes."""
+
+import asyncio
+
+import psutil
+import pytest
+from real_fleet import real_fleet, until
+
+from draftcell.client import Request, RequestError, load_drafter, load_text
+from draftcell.protocol.phone import Decoding
+from draftcell.settings import ModelSettings
+
+pytestmark = pytest.mark.cluster
+
+ENDLESS = Decoding(ignore_eos=True)
+
+
+def target(request):
+    """Worked out from the example's own arithmetic, with no cache and no batches."""
+    from announcer import ORDER, Announcer
+
+    model, state, tokens = Announcer("").verifier(ModelSettings()), 0, []
+    for token in request.text.encode():
+        state = model.advance(state, token)
+    while len(tokens) < request.max_tokens:
+        tokens.append(model.choose(request, tokens[-ORDER:], state))
+        state = model.advance(state, tokens[-1])
+    return tokens
+
+
+def engine_of(fleet, name):
+    (child,) = [c for c in psutil.Process(fleet.servers[name].process.pid).children() if "plugin" in str(c.cmdline())]
+    return child
+
+
+async def ride(fleet, number, drafter, events=(), prompt="When is the next train?"):
+    """`events` are each a position and what to do there."""
+    request = Request(prompt, number, 300, prefix=("You announce trains. " * 100,), decoding=ENDLESS)
+    events, text = list(events), load_text(fleet.settings.model.name)
+    async with fleet.client(f"rider{number}", text=text, drafter=drafter and load_drafter(drafter)) as client:
+        async for _ in (reply := client.ask(request)):
+            if events and len(reply.tokens) >= events[0][0]:
+                events.pop(0)[1]()
+    assert not events
+    assert reply.tokens == target(request)
+
+
+def test_replies_are_exact_through_a_kill_of_the_engine_and_then_of_the_primary(tmp_path):
+    name = "plugin:announcer"
+    with real_fleet(tmp_path, model=ModelSettings(name=name, fixed_ms=20)) as fleet:
+        killed = []
+
+        def kill_primary():
+            primary = next(server for server in "abc" if fleet.cell(server).get("role") == "primary")
+            killed.append(engine_of(fleet, primary))
+            fleet.kill(primary)
+
+        async def run():
+            events = [(40, engine_of(fleet, "a").kill), (150, kill_primary)]
+            drafters = [name, None, "plugin:planted:overconfident"]
+            await asyncio.gather(ride(fleet, 9, None, events), *(ride(fleet, *each) for each in enumerate(drafters)))
+
+        asyncio.run(run())
+        assert "the engine is starting again" in fleet.log("a")
+        until(lambda: not killed[0].is_running() or killed[0].status() == psutil.STATUS_ZOMBIE)
+
+
+@pytest.mark.parametrize("prompt", ["poison", "crash"])
+def test_a_request_that_breaks_the_engine_fails_alone(tmp_path, prompt):
+    model = ModelSettings(name=f"plugin:planted:Poisoned:{tmp_path / 'flag'}", fixed_ms=10)
+    with real_fleet(tmp_path, model=model) as fleet:
+
+        async def run():
+            others = asyncio.gather(*(ride(fleet, number, None) for number in range(3)))
+            with pytest.raises(RequestError, match="keeps failing"):
+                await ride(fleet, 9, None, prompt=prompt)
+            await others
+
+        asyncio.run(run())
+        assert all(server.running for server in fleet.servers.values())
+
+
+def test_a_server_whose_engine_answers_nothing_stops_and_a_standby_carries_on(tmp_path):
+    flag = tmp_path / "flag"
+    with real_fleet(tmp_path, model=ModelSettings(name=f"plugin:planted:Poisoned:{flag}", fixed_ms=10)) as fleet:
+        asyncio.run(ride(fleet, 1, None, [(50, lambda: flag.write_text(str(fleet.servers["a"].process.pid)))]))
+        until(lambda: not fleet.servers["a"].running)
+        assert "the accelerator is gone" in fleet.log("a")
