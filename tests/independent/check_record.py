@@ -16,6 +16,7 @@ ADMISSION_S = 15
 CACHED_ADMISSION_S = 45
 # Expiry counts only the time in which the cell was served, and an abandoned reply runs on for 10 s.
 EXPIRY_LATE = 2
+MOVING = "moving"  # stands among the cells of a wait that began with a move
 EMPTY_CACHES = ("power_cut", "two_old_disks")
 
 
@@ -122,6 +123,8 @@ class RecordCheck:
             self._stopped_at[event["kind"]] = self._t
         if event.get("short_copies"):
             self._short_until = inf
+        if event["kind"] == "split":
+            self._stopped_at["split"] = self._t
         if event["kind"] == "restart_shaper":
             self.shares.shaper_down(float("inf"))
         # The phones' own view says who led. A cell between two primaries may be losing its next one.
@@ -135,6 +138,9 @@ class RecordCheck:
             self._allowances += [outage(cell, since, self._t, cold_s) for cell in event.get("cells", self._primaries)]
         if event.get("short_copies"):
             self._short_until = self._t + RESUME_S
+        if event["kind"] == "split":
+            # A reply cannot be fetched across the split, and the phone's word is never taken.
+            self._allowances.append(outage(MOVING, self._stopped_at["split"], self._t))
         if event["kind"] == "restart_shaper":
             self.shares.shaper_down(self._t + RESUME_S)
 
@@ -265,6 +271,9 @@ class RecordCheck:
         claimed = request and min(each.position for each in (request, *link.unanswered[ticket]))
         if request and end < (claimed if self._t < self._short_until else request.held):
             self._broken("lost", f"{who} had {request.held} tokens acknowledged, and then only {end} were saved")
+        elif request and end < request.held:
+            self.counts["made_again"] += request.held - end
+            session.held = end
         if not is_answer and tokens and position < link.acked_to.get(ticket, 0):
             self._broken("once", f"{who} had position {position} committed again, after {link.acked_to[ticket]}")
         link.acked_to[ticket] = end
@@ -286,7 +295,8 @@ class RecordCheck:
     def _progress(self, phone, want):
         if self._t - want.since > PROGRESS_S:
             who = f"phone {phone} ticket {want.ticket} ({want.why}, cells {list(want.cells)})"
-            self._waits.append(Wait(want.since, self._t, want.limit_s, want.cells, who))
+            cells = (*want.cells, MOVING) if len(want.cells) > 1 else want.cells
+            self._waits.append(Wait(want.since, self._t, want.limit_s, cells, who))
         want.since, want.limit_s = self._t, PROGRESS_S
         if want.admitted:
             want.cells = (want.cell,)

@@ -146,7 +146,7 @@ class Combinations(Faults):
         """Two neighbours still hear each other, but nobody else. Riders go on moving."""
         pair = [self.primary, (self.primary + self.rng.choice([-1, 1])) % len(self.everyone)]
         wires = [(one, other) for one in pair for other in self.everyone if other not in pair]
-        with self.fault("split", pair):
+        with self.fault("split", pair, short_copies=True):
             self.fleet.wires.cut(wires + [wire[::-1] for wire in wires])
             await self.wait(6, 15)
             self.fleet.wires.heal(reset=self.rng.random() < 0.3)

@@ -35,6 +35,7 @@ class Link:
     outbox: asyncio.Queue = field(default_factory=asyncio.Queue)
     closed: bool = False
     stalled_until: float = 0
+    just_admitted: bool = False
 
 
 class Phone:
@@ -206,6 +207,7 @@ class Phone:
             return
         if tag == ADMIT:
             self.session.id, self.session.home = fields[1], self.cell
+            link.just_admitted = True
             if link is self.primary:
                 self.retry_at = None
         elif tag == ACK:
@@ -235,6 +237,10 @@ class Phone:
         if position > session.held:
             self.request()
             return
+        if link.just_admitted and link is self.primary:
+            # It claimed less than it held, like an app that restarted, and must not claim more again.
+            session.held = min(session.held, position + len(tokens))
+        link.just_admitted = False
         if position + len(tokens) > session.held:
             session.held, self.token_at = position + len(tokens), time.monotonic()
         self.answered.set()
