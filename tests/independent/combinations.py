@@ -1,10 +1,13 @@
 """Faults that overlap with each other, or with an operator's work."""
 
 import asyncio
+import contextlib
 import shutil
 import signal
 import time
 from functools import partial
+
+import psutil
 
 from .faults import REWRITE_S, Faults
 from .visitors import Visitor
@@ -24,6 +27,7 @@ class Combinations(Faults):
         layout = self.fleet.layout
         more = [self.two_old_disks, self.reload_prefixes, self.reload_one_and_lose_it, self.erase_behind_a_disk]
         more += [self.drain_and_lose_heir, self.lose_home_as_it_returns, self.wipe_each_in_turn]
+        more += [self.pause_a_child, self.kill_a_child, self.move_home_and_lose_it]
         more += [self.helper_lost_in_recovery, self.split] if layout.servers > 3 else []
         more += [self.rotate] if layout.secure else []
         if layout.etcd:
@@ -167,6 +171,33 @@ class Combinations(Faults):
             await asyncio.sleep(0.05)
         await self.wait(0, 0.5)
         await self.any_loss()(home)
+
+    async def pause_a_child(self):
+        """One of the primary's own helper processes stops, while the primary runs on."""
+        children = self.fleet.servers[self.primary].children()
+        with self.fault("pause_child", [self.primary]), contextlib.suppress(psutil.NoSuchProcess):
+            (child := self.rng.choice(children)).suspend()
+            await self.wait(5.2, 8)
+            child.resume()
+
+    async def kill_a_child(self):
+        """The server may exit, and is then started again as its supervisor would."""
+        server = self.fleet.servers[self.primary]
+        with self.fault("kill_child", [self.primary]):
+            self.rng.choice(server.children()).kill()
+            await self.wait(2, 6)
+            if server.exit_code() is not None:
+                server.restart()
+
+    async def move_home_and_lose_it(self):
+        """The cell's candidates shift round the ring while its primary fails."""
+        for home in self.rng.choice([number for number in self.everyone if number != self.cell]), self.cell:
+            self.fleet.set_home(self.cell, home)
+            await self.command("reload")
+            await self.wait(0, 4)
+            await self.play(self.rng.choice(["kill_primary", "wipe_primary", "pause_primary", "partition_primary"]))
+            await self.wait(2, 4)
+            await self.settle()
 
     async def reload_prefixes(self):
         self.record("prefixes", texts=self.fleet.new_prefixes(self.rng))

@@ -13,6 +13,7 @@ import time
 
 import aiohttp
 import msgspec
+import psutil
 import trustme
 
 from . import credentials
@@ -49,6 +50,9 @@ class Process:
             self._child.kill()
             self._child.wait()
             self._child = None
+
+    def children(self):
+        return psutil.Process(self._child.pid).children()
 
     def exit_code(self):
         return self._child.poll() if self._child else None
@@ -156,6 +160,10 @@ class Fleet:
         prefixes = {"trips": "You help with trips. " * 100, "news": f"Delays: {rng.getrandbits(64)}. " * 40}
         self._change(prefixes=prefixes)
         return prefixes
+
+    def set_home(self, cell, number):
+        self._settings["cells"][cell]["home"] = f"s{number}"
+        self._change()
 
     def rotation(self):
         """Yield the work to be done before each reload."""
