@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 from msgspec.structs import replace
-from simulated import LONG, Probe, flowing, running, stored
+from simulated import LONG, Probe, events, flowing, running, stored
 
 from draftcell.cell.peers import Peers
 from draftcell.lab.sim.watch import lengths_on_disk
@@ -187,3 +187,16 @@ def test_a_drain_that_was_given_up_kills_nobody_later():
     sim.run_for(30)
     assert process.alive
     assert not primary.node.resources.draining
+
+
+def test_a_shaper_that_is_killed_while_it_starts_stays_down_until_that_repair():
+    sim = running({"count": 6, "reply_tokens": 3000})
+    sim.faults.inject("restart_shaper")()
+    sim.run_for(sim.hardware.launch_s / 2)
+    since_s, repair = sim.now_s, sim.faults.inject("restart_shaper")
+    sim.run_for(2)
+    assert not events(sim, "shares", since_s)
+    repair()
+    sim.run_for(5)
+    assert events(sim, "shares", since_s)[0]["whole"]
+    sim.conclude()

@@ -27,6 +27,7 @@ class Station:
         self._air = Host(backhaul.world, f"phones{cell.id}")
         self.relay = Process(backhaul.world)  # while it is paused, the phones' links stay open and carry nothing
         self._dark = 0  # how many faults keep the phones off the air
+        self._killed = 0  # how many of them keep the shaper down
         self._forgotten: dict[str, float] = {}
         self._start()
 
@@ -51,13 +52,15 @@ class Station:
 
     def kill(self) -> None:
         self.go_dark()
+        self._killed += 1
         self._host.process = None
         self._host.break_links()
 
     def restart(self) -> None:
         self.restore()
-        if self._host.process is not None:
-            return  # the repair of an overlapping fault has started it
+        self._killed -= 1
+        if self._killed:
+            return  # an overlapping fault keeps it down
         self._host.break_links()
         self._forgotten |= dict.fromkeys(self.table.shares, 0.0)
         self._start()
