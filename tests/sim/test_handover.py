@@ -198,3 +198,25 @@ def test_a_primary_whose_verifier_becomes_slow_hands_over_and_takes_no_cell_unti
     since_s = sim.now_s
     sim.settle()
     sim.conclude(waits_from_s=since_s)
+
+
+def test_a_cell_goes_home_after_a_cut_from_phones_that_their_links_outlast(monkeypatch):
+    monkeypatch.setattr("draftcell.client.links.SILENCE_S", 60)  # so that the cut need not be timed exactly
+    sim = running({"count": 6, "reply_tokens": 3000})
+    home = sim.primary()
+    before = [link for each in home.node.cells[0].connections.values() for link in each]
+    repair = sim.faults.inject("cut_from_phones")
+    sim.run_until(lambda: sim.primary() is not home, 4, "a handover")
+    repair()
+    sim.settle()
+    assert before == [link for each in home.node.cells[0].connections.values() for link in each]
+    sim.conclude()
+
+
+@pytest.mark.parametrize("servers", [3, 4])
+def test_a_successor_does_not_wait_for_the_stalling_primary_that_it_replaces(servers):
+    sim = running(30, servers=servers, hardware=Hardware(record_s=0.1))
+    slow = sim.primary()
+    sim.faults.stutter(slow)
+    sim.run_until(lambda: sim.primary() is not slow, 4, "a handover")
+    assert sim.run_until(sim.serving, 1, "the successor to serve") < 0.25

@@ -35,7 +35,7 @@ class Cell:
         self.service: Service | None = None
         self.meter = CellMeter(context.clock)
         self.connections: dict[str, list[PhoneConnection]] = {}
-        self.unreached = False  # it gave the cell up because phones did not reach it, and none has since
+        self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool] = (None, False)
         self._status = self._current_status()
@@ -56,6 +56,8 @@ class Cell:
             service.tick(now, elapsed_s)
             if service.handover.due(now):
                 service.consider_handover(now, self.settings.home, self.condition())
+        if self.unreached and reach.answering(self.connections, (), now):
+            self.unreached = False  # the links have outlasted the cut, so no phone will arrive
         standing = (self.replica.record, self.serving)
         if standing != self._standing:
             self._standing = standing

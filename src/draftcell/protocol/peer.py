@@ -179,6 +179,7 @@ class Decline(Step):
 
 class Handover(Step):
     reason: str
+    unhealthy: bool = False  # so the successor should not wait for the sender to become its standby
 
 
 class Prepare(Step):

@@ -41,6 +41,7 @@ class Poll:
     handover: str = ""  # the primary's reason for asking this server to take the cell
     recover: bool = False  # an operator has asked for a missing record to be rebuilt
     emptied: bool = False  # this process dropped its copy, and has not caught up since
+    unhealthy: bool = False  # the primary that is handing over
 
     @property
     def record(self) -> Record | None:
@@ -114,7 +115,8 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
             return f"{best.name} is better placed to take over"
         reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
     listed = tuple(member for member in record.members if member != poll.me)
-    absent = () if poll.handover else tuple(member.name for member in listed if member not in others)
+    doubted = [record.primary] * poll.unhealthy if poll.handover else listed  # a handover waits for no answers
+    absent = tuple(member.name for member in doubted if member not in others)
     return _claim(poll, replace(record, standbys=listed), reason, absent)
 
 

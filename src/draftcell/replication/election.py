@@ -17,13 +17,19 @@ class Election:
     """Lasts until the server hears a primary or becomes one."""
 
     def __init__(
-        self, context: Context, testify: Callable[[int], Witness], won: Callable[[Claim], object], handover: str = ""
+        self,
+        context: Context,
+        testify: Callable[[int], Witness],
+        won: Callable[[Claim], object],
+        handover: str = "",
+        unhealthy: bool = False,
     ) -> None:
         self.stored: Record | None = None
         self.waiting_for = "the cell record has not been read yet"
         self.spare_since: float | None = None  # when the record was found not to name this server
         self.recover = False
         self.handover = handover
+        self._unhealthy = unhealthy
         self._context = context
         self._testify = testify
         self._won = won
@@ -98,7 +104,8 @@ class Election:
         waited_s = now - self._began_at - context.longest_round_trip_s(self.stored.names if self.stored else ())
         ours = (context.me, context.candidates, context.standbys)
         emptied = context.copy.discarded and not context.copy.whole
-        verdict = decide(Poll(*ours, self.stored, answers, waited_s, self.handover, self.recover, emptied))
+        poll = Poll(*ours, self.stored, answers, waited_s, self.handover, self.recover, emptied, self._unhealthy)
+        verdict = decide(poll)
         if isinstance(verdict, Claim):
             self._claim(verdict)
         else:

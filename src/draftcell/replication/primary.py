@@ -136,7 +136,9 @@ class Primary:
 
     def hand_over(self, follower: Follower, reason: str) -> None:
         """Ask a standby to take the cell. This primary serves on until that has happened."""
-        self._context.send(follower.name, peer.Handover(self._context.cell, self.epoch, follower.sync, reason))
+        context = self._context
+        unhealthy = not context.condition().healthy
+        context.send(follower.name, peer.Handover(context.cell, self.epoch, follower.sync, reason, unhealthy))
 
     def peer_lost(self, name: str) -> None:
         follower = self.in_sync.followers.get(name)

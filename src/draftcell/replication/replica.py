@@ -122,7 +122,7 @@ class Replica:
             now = context.clock.time()
             self._handover_until = now + HANDOVER_WITHIN_S
             reason = f"{sender.name} handed over, as {message.reason}"
-            self.election = Election(context, self._testify, self._won, reason)
+            self.election = Election(context, self._testify, self._won, reason, message.unhealthy)
             self.election.tick(now)
 
     def _testify(self, poll: int) -> Witness:
