@@ -54,6 +54,7 @@ class Node:
         self.me = Member(name, start)
         self.cells: dict[int, Cell] = {}
         self._clock = clock
+        self._stopped = False
         self._records = records
         self.copies = Copies(disk, clock, fleet.retention_s)
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
@@ -108,6 +109,10 @@ class Node:
             logger.info("%s: draining", self.me.name)
         self.resources.draining = True
         self.resources.stopping |= stopping
+
+    def stop(self) -> None:
+        """The disk is about to close, so nothing more is taken from peers whose links are still open."""
+        self._stopped = True
 
     def undrain(self) -> None:
         if self.resources.draining:
@@ -217,6 +222,8 @@ class Node:
 
     def _receive(self, sender: Member, message: PeerMessage) -> None:
         resources = self.resources
+        if self._stopped:
+            return
         if isinstance(message, peer.Need):
             if resources.fleet.lend and not resources.draining:
                 self.lender.offers.needed(sender.name, message.cell)
@@ -239,6 +246,8 @@ class Node:
                     self._hold(settings).receive(sender, message)
 
     def _peer_lost(self, name: str) -> None:
+        if self._stopped:
+            return
         for cell in self.cells.values():
             cell.replica.peer_lost(name)
             if cell.service is not None:

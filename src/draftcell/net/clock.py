@@ -23,6 +23,10 @@ class RealClock:
     def call_at(self, when: float, callback: Callable[[], object]) -> "RealTimer":
         return RealTimer(self, when, callback)
 
+    def stop(self) -> None:
+        """No timer calls back after this."""
+        self.run_timer = lambda callback: None
+
     def sleep_then(self, delay_s: float, callback: Callable[[], object]) -> asyncio.Handle:
         return self._loop.call_later(math.ceil(delay_s * 1000) / 1000, callback)
 

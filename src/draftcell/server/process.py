@@ -97,6 +97,7 @@ async def run_server(launch: Launch) -> None:
             raise UserError(f"cannot listen on {host}: {error}") from error
         await _until_placed(node)
         node.hear_phones = phones.read
+        stack.push_async_callback(phones.close)  # again, since an open port must close before the folder does
         await phones.open(node.resources.fleet, node.accept_phone, node.resources.loop.occupied)
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
         _tune_interpreter()
@@ -124,6 +125,8 @@ async def _build_node(
         on_batch = partial(_record_batch, History(launch.history), number, verifier, fleet)
     start = secrets.randbits(48) + 1
     node = Node(launch.name, start, fleet, clock, network, disk, records, verifier, security.credentials, on_batch)
+    stack.callback(node.stop)
+    stack.callback(clock.stop)
     (me,) = [server for server in fleet.servers if server.name == launch.name]
     node.host_concerns = HostChecks(security, store, me.host, launch.data, disk.damage)
     binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
