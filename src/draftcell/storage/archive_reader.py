@@ -13,6 +13,7 @@ from draftcell.storage.segments import Row, Segment, Segments, owner_key
 ROWS = "FROM segments CROSS JOIN sessions ON segment = segments.id WHERE cell = ?"
 IN_SECOND = "AND since <= ?2 AND ?2 < until AND touched = ?2"
 CHECKED_A_STEP = 100
+READ_AHEAD_BYTES = 1 << 20
 SESSION_COST_BYTES = 2000  # checking one takes as long as checking this much more text
 
 
@@ -64,12 +65,16 @@ class SegmentReader:
 def check_sessions(db: sqlite3.Connection, segments: Segments) -> Iterator[int]:
     """Read every archived session, the newest segment first. Yields what each step cost, in bytes."""
     query = f"SELECT * FROM sessions WHERE segment = ? AND id > ? ORDER BY id LIMIT {CHECKED_A_STEP}"
-    for number in sorted(segments.open, reverse=True):
+    for number, segment in sorted(segments.open.copy().items(), reverse=True):
+        # Read from end to end first, since a disk is far slower at reading in the order of the index.
+        size = segment.size
+        for place in range(0, size, READ_AHEAD_BYTES):
+            yield len(segment.read(place, min(READ_AHEAD_BYTES, size - place)))
         after = b""
         while rows := db.execute(query, (number, after)).fetchall():
             _read(db, segments, rows)
             after = rows[-1][1]
-            yield sum(row[-1] + SESSION_COST_BYTES for row in rows)
+            yield len(rows) * SESSION_COST_BYTES
 
 
 def _read(db: sqlite3.Connection, segments: Segments, rows: list[Row]) -> list[Piece]:
