@@ -101,7 +101,7 @@ class Fleet(Table, frozen=True, kw_only=True):
     servers: Annotated[tuple[ServerSettings, ...], Meta(min_length=2)]
     cells: tuple[CellSettings, ...]
     standbys: Annotated[int, Meta(ge=1, le=4)] = 2
-    lend: bool = False
+    lend: bool = True
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
     secret_file: FileName | None = None
     other_secret_files: tuple[FileName, ...] = ()  # accepted but not signed with, during a rotation
