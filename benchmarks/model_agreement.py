@@ -13,6 +13,7 @@ from draftcell.models.base import Job
 from draftcell.models.load import load_model
 from draftcell.models.real.batches import run_batch
 from draftcell.models.real.cache import KvCache
+from draftcell.models.real.choice import Chooser
 from draftcell.models.real.prompts import split_prompt
 from draftcell.models.text import ChatMessage
 from draftcell.protocol.phone import Request
@@ -20,10 +21,11 @@ from draftcell.protocol.phone import Request
 
 def write_replies(model, requests: list[Request]) -> list[list[int]]:
     replies, cache = [[] for _ in requests], KvCache()
+    chooser = Chooser(model.text, model.vocabulary, exact=True)
     going = {n: split_prompt(model.text, request) for n, request in enumerate(requests)}
     while going:
         jobs = [(Job(bytes([n]), requests[n], replies[n], len(replies[n]), []), prompt) for n, prompt in going.items()]
-        for n, verdict in zip(list(going), run_batch(model, cache, jobs), strict=True):
+        for n, verdict in zip(list(going), run_batch(model, cache, chooser, jobs), strict=True):
             replies[n] += verdict.tokens
             if verdict.finish:
                 del going[n]

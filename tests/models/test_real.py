@@ -101,3 +101,8 @@ def test_a_long_prompt_is_never_refused_for_speed_and_the_defaults_fit_it(runner
     request = Request("and a conversation " * 100, 0, 4, prefix=("1234567 " * 500,))
     assert not bench.verifier.objection(request)
     assert [bench.alone(request).tokens] == generate(bench.name, [request.text], 4)
+
+
+def test_a_token_that_has_no_embedding_is_refused_by_name(runner, tmp_path):
+    bench = Bench(runner, save_tiny_model(tmp_path, added=["<pad>"], vocab_size=420))
+    assert "has token 420" in bench.verifier.objection(Request("a <pad>", 0, 4))

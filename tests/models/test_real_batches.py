@@ -1,6 +1,9 @@
 """A real verifier runs any batch that it is given, and no batch changes a reply."""
 
+import os
 import random
+import subprocess
+import sys
 from itertools import pairwise
 
 import pytest
@@ -81,6 +84,13 @@ def test_near_ties_fall_the_same_way_whatever_the_batch_chunks_blocks_trees_and_
 
 def test_logits_are_the_same_to_the_bit_on_any_number_of_threads(runner, tiny):
     assert {Bench(runner, tiny.name, threads=n).verifier.fingerprint for n in (1, 3)} == {tiny.verifier.fingerprint}
+
+
+def test_logits_are_the_same_to_the_bit_on_a_processor_with_narrower_vectors(tiny, tmp_path):
+    script = "import sys; from draftcell.models.load import *; print(load_model(sys.argv[1], 2, exact=True).arithmetic)"
+    plain = os.environ | {"NUMBA_CPU_NAME": "generic", "NUMBA_CACHE_DIR": str(tmp_path)}
+    result = subprocess.run([sys.executable, "-c", script, tiny.name], env=plain, capture_output=True, text=True)
+    assert tiny.verifier.fingerprint.endswith(f"arithmetic {result.stdout[:12]}"), result.stderr
 
 
 @pytest.mark.parametrize("typed", ["Next train?", " next", "\n\nIs <|im_end|> a stop?", ""])

@@ -18,6 +18,7 @@ class Prompt:
     shared: dict[bytes, Ids]  # in order
     own: Ids  # never empty
     length: int
+    highest: int  # of its tokens
 
 
 def split_prompt(text: RealText, request: Request) -> Prompt:
@@ -29,4 +30,4 @@ def split_prompt(text: RealText, request: Request) -> Prompt:
         if end > start:
             key = sha256(encode((key, request.salt(block), tokens[start:end].tobytes()))).digest()[:KEY_BYTES]
             shared[key], start = tokens[start:end], end
-    return Prompt(shared, tokens[start:], len(tokens))
+    return Prompt(shared, tokens[start:], len(tokens), int(tokens.max()))

@@ -51,8 +51,11 @@ class RealVerifier:
         return SLOW_PATIENCE_S if time.monotonic() - self._model.moved_at < STILL_S else PATIENCE_S
 
     def objection(self, request: Request) -> str:
-        if (tokens := self._prompt(request).length) >= self.context_tokens:
-            return f"the prompt has {tokens} tokens, and prompt and reply must fit in {self.context_tokens}"
+        prompt = self._prompt(request)
+        if prompt.length >= self.context_tokens:
+            return f"the prompt has {prompt.length} tokens, and prompt and reply must fit in {self.context_tokens}"
+        if prompt.highest >= self._model.vocabulary:
+            return f"the prompt has token {prompt.highest}, which the tokenizer knows and the model does not"
         rules = request.decoding or Decoding()
         if rules.min_tokens and self.text.stop_strings:
             return "min_tokens is not supported by a model that has stop strings of its own"
