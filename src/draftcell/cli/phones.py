@@ -12,6 +12,7 @@ from cyclopts import Parameter
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.lab.phones.load import run_phones
+from draftcell.lab.scenario.moves import route
 from draftcell.lab.scenario.spec import draw_phones, load_scenario
 from draftcell.lab.shaper.preamble import Address, parse_address
 from draftcell.net.process import prepare, stop_signal
@@ -40,7 +41,7 @@ def phones(
     fleet
         The fleet file.
     shaper
-        CELL=HOST:PORT, where a cell's shaper takes phones. Give one for each cell.
+        CELL=HOST:PORT, where a cell's shaper takes phones. Give one for each cell that the phones visit.
     history
         The file that the phones' events are added to.
     start_at
@@ -55,7 +56,8 @@ def phones(
     if cell is not None and cell not in plan.cells:
         raise UserError(f"--cell {cell}: the scenario has phones in cells {plan.cells}")
     specs = [spec for spec in draw_phones(plan) if cell in (None, spec.cell)][index::parts]
-    for needed in sorted({spec.cell for spec in specs}):
+    cells = plan.cells
+    for needed in sorted({visited for spec in specs for visited in route(spec, cells)}):
         if needed not in shapers:
             raise UserError(f"--shaper: cell {needed} has phones, so it needs {needed}=HOST:PORT")
         if all(known.id != needed for known in settings.cells):

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from draftcell.lab.cluster.certificates import local_tls, write_secret
 from draftcell.lab.cluster.fleet import FLEET_FILE, PHONES_A_PROCESS
 from draftcell.lab.cluster.processes import LOOPBACK
-from draftcell.lab.scenario.spec import Scenario, fleet_for
+from draftcell.lab.scenario.moves import route
+from draftcell.lab.scenario.spec import Scenario, draw_phones, fleet_for
 from draftcell.lab.shaper.preamble import parse_address
 from draftcell.settings import ControlSettings, Fleet, RecordSettings, TlsSettings, load_fleet, save_fleet
 from draftcell.tomlfile import write_toml
@@ -60,12 +61,18 @@ def _commands(scenario: Scenario, fleet: Fleet, folder: Path, ports: Iterator[in
         yield server.host, command(f"serve --name {name} --listen {_listen(server.host)} --data $STORE/{name}", name)
     phones = scenario.phone_counts
     plan = shlex.quote(str(folder / SCENARIO_FILE))
-    for cell, port in zip(fleet.cells, ports, strict=False):
-        host, parts = parse_address(cell.shaper or "")[0], ceil(phones[cell.id] / PHONES_A_PROCESS)
-        yield host, command(f"shaper --cell {cell.id} --listen {_listen(host)}:{port}", f"shaper{cell.id}")
+    shapers = {cell.id: (parse_address(cell.shaper or "")[0], next(ports)) for cell in fleet.cells}
+    routes = {route(spec, list(shapers)) for spec in draw_phones(scenario)}
+    for cell, (host, port) in shapers.items():
+        yield host, command(f"shaper --cell {cell} --listen {_listen(host)}:{port}", f"shaper{cell}")
+        visited = {other: shapers[other] for cells in routes if cells[-1] == cell for other in cells}
+        addresses = " ".join(
+            f"{other}={name}:{at}" for other, (name, at) in (visited | {cell: (LOOPBACK, port)}).items()
+        )
+        parts = ceil(phones[cell] / PHONES_A_PROCESS)
         for part in range(parts):
-            which = f"--cell {cell.id} --part {part}/{parts} --shaper {cell.id}={LOOPBACK}:{port}"
-            yield host, command(f"phones {plan} {which} --start-at $START", f"phones{cell.id}-{part}")
+            which = f"--cell {cell} --part {part}/{parts} --shaper {addresses}"
+            yield host, command(f"phones {plan} {which} --start-at $START", f"phones{cell}-{part}")
 
 
 def _listen(host: str) -> str:

@@ -3,13 +3,16 @@
 import asyncio
 import contextlib
 import gc
+import socket
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 from draftcell.client.tls import phone_tls
 from draftcell.history import History
 from draftcell.lab.phones.lateness import Lateness
 from draftcell.lab.phones.rider import Rider
 from draftcell.lab.phones.wheel import Wheel
+from draftcell.lab.scenario.moves import moves
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario
 from draftcell.lab.shaper.preamble import Address, through_shaper
 from draftcell.net.credentials import Credentials
@@ -20,6 +23,22 @@ FLUSH_EVERY_S = 0.25
 GOODBYE_S = 0.1
 # Phones make many short-lived objects and hardly any cycles, and a full collection would stall them all.
 COLLECT_AFTER = (50_000, 20, 100)
+
+
+class Radio:
+    """Owns which cell's shaper a phone's new connections go through."""
+
+    def __init__(self, spec: PhoneSpec, shapers: Mapping[int, Address], credential: str) -> None:
+        self._cell = spec.cell
+        self._shapers = shapers
+        self._preamble = str(spec.phone), spec.channel, spec.round_trip_ms, credential, spec.fading, spec.seed
+
+    async def open(self, host: str, port: int) -> socket.socket:
+        return await through_shaper(self._shapers[self._cell], *self._preamble)(host, port)
+
+    def move(self, rider: Rider, servers: Sequence[str], cell: int) -> None:
+        self._cell = cell
+        rider.move(servers, cell)
 
 
 async def run_phones(
@@ -35,18 +54,17 @@ async def run_phones(
     clock = Wheel()
     credentials, tls = Credentials(fleet.secret_file), phone_tls(fleet.tls.ca) if fleet.tls else None
     urls = {cell: cell_urls(fleet, cell) for cell in shapers}
-    riders = []
+    riders, cells = [], scenario.cells
     if any(spec.phone == 0 for spec in specs):  # so once in a run, however its phones are spread
         for name, text in scenario.prefixes.items():
             history.add(start, "prefix", name=name, text=text)
     for spec in specs:
-        name = str(spec.phone)
-        credential = credentials.issue("phone", name)
-        opener = through_shaper(
-            shapers[spec.cell], name, spec.channel, spec.round_trip_ms, credential, spec.fading, spec.seed
-        )
-        network = WebSocketNetwork(tls, opener=opener)
+        credential = credentials.issue("phone", str(spec.phone))
+        radio = Radio(spec, shapers, credential)
+        network = WebSocketNetwork(tls, opener=radio.open)
         riders.append(Rider(spec, scenario, clock, network, urls[spec.cell], credential, history.add, start))
+        for at_s, cell in moves(spec, cells, scenario.duration_s):
+            clock.call_at(start + at_s, partial(radio.move, riders[-1], urls[cell], cell))
     gc.freeze()
     gc.set_threshold(*COLLECT_AFTER)
     lateness = Lateness(clock, start)

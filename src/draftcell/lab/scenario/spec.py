@@ -70,6 +70,7 @@ _LETTERS = ((string.ascii_lowercase + " " * 6) * 8).encode()  # one for each val
 _SPREAD_RANGES = {
     "join_s": (0, LONGEST_S),
     "stay_s": (0, LONGEST_S),
+    "move_s": (1, LONGEST_S),
     "draft_tokens_s": (0.001, 100_000),
     "agreement": (0, 1),
     "channel": (1e-6, 1),
@@ -141,6 +142,7 @@ class Group(Table, frozen=True, kw_only=True):
     count: Annotated[int, Meta(ge=0, le=MOST_PHONES)]
     join_s: Spread = 0.0
     stay_s: Spread | None = None
+    move_s: Spread | None = None  # between moves to the next cell and back
     draft_tokens_s: Spread
     agreement: Spread
     agreement_drift: Annotated[float, Meta(ge=0, le=1)] = 0.0
@@ -205,6 +207,8 @@ class Scenario(Table, frozen=True, kw_only=True):
                 raise ValueError(f"phones[{index}].cell: must be from 0 to {self.servers - 1}, a server's number")
             if group.cells > (room := self.servers - group.cell):
                 raise ValueError(f"phones[{index}].cells: must be from 1 to {room}, so that each has a home server")
+            if group.move_s is not None and len(self.cells) < 2:
+                raise ValueError(f"phones[{index}].move_s: needs a second cell to move to")
         for index, fault in enumerate(self.faults):
             if fault.cell not in self.cells:
                 raise ValueError(f"faults[{index}].cell: must be a cell with phones, one of {self.cells}")

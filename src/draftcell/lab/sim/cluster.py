@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from draftcell.lab.check.events import KNOWN, Event
 from draftcell.lab.phones.rider import Rider
+from draftcell.lab.scenario.moves import moves
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw_phones
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.network import Backhaul
@@ -80,6 +81,8 @@ class Cluster:
         handset = self._handsets[spec.phone] = Handset(spec, self.stations[spec.cell])
         urls, name = cell_urls(self.fleet, spec.cell), str(spec.phone)
         self.riders[spec.phone] = Rider(spec, self.scenario, self.world, handset, urls, name, self.note, self.start_s)
+        for at_s, cell in moves(spec, list(self.stations), self.scenario.duration_s):
+            self.world.call_at(self.start_s + at_s, partial(self.move, spec.phone, cell))
 
     def move(self, phone: int, cell: int) -> None:
         if self.riders[phone].phone is not None:
