@@ -70,7 +70,6 @@ class Node:
         self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, prefixes)
         self._probes = Probes(self.cells, network)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
-        self.hear_phones: Callable[[], object] = lambda: None  # for a process that reads their messages in bulk
         self.accept_phone = self._listener.accept
         self.accept_peer = self._peers.accept
         self.reload(fleet)
@@ -237,7 +236,7 @@ class Node:
             resources.loop.wake()
         elif (cell := self.cells.get(message.cell)) is not None:
             if isinstance(message, peer.Offer | peer.Lent):
-                self.hear_phones()
+                resources.loop.catch_up()
             cell.receive(sender, message)
         elif isinstance(message, peer.PreVote | peer.Lead):
             # A record may list this server from before the fleet file changed.

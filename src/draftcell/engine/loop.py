@@ -3,6 +3,7 @@
 The next batch is planned just before the running one ends, so the verifier never waits for a save or an ack.
 """
 
+from collections.abc import Callable
 from functools import partial
 
 from draftcell.engine.lending.lender import Lender
@@ -23,12 +24,14 @@ class BatchLoop:
     def __init__(self, planner: BatchPlanner, runner: BatchRunner, lender: Lender, clock: Clock) -> None:
         self.schedulers: list[CellScheduler] = []
         self.runner = runner
+        self.read_phones: Callable[[], object] = lambda: None  # for a process that lets their messages gather
         self._planner = planner
         self._lender = lender
         self._clock = clock
         self._lead_s = LEAST_LEAD_S  # how long before a batch's end the next must be planned
         self._timer: Timer | None = None
         self._held_until = 0.0
+        self._catching_up = False
 
     def running(self) -> int:
         return sum(scheduler.running for scheduler in self.schedulers)
@@ -37,9 +40,15 @@ class BatchLoop:
         """No batch will be planned before a timer fires."""
         return self._timer is not None or self.runner.batches > 1
 
+    def catch_up(self) -> None:
+        """Take in all that phones have said, before any turn is given. The caller wakes the loop if it must."""
+        self._catching_up = True
+        self.read_phones()
+        self._catching_up = False
+
     def wake(self) -> None:
         """There may be work for an idle verifier."""
-        if not self.runner.idle:
+        if not self.runner.idle or self._catching_up:
             return
         now = self._clock.time()
         if (until := self._lender.offers.hold_until(now)) <= now:
@@ -69,7 +78,9 @@ class BatchLoop:
 
     def _verified(self, batch: Batch, verified: Verified) -> None:
         """Commit, and save. Each cell's outbox sends the acks once the standbys have that write."""
-        now, idle = self._clock.time(), self.runner.idle
+        if idle := self.runner.idle:
+            self.catch_up()
+        now = self._clock.time()
         for_guests = self._commit(batch.cells, verified.verdicts[batch.prefills :])
         self.wake()
         for scheduler in self.schedulers:
@@ -91,6 +102,7 @@ class BatchLoop:
         def step(planned_at: float) -> None:
             self._timer = None
             if self.runner.batches == 1:
+                self.catch_up()
                 self._step()
                 took_s = self._clock.time() - planned_at
                 self._lead_s = min(max(LEAST_LEAD_S, self._lead_s * LEAD_FADE, took_s + 0.001), MOST_LEAD_S)

@@ -1,7 +1,7 @@
 """The phones' port as the server sees it.
 
 While the verifier is occupied, nothing that a phone says can be acted on. So the server is not woken for each message:
-it reads all that has come just before its next timer, or a lender's offer or answer.
+it reads all that has come just before it gives out turns, or at a timer once that is overdue.
 """
 
 import asyncio
@@ -32,6 +32,7 @@ log = logging.getLogger(__name__)
 
 PROGRAM = (sys.executable, "-P", "-m", MODULE)
 SILENT_S = 4 * wire.BEAT_S
+GATHER_S = 0.035  # before a timer, unless a batch is about to be planned
 READ_BYTES = 1 << 18
 
 decode = msgspec.msgpack.Decoder(list[Up]).decode
@@ -92,13 +93,15 @@ class PhonePort:
         self._answers: deque[asyncio.Future[str]] = deque()
         self._heard_at = float("inf")
         self._watching = False
+        self._gather_s = 0.0
+        self._buffer = memoryview(bytearray(READ_BYTES))
 
     async def open(self, fleet: Fleet, accept: Callable[[Link], PhoneConnection], occupied: Callable[[], bool]) -> None:
         """`occupied` says that no batch will be planned before a timer fires."""
         self._accept, self._occupied = accept, occupied
         async with self._configuring:
             self._transport, _ = await self._loop.create_unix_connection(asyncio.Protocol, sock=self._down)
-            self._clock.run_timer = self.in_order
+            self._clock.run_timer = self._run_timer
             self._watch(True)
             await self._configure(fleet)
 
@@ -119,12 +122,6 @@ class PhonePort:
         self._process.kill()
         self._process.wait()
 
-    def in_order(self, callback: Callable[[], object]) -> None:
-        """Call back after all that phones have said so far."""
-        self.read()
-        callback()
-        self._watch(self._transport is not None and not self._occupied())
-
     def read(self) -> None:
         if self._transport is not None and (not self._watching or time.monotonic() > self._heard_at + SILENT_S):
             self._read()
@@ -134,7 +131,16 @@ class PhonePort:
             self._loop.call_soon(self._flush)
         self._events.append(event)
 
+    def _run_timer(self, callback: Callable[[], object]) -> None:
+        """Run a timer, after what phones have said if that has gathered for long enough."""
+        if time.monotonic() > self._heard_at + self._gather_s:
+            self.read()
+        callback()
+        self._watch(self._transport is not None and not self._occupied())
+
     async def _configure(self, fleet: Fleet) -> None:
+        # The uplink is granted to heavy drafts tick by tick, as they are heard.
+        self._gather_s = 0.0 if any(cell.bytes_per_draft_token for cell in fleet.cells) else GATHER_S
         self._answers.append(answer := self._loop.create_future())
         self.tell((OPTIONS, 0, wire.encode(self._options(fleet))))
         if problem := await answer:
@@ -154,7 +160,7 @@ class PhonePort:
 
     def _read(self) -> None:
         try:
-            data = self._up.recv(READ_BYTES)
+            data = self._buffer[: self._up.recv_into(self._buffer)]
         except BlockingIOError:
             if time.monotonic() > self._heard_at + SILENT_S:
                 # A server that went on would hold its cells with no phone able to reach it.

@@ -43,7 +43,7 @@ class Frames:
     def __init__(self) -> None:
         self._bytes = bytearray()
 
-    def cut(self, data: bytes) -> Iterator[bytearray]:
+    def cut(self, data: bytes | memoryview) -> Iterator[bytearray]:
         held = self._bytes
         held += data
         while len(held) >= (end := LENGTH_BYTES + int.from_bytes(held[:LENGTH_BYTES])):
