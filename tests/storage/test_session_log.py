@@ -3,9 +3,11 @@
 import asyncio
 import random
 import re
+from itertools import cycle
 
 import pytest
-from folders import LENGTH, RECORD, everything, files_bytes, fill, opened, piece, swept, synced, take
+from folders import LENGTH, RECORD, everything, files_bytes, fill, opened, piece, reopened, swept, synced, take
+from msgspec.structs import replace
 
 from draftcell.lab.sim.disk import Folder
 from draftcell.lab.sim.world import World
@@ -175,6 +177,17 @@ def test_a_start_reads_the_running_sessions_and_not_all_that_are_retained(tmp_pa
             assert copy.table.get(resting[0].session).piece(0) == resting[0]
 
     asyncio.run(run())
+
+
+def test_every_field_of_a_request_comes_back_from_the_archive(tmp_path, small_steps):
+    pieces = [piece(number) for number in range(200)]
+    for each, change in zip(
+        pieces, cycle([{}, {"temperature": 0.5}, {"stop": ("🚆",)}, {"owner": "a"}, {"public": 1}])
+    ):
+        each.head = replace(each.head, request=replace(each.head.request, **change))
+    fill(tmp_path, pieces)
+    assert list(tmp_path.glob("sessions-*"))
+    assert reopened(tmp_path) == {each.session: each for each in pieces}
 
 
 def test_a_prefix_is_stored_once_for_the_many_sessions_that_share_it(tmp_path):

@@ -9,9 +9,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import astuple
 
 from draftcell.protocol.peer import Head, encode
-from draftcell.protocol.phone import Finish
+from draftcell.protocol.phone import Finish, Request
 from draftcell.sessions.table import TOKEN_BYTES, owner
 from draftcell.storage.entries import CorruptError
 
@@ -52,7 +53,12 @@ def owner_key(name: bytes) -> int:
 
 def packed(segment: int, session: bytes, touched: int, head: Head, finish: Finish, tokens: bytes) -> tuple[int, bytes]:
     """The owner's key, and the body. The body's checksum covers its row too, since SQLite checks no values."""
-    key, body = owner_key(owner(head.phone)), encode((head, finish, tokens))
+    fields = list(astuple(head.request))
+    for default in reversed(Request.__struct_defaults__):  # they would be a twentieth of a small session
+        if fields[-1] != default:
+            break
+        fields.pop()
+    key, body = owner_key(owner(head.phone)), encode(((head.phone, fields), finish, tokens))
     row = KEY.pack(segment, key, session, touched, len(tokens) // TOKEN_BYTES)
     return key, CRC.pack(zlib.crc32(body, zlib.crc32(row))) + body
 
