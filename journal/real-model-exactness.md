@@ -1,5 +1,8 @@
 # Exact replies from a real model
 
+This is the first design, at 860d88a. Its sampling stays. Its second reading of near ties gave way to
+[kernels that do not depend on the batch](real-model-kernels.md).
+
 ## The problem
 
 The Exact promise needs the next token to be a pure function of the request and the text so far. A real model's logits are

@@ -1,5 +1,8 @@
 # A real verifier's speed, and what it may admit
 
+This is the first design, which had a scheduler of its own. Commit 860d88a holds it, and its benchmarks.
+[real-model-kernels.md](real-model-kernels.md) has what replaced it.
+
 All figures are for SmolLM2-360M in fp32 on 4 cores of a busy 32-core virtual machine. The same pass took from 94 to 187 ms
 at different times, so only large differences mean anything.
 
@@ -108,3 +111,61 @@ By mistake I once ran two busy cells on the same 4 cores. Replies stayed exact, 
 on top, the cell changed servers 14 times in a minute, and one resume took 26 s. An overdue batch counted as a hang, and a failover
 to a server on the same cores only adds reading. Admission can follow a slow verifier, but not one that slows severalfold
 under the sessions that it has.
+
+## The figures at its release
+
+SmolLM2-135M-Instruct drafted for SmolLM2-360M-Instruct. A cell's three servers and its phones shared 4 cores. Goodput and waits are
+from a 32-core AMD EPYC virtual machine that ran eight such cells side by side, and passes from a busy 32-core Intel Xeon.
+
+### Goodput and waits
+
+`python benchmarks/model_goodput.py --seconds 35 --phones 1 --phones 32` runs three servers and asks without pause, for replies
+of 64 tokens. It compares every token with the library's `generate`, and all were equal. The drafter's guesses are recorded and
+replayed at 30 tokens a second, since one machine cannot give each phone a processor. Short prompts have about 43 tokens, and long
+ones about 182. Each row is three runs: the range of goodput, and the worst wait.
+
+| Prompts | Phones asking | Seated | `verifier-only` tokens/s | `flow` tokens/s | Longest wait under each |
+| --- | --- | --- | --- | --- | --- |
+| Short | 1 | 1 | 7.2 to 7.5 | 10.7 to 11.5 | 0.84 s, 0.76 s |
+| Short | 32 | 2 to 3 | 13.0 to 16.1 | 17.7 to 19.7 | 1.01 s, 1.41 s |
+| Long | 1 | 1 | 6.5 to 6.7 | 9.4 to 10.1 | 1.20 s, 1.55 s |
+| Long | 32 | 1 | 5.7 to 6.4 | 9.3 to 10.0 | 1.45 s, 1.51 s |
+
+Drafting needs a processor of its own. With the drafter itself on the cell's 4 cores (`--live`, one run on the busy Xeon), one phone
+got 4.8 tokens a second against 4.6 under `verifier-only`.
+
+With `--policy flow --seconds 50`, `--pause` stops the primary for 2 s in every 15, and `--kill` kills it and starts it again 2 s
+later. The cell goes home in between, and those moves count among the other waits. Each figure is the worst of one run.
+
+| Fault | Prompts | Phones asking | Slowest resume, s | Longest other wait, s |
+| --- | --- | --- | --- | --- |
+| Pause | Short | 1 | 1.56, 1.36, 1.26 | 0.90, 0.82, 0.70 |
+| Pause | Short | 32 | 1.82, 2.29, 2.51 | 1.19, 1.44, 1.22 |
+| Pause | Long | 1 | 2.23, 2.04, 2.00 | 1.65, 1.26, 1.31 |
+| Pause | Long | 32 | 1.90, 2.34, 2.17 | 1.39, 1.40, 1.50 |
+| Kill | Short | 1 | 0.75, 0.89, 1.20 | 1.90, **2.08**, 1.08 |
+| Kill | Short | 32 | 1.92, 1.59, 1.15 | 1.73, **5.54**, **6.54** |
+| Kill | Long | 1 | 1.78, 1.31, 1.29 | **4.82**, **2.43**, **16.62** |
+| Kill | Long | 32 | 1.75, 1.72, 2.62 | **2.15**, **2.57**, **3.82** |
+
+The figures in bold miss the 2 s. In those runs the killed server loads and times its model on the cores that the new primary is
+using. They were measured with 1.5 s of patience for a slow batch as for a hung one, and the 16.62 s came with ten changes of primary.
+With today's 4 s of patience, and 16 cores of the Xeon for the three servers, one run of each of those four cases kept both times: the
+slowest resume was 1.52 s, and the longest other wait 1.15 s. So give each server cores of its own.
+
+On the busy Xeon, when other work made the cell's passes three times slower in the middle of runs with pauses, a resume took
+**7.52 s** and another wait **5.00 s**.
+
+### One pass
+
+`python benchmarks/model_passes.py`, and with `--drafter --threads 1`:
+
+| Pass | Time |
+| --- | --- |
+| Check 1 session, with no draft or 3 drafted tokens | 187 or 205 ms |
+| Check 4 sessions, likewise | 206 or 226 ms |
+| Check 16 sessions, likewise | 275 or 423 ms |
+| Read 128 tokens | 492 ms |
+| Draft 1 token | 66 ms |
+
+Most of a small pass goes on fetching 1.4 GB of weights, so drafted tokens are nearly free to check.
