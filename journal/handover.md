@@ -38,7 +38,8 @@ must be the server's own: ticks that come late, or batches that take twice their
 The first window for stalls was 3 s, which took three stalls. In 2 of 400 seeds a wait that began after the first stall then passed 2 s.
 It is now 1.6 s, and one stall counts for 0.7 s at most, so two are needed and a single pause or clock jump is not enough.
 
-A server that was slow only from its own load looks well once it has handed over. It therefore rests for 15 s, doubling each time. A slow
+A server that was slow only from its own load looks well once it has handed over. It therefore rests for 10 s, doubling each time. (At 15 s, a
+second stall kept a cell from home for over half a minute.) A slow
 verifier is probed again before its cell returns, and those probes stay out of the cost model, or slow would become usual.
 
 A standby that ran for 50 ms in every 750 was listed again, and took 12% of 100 phones' simulated goodput. I first kept an unhealthy follower out until

@@ -213,6 +213,35 @@ def test_a_cell_goes_home_after_a_cut_from_phones_that_their_links_outlast(monke
     sim.conclude()
 
 
+def test_a_cell_goes_home_after_its_server_has_twice_been_stalling():
+    sim = running()
+    for _ in range(2):
+        repair = sim.faults.inject("stutter")
+        sim.run_for(2)
+        repair()
+        assert 5 < sim.settle() < 25
+    sim.conclude()
+
+
+@pytest.mark.parametrize("policy", ["flow", "cohorts", "lockstep", "loose"])
+def test_every_session_has_a_turn_just_before_a_planned_handover(policy):
+    riders = {"count": 200, "draft_tokens_s": [3, 8], "agreement": [0.8, 0.9], "reply_tokens": 3000}
+    sim = running(riders, max_batch=64, control=ControlSettings(policy=policy))
+    old = sim.primary()
+    old.node.drain()
+    sim.run_until(lambda: sim.primary() is not old, 10, "a handover")
+    assert len({row["phone"] for row in events(sim, "ack", sim.now_s - 0.3)}) == 200
+
+
+def test_a_successor_first_serves_the_phones_that_had_tokens_between_two_stalls():
+    riders = {"count": 200, "reply_tokens": 3000}
+    sim = running(riders, max_batch=16, fixed_ms=90, hardware=Hardware(record_s=0.1))
+    repair = sim.faults.inject("stutter")
+    sim.run_for(4)
+    repair()
+    sim.conclude()
+
+
 @pytest.mark.parametrize("servers", [3, 4])
 def test_a_successor_does_not_wait_for_the_stalling_primary_that_it_replaces(servers):
     sim = running(30, servers=servers, hardware=Hardware(record_s=0.1))

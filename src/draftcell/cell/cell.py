@@ -36,6 +36,7 @@ class Cell:
         self.meter = CellMeter(context.clock)
         self.connections: dict[str, list[PhoneConnection]] = {}
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
+        self._failed_at = -math.inf  # when the last primary that asked this server to take over began to fail
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool] = (None, False)
         self._status = self._current_status()
@@ -135,6 +136,8 @@ class Cell:
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         service, now = self.service, self.context.clock.time()
+        if isinstance(message, peer.Handover) and message.failing_s:
+            self._failed_at = now - message.failing_s
         if isinstance(message, peer.Fetch):
             self._answer(sender, message, final=False)
             if service is not None and self.serving:
@@ -225,6 +228,7 @@ class Cell:
 
     def begin(self, primary: Primary) -> None:
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
+        self.service.session_manager.failed_at = self._failed_at
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
         for phone in self.connections:
             self._locate(phone)

@@ -2,6 +2,7 @@
 
 from collections import deque
 from dataclasses import dataclass, field
+from math import ceil
 
 from draftcell.cell.handover.handover import Handover
 from draftcell.cell.handover.lull import Lull
@@ -180,7 +181,7 @@ class Service:
         resources = self._resources
         pace = resources.pace  # first, since a process that stalls finds its verifier and disk late too
         if pace.stalling(now) and (pace.lost_share(now) > CRAWLING_SHARE or self.longest_wait_s(now) > LATE_WAIT_S):
-            return Trouble(Cause.SLOW, "its process keeps stalling")
+            return Trouble(Cause.SLOW, "its process keeps stalling", pace.stalling_for_s(now))
         if resources.loop.runner.hung(now):
             return Trouble(Cause.BROKEN, "its verifier has hung")
         if self._context.copy.stalled_s(now) > STALLED_DISK_S:
@@ -209,7 +210,7 @@ class Service:
         others = self._resources.loop.running() - scheduler.running
         batches = (scheduler.running + others / (LEAVING_WEIGHT if self._takes_more() else 1)) / cost.max_batch
         batch_s = cost.predict(cost.max_batch, 0)
-        return max(min(batches * batch_s, LONGEST_SWEEP_S), 2 * batch_s)  # the batch that is running may be lost
+        return max(min((ceil(batches) + 1) * batch_s, LONGEST_SWEEP_S), 2 * batch_s)  # one is running already
 
     def _hurry(self, now: float) -> None:
         self.scheduler.hurry(now)

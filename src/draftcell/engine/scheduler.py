@@ -21,6 +21,7 @@ from draftcell.replication.primary import Primary
 from draftcell.sessions.table import Session, Table
 
 UNSAVED_S = 1.0  # with a write held this long, more batches would only pile up
+HURRIED_S = 0.2  # after the last call to hurry
 
 Turn = tuple[Seat, Job]
 
@@ -48,6 +49,7 @@ class CellScheduler:
         self.meter = meter
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
         self.leaving_until = 0.0  # a handover is near
+        self._hurried_until = 0.0
         self._acks = Acks(outbox)
         self._table = table
         self._verifier = verifier
@@ -115,6 +117,8 @@ class CellScheduler:
         primary = self.primary
         if not self.running or not primary.serving(now) or primary.held_s(now) > UNSAVED_S:
             return 0
+        if now < self._hurried_until:
+            return int(np.count_nonzero(self.waits_at_home_s(now) >= 0))
         return self.controller.ready(now)
 
     def waits_at_home_s(self, now: float) -> Floats:
@@ -131,6 +135,7 @@ class CellScheduler:
         return self.waits_at_home_s(now) >= np.where(growing, 0.0, DUE_AFTER_S)
 
     def take_at_home(self, room: Room, space: Space) -> list[Turn]:
+        room.due |= space.now < self._hurried_until
         turns, placement = self.take(space.now, room), self.placement
         if not placement.prefill.needed:
             space.slots -= len(turns)
@@ -158,7 +163,8 @@ class CellScheduler:
         return turns
 
     def hurry(self, now: float) -> None:
-        """Give every session a turn soon, the longest wait first."""
+        """Give every session a turn soon, the longest wait first, whatever the policy would prefer."""
+        self._hurried_until = now + HURRIED_S
         seats = self.seats.by_number.values()
         self.controller.returned([seat.number for seat in seats if seat.state is READY], now)
 

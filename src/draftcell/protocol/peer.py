@@ -180,6 +180,7 @@ class Decline(Step):
 class Handover(Step):
     reason: str
     unhealthy: bool = False  # so the successor should not wait for the sender to become its standby
+    failing_s: float = 0.0  # for this long, it has served only some of its phones
 
 
 class Prepare(Step):

@@ -134,11 +134,11 @@ class Primary:
             self.write([])
         self._steer(now)
 
-    def hand_over(self, follower: Follower, reason: str) -> None:
+    def hand_over(self, follower: Follower, reason: str, failing_s: float) -> None:
         """Ask a standby to take the cell. This primary serves on until that has happened."""
         context = self._context
-        unhealthy = not context.condition().healthy
-        context.send(follower.name, peer.Handover(context.cell, self.epoch, follower.sync, reason, unhealthy))
+        step = context.cell, self.epoch, follower.sync
+        context.send(follower.name, peer.Handover(*step, reason, not context.condition().healthy, failing_s))
 
     def peer_lost(self, name: str) -> None:
         follower = self.in_sync.followers.get(name)

@@ -76,7 +76,7 @@ class Handover:
             self.asked_for = None
         elif helper := next((s for s in fit if self._helps(s, trouble, sessions, now)), None):
             self.asked_for = trouble
-            self._ask(helper, trouble.reason, now)
+            self._ask(helper, trouble.reason, now, trouble.for_s)
             return
         chosen = self._choose(fit, home, own, now)
         self.homeward = chosen is not None and not own.draining and chosen.linked(own.phones, now)
@@ -145,10 +145,10 @@ class Handover:
         else:
             self._look_at = min(self._look_at, self._swept_at)
 
-    def _ask(self, successor: Successor, reason: str, now: float) -> None:
+    def _ask(self, successor: Successor, reason: str, now: float, failing_s: float = 0.0) -> None:
         if now >= self._ask_at:
             self._ask_at = now + ASK_EVERY_S
-            self._primary.hand_over(successor.follower, reason)
+            self._primary.hand_over(successor.follower, reason, failing_s)
 
 
 def _too_long(successor: Successor, gap_s: float) -> str:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 WINDOW_S = 1.6  # two long stalls, after which a third would break a promise
 LONGEST_STALL_S = 0.7  # of one stall that counts, so that a single pause or a jump of the clock is not slowness
 SLOW_SHARE = 0.5
-FIRST_REST_S = 15.0
+FIRST_REST_S = 10.0
 LONGEST_REST_S = 600.0
 
 
@@ -21,6 +21,7 @@ class Cause(Enum):
 class Trouble(NamedTuple):
     cause: Cause
     reason: str
+    for_s: float = 0.0  # how long it has lasted, if some phones got tokens meanwhile
 
 
 class Pace:
@@ -46,6 +47,9 @@ class Pace:
 
     def stalling(self, now: float) -> bool:
         return self.lost_share(now) > SLOW_SHARE
+
+    def stalling_for_s(self, now: float) -> float:
+        return max((now - ended_at + seconds for ended_at, seconds in self._stalls), default=0.0)
 
     def resting(self, now: float) -> bool:
         return now < self._rest_until

@@ -13,7 +13,7 @@ from draftcell.engine.seating.contests import ASK_AGAIN_S, Contests
 from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.models.base import Verifier
-from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, SEAT_KEPT_S
+from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import MISSING_TEXT, Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode
 from draftcell.protocol.requests import objection, unobeyed
@@ -46,6 +46,7 @@ class SessionManager:
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
         self.closing = False  # new sessions are refused
+        self.failed_at = -inf  # when the last primary began to fail, if it went on serving some phones
         self._scheduler = scheduler
         self._seats = scheduler.seats
         self._table = table
@@ -293,8 +294,7 @@ class SessionManager:
         elif holder is not None:
             holder.send(encode(Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK)))  # it may be the live one
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
-        claimed_s = min(resume.waited_ms / 1000, LONGEST_CLAIMED_WAIT_S)
-        waited_s = inf if seat.running and seat.session is session else claimed_s
+        waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, now)
         self._vacate(seat, now)
         self._scheduler.expect(seat, session, now, new)
         self._scheduler.placement.claim(seat.number)
@@ -306,6 +306,13 @@ class SessionManager:
         else:
             self._scheduler.touch(session)
             self._starting[seat] = (now - waited_s, now + within_s)
+
+    def _waited_s(self, resume: Resume, now: float) -> float:
+        """A session that has had a token since the fault has resumed already, and so is due before the others."""
+        waited_s = resume.waited_ms / 1000
+        if 0 < waited_s < now - self.failed_at < LONGEST_CLAIMED_WAIT_S:
+            waited_s += LONGEST_CLAIMED_WAIT_S - PROMISED_WAIT_S
+        return min(waited_s, LONGEST_CLAIMED_WAIT_S)
 
     def _refuse(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> None:
         self._admission.refused(connection.phone, refusal[0], now)
