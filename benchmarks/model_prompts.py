@@ -46,6 +46,7 @@ def recordings(system_tokens: int) -> list[Recording]:
 
 def guesses_along(request: Request, reply: list[int]) -> list[Guesses]:
     from draftcell.models.real.cache import NO_IDS, KvCache
+    from draftcell.models.real.choice import scores
     from draftcell.models.real.drafter import ranked_guesses
 
     model, cache, spans = load_model(DRAFTER, 8, exact=False), KvCache(), []
@@ -53,7 +54,7 @@ def guesses_along(request: Request, reply: list[int]) -> list[Guesses]:
     context = cache.hold(b"prompt", np.array(opening, np.int32), NO_IDS, spans)
     spans.append(cache.branch(context, [last, *reply[:-1]], range(-1, len(reply) - 1)))
     [logits] = model.call(lambda: model.run(cache, spans))
-    return [ranked_guesses(row, request, position) for position, row in enumerate(logits)]
+    return [ranked_guesses(scores(row, request, position)) for position, row in enumerate(logits)]
 
 
 def _record(system: str) -> list[Recording]:

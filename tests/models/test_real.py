@@ -106,3 +106,18 @@ def test_a_long_prompt_is_never_refused_for_speed_and_the_defaults_fit_it(runner
 def test_a_token_that_has_no_embedding_is_refused_by_name(runner, tmp_path):
     bench = Bench(runner, save_tiny_model(tmp_path, added=["<pad>"], vocab_size=420))
     assert "has token 420" in bench.verifier.objection(Request("a <pad>", 0, 4))
+
+
+@pytest.mark.parametrize(("family", "shape"), [("Qwen2", {}), ("Qwen3", {}), ("Llama", {"mlp_bias": True})])
+def test_biases_and_norms_that_are_not_their_defaults_are_used(runner, tmp_path, family, shape):
+    import torch
+    from transformers import AutoModelForCausalLM
+
+    network = AutoModelForCausalLM.from_pretrained(save_tiny_model(tmp_path, family=family, **shape))
+    for weights in (each.data for each in network.parameters() if each.dim() == 1):
+        weights += 0.3 * torch.randn_like(weights)
+    network.save_pretrained(tmp_path)
+    bench = Bench(runner, str(tmp_path))
+    prompt = torch.tensor([bench.text.encode("<s></s><s>" * 9)])
+    expected = network.generate(prompt, max_new_tokens=12, do_sample=False)[0, prompt.shape[1] :].tolist()
+    assert bench.alone(Request("<s></s><s>" * 9, 0, 12)).tokens == expected
