@@ -9,6 +9,7 @@ from draftcell.uplink.shares import ShareTable
 from draftcell.uplink.throttle import Account
 
 STEPS_A_DOUBLING = 4  # rates are rounded down to these, so that a phone is seldom told a new one
+SMOOTHING = 0.15  # heavy drafts' shares change at every tick, and a phone is told only twice a second
 MOST_BYTES_S = 2**31 - 1
 
 
@@ -49,6 +50,8 @@ class Rates:
             seats, seated = len(table.shares), phone in table.shares
             if seated and account is not None and account.seated:
                 share = table.shares[phone] * seats // (seats + self._joining)
+                if self._settings.bytes_per_draft_token:
+                    share = round(account.share + SMOOTHING * (share - account.share))
             else:  # a new seat has only the floor until the controller's next plan
                 share = WHOLE_UPLINK // max(seats + max(self._joining, not seated), 1)
         steps = floor(log2(max(share / FLOOR_SHARE, 1)) * STEPS_A_DOUBLING)
@@ -58,5 +61,5 @@ class Rates:
             account = self._accounts[phone] = Account(bytes_s, self._settings.packet_overhead_bytes)
             self._joining += 1
         account.change(bytes_s, now)
-        account.seated = seated
+        account.seated, account.share = seated, share
         return account

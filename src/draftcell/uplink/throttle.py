@@ -17,11 +17,12 @@ ALIVE = encode(Alive())
 class Account(Bucket):
     """A phone's bucket on one server. It outlives the phone's links, so dialling again earns nothing."""
 
-    __slots__ = ("_small_until", "seated")
+    __slots__ = ("_small_until", "seated", "share")
 
     def __init__(self, bytes_s: int, overhead_bytes: int) -> None:
         super().__init__(bytes_s, overhead_bytes)
         self.seated = False  # as of the last review
+        self.share = 0
         self._small_until = 0.0
 
     def spend(self, size_bytes: int, now: float) -> bool:
