@@ -49,6 +49,8 @@ def test_replies_are_exact_through_a_kill_of_the_engine_and_then_of_the_primary(
     name = "plugin:announcer"
     with real_fleet(tmp_path, model=ModelSettings(name=name, fixed_ms=20)) as fleet:
         killed = []
+        engine_of(fleet, "c").kill()
+        until(lambda: "the engine is starting again" in fleet.log("c"))
 
         def kill_primary():
             primary = next(server for server in "abc" if fleet.cell(server).get("role") == "primary")

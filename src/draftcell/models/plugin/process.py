@@ -40,7 +40,7 @@ class VerifierProcess:
 
     @property
     def running(self) -> bool:
-        return not self._pipe.closed
+        return self._process.poll() is None
 
     def close(self) -> None:
         with self._process, self._pipe:

@@ -58,6 +58,10 @@ class Supervisor:
                 self.process.run(jobs)
         return self.process.run([job for job, _ in batch])
 
+    def revive(self) -> None:
+        if not self.process.running:
+            self._mend()
+
     def _lost(self, batch: list[Work]) -> Iterator[Job]:
         """Prefills of the text that the server takes to be cached, and that a failure has lost."""
         held, seen = self.process.held, set()
@@ -77,8 +81,9 @@ class Supervisor:
         if self.process.running:
             try:
                 return self._try_canary()
-            except EngineError:
-                self.process.close()
+            except EngineError as error:
+                log.warning("the engine failed a harmless request: %s", error)
+        self.process.close()
         log.warning("the engine is starting again")
         self.process = VerifierProcess(self._settings)
         if self.process.traits != self.traits:

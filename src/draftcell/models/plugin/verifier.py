@@ -19,6 +19,7 @@ from draftcell.protocol.phone import Finish, Request
 from draftcell.settings import ModelSettings
 
 MOST_BLAMED = 256
+LOOK_EVERY_S = 1.0
 BLAMED = "the engine keeps failing on this request, and answers others"
 
 log = logging.getLogger(__name__)
@@ -50,8 +51,11 @@ class PluginVerifier:
         self._clock = clock
         self._loop = asyncio.get_running_loop()
         self._thread = ThreadPoolExecutor(1, "engine")
+        self._watching = self._loop.create_task(self._watch()) if forgiving else None
 
     def close(self) -> None:
+        if self._watching is not None:
+            self._watching.cancel()
         self._thread.shutdown()
         self._supervisor.process.close()
 
@@ -81,6 +85,15 @@ class PluginVerifier:
 
     def forget(self, session: bytes) -> None:
         self._thread.submit(lambda: self._supervisor.process.forget(session))
+
+    async def _watch(self) -> None:
+        """An idle standby must not find out at a takeover that its verifier has ended."""
+        try:
+            while True:
+                await asyncio.sleep(LOOK_EVERY_S)
+                await self._loop.run_in_executor(self._thread, self._supervisor.revive)
+        except Exception as error:
+            self._loop.call_exception_handler({"message": "the engine cannot start again", "exception": error})
 
     def _prepare(self, job: Job) -> Work:
         parts = self.parts(job.session, job.request)
