@@ -7,7 +7,7 @@ import secrets
 import socket
 import struct
 import subprocess
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 
 import pytest
@@ -38,11 +38,11 @@ def inside(namespace):
 
 
 class Handset:
-    def __init__(self, namespace, address):
+    def __init__(self, namespace=None, address="127.0.0.1"):
         self.namespace, self.address, self.sockets = namespace, address, []
 
     async def open(self, host, port):
-        with inside(self.namespace):
+        with inside(self.namespace) if self.namespace else nullcontext():
             made = socket.socket()
         made.setblocking(False)
         await asyncio.get_running_loop().sock_connect(made, (host, port))

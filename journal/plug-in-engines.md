@@ -1,0 +1,46 @@
+# Engines from other packages
+
+An operator could not run their own model: `model.name` took the stand-in or a Hugging Face name. The batch loop already had a `Verifier`
+interface, so the quick answer was to publish it.
+
+## Which interface
+
+| Option | Why not, or why |
+| --- | --- |
+| Publish the loop's `Verifier` | It must never block, calls back on the server's thread, queues a second batch, keeps the server's clock, and applies stop strings and limits. Each is a way to stall heartbeats or end a reply in the wrong place. |
+| A blocking `verify`, on a thread | A crash in native code takes the server with it, and Python work in the engine holds the lock that acks need |
+| A blocking `verify`, in a child process | Used. It costs 0.3 ms for one sequence and 0.8 ms for 64, beside batches of 30 ms. |
+| Both, as a setting | Two ways to fail, to save under a millisecond |
+
+Only the third was built. The loop asks `parts` and `objection` without waiting, and they would queue behind a running batch in the child. So a
+plug-in has a light `Engine`, which the server and phones load, and a heavy verifier, which only the child does.
+
+A job names its whole request and reply, which for 64 long sessions is megabytes a batch. The child keeps each key's text, and is sent only
+what is new. With texts of 27,000 tokens a batch costs 1.4 ms. The dearest case is drafts of 62 tokens, at 1.9 ms, since the server weeds each one.
+It does so because a phone may draft any integer, and an engine that indexes its embeddings with it would fail everyone's batch.
+
+## What a failed batch does
+
+The built-in model stops the server on any exception, and a standby takes over. That is safe, but a request that trips a bug in the engine is
+resumed on each new primary, and stops them all in turn. Foreign code makes that likely.
+
+Telling the loop that the cache was lost would have reached into prefill, recovery and lending. Instead the adapter counts what the child really holds,
+and prefills the difference before the batch. The loop's picture stays true, and it sees only a slow batch, which its cost fit ignores. If that is too
+slow, the usual handover for a hung verifier applies.
+
+A failed batch is halved. A job is blamed only after it has failed alone three times with a harmless request passing after each, so a dead accelerator
+stops the server instead of ending every reply. The blamed job returns no tokens, which the scheduler already treats as a turn given back. The one new step
+there is to ask `objection` again, and end the reply if there is one now.
+
+A first version noticed a dead child only at the next batch. On an idle standby that is the takeover, the worst time to load weights. It now looks every second.
+
+Not solved: a request that hangs the engine. Killing the child sooner than 60 s would also kill engines that compile kernels on their first long batch.
+
+## The conformance check
+
+There is no oracle for a foreign model, so the reference is the engine itself, alone and token by token. Trials run in new processes, which catches
+seeds taken from the process, and without retries, which would hide failures. A verdict must be the longest match exactly, or an engine that follows
+only first children would pass while wasting every tree.
+
+Ten faults are planted in the example, and the test names the trials that each must fail. SmolLM2-135M on the built-in verifier passes, on 156 tokens.
+That is too few to meet a near tie, which comes about once in a thousand.
