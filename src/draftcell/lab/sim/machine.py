@@ -61,7 +61,7 @@ class Machine:
         self.folder.mount(process)
         self.member = Member(self.name, world.rng.randrange(1, 2**48))
         self._prefixes = fleet.prefixes
-        self.verifier = Accelerator(fleet.model, world, process, self._batch)
+        self.verifier = Accelerator(fleet.model, world, self.name, process, self._batch)
         ports = process, Dialler(backhaul, self.host), self.folder, RecordClient(self._store, self.name, process)
         self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
         tap = None if self.on_send is None else partial(self.on_send, self)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
+from draftcell.engine.runner import OnBatch
 from draftcell.lab.sim.world import Process, World
 from draftcell.models.base import Job, Verified
 from draftcell.models.standin.hashed import HashVerifier
@@ -10,10 +11,8 @@ from draftcell.settings import ModelSettings
 
 
 class Accelerator(HashVerifier):
-    def __init__(
-        self, settings: ModelSettings, world: World, process: Process, on_batch: Callable[[list[Job], Verified], object]
-    ) -> None:
-        super().__init__(settings, world)
+    def __init__(self, settings: ModelSettings, world: World, name: str, process: Process, on_batch: OnBatch) -> None:
+        super().__init__(settings, world, name)
         self._process = process
         self._on_batch = on_batch
         self._hung = 0

@@ -53,7 +53,7 @@ class HashVerifier:
     context_tokens = NO_LIMIT
     obeys = frozenset({"top_p", "top_k", "ignore_eos"})  # it is certain of each token, so the first two change nothing
 
-    def __init__(self, settings: ModelSettings, clock: Clock) -> None:
+    def __init__(self, settings: ModelSettings, clock: Clock, name: str = "") -> None:
         self.max_batch = settings.max_batch
         self.max_batch_tokens = settings.max_batch_tokens or NO_LIMIT
         self.cache_tokens = (settings.cache_tokens or NO_LIMIT) if settings.prefill_token_ms else 0
@@ -65,7 +65,7 @@ class HashVerifier:
         self._cache = hashed_cache.CountingCache()
         self._drops: deque[list[bytes]] = deque()  # for each batch submitted, the keys to drop after it
         self._runs: deque[Callable[[], None]] = deque()  # the running batch, and those behind it
-        self._jitter = Random(f"jitter {settings.seed}")
+        self._jitter = Random(f"jitter {settings.seed} {name} {clock.time()}")  # so that no two servers draw alike
 
     def objection(self, request: Request) -> str:
         return ""
