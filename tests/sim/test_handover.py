@@ -249,3 +249,22 @@ def test_a_successor_does_not_wait_for_the_stalling_primary_that_it_replaces(ser
     sim.faults.stutter(slow)
     sim.run_until(lambda: sim.primary() is not slow, 4, "a handover")
     assert sim.run_until(sim.serving, 1, "the successor to serve") < 0.25
+
+
+@pytest.mark.parametrize("after_s", [0.0, 0.02, 0.04, 0.06, 0.08])
+def test_a_jump_of_the_clock_is_not_a_hung_verifier_or_a_stalled_disk(after_s):
+    sim = running(20, fixed_ms=150, hardware=Hardware(sync_s=0.12))
+    sim.run_for(after_s)
+    sim.faults.inject("clock_jump")
+    sim.run_for(3)
+    assert epochs(sim) == 1
+
+
+def test_a_successor_serves_every_session_before_it_waits_for_a_round_of_drafts():
+    riders = {"count": 20, "draft_tokens_s": [1, 2], "reply_tokens": 3000}
+    sim = running(riders, max_batch=64, control=ControlSettings(policy="naive"), for_s=15)
+    old = sim.primary()
+    sim.faults.inject("kill")
+    sim.run_until(lambda: sim.primary() is not old and sim.serving(), 2, "a takeover")
+    sim.run_for(0.5)
+    assert len({row["phone"] for row in events(sim, "ack", sim.now_s - 0.5) if row["tokens"]}) == 20

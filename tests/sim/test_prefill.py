@@ -233,3 +233,20 @@ def test_replies_that_were_given_up_do_not_keep_the_others_out_of_a_small_cache_
     back.resume(request, 0)
     sim.run_until(back.tokens, 2, "the reply to go on")
     assert not back.all(wire.Refuse)
+
+
+def test_a_session_that_has_no_token_yet_keeps_its_warm_text_through_a_failover():
+    sim = running(1, for_s=0, group={"prompt_bytes": 8000, "prefix": None, "join_s": 0})
+    sim.run_until(lambda: service(sim).scheduler.running, 8, "an admission", step_s=0.001)
+    sim.faults.hang_verifier(sim.primary())
+    sim.run_for(0.6)
+    assert events(sim, "admit")
+    assert not any(row["tokens"] for row in events(sim, "ack"))
+    sim.faults.inject("kill")
+    sim.run_until(lambda: any(row["tokens"] for row in events(sim, "ack")), 1.5, "a token")
+
+
+def test_each_verifier_draws_its_own_jitter():
+    """The checker takes the draws to be independent."""
+    sim = running(1, for_s=0, jitter=0.2)
+    assert len({machine.verifier._jitter.random() for machine in sim.machines.values()}) == 3

@@ -45,6 +45,7 @@ STUCK_S = 1.0
 CRAWLING_SHARE = 0.8  # of its time lost to stalls, at which even short waits mean few tokens
 LATE_WAIT_S = 1.5  # longer than any policy plans for
 LONGEST_SWEEP_S = 1.0
+RESUMING_S = 5.0
 LEAVING_S = 0.2  # from asking a standby to its takeover
 PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
 
@@ -93,7 +94,7 @@ class Service:
         self._context = context
         self._resources = resources
         self._home = settings.home
-        self._opened = False
+        self._opened_at: float | None = None
         self._padded = settings.bytes_per_draft_token > 0
         controller = make_controller(fleet.control, settings, resources.cost, tls=fleet.tls is not None)
         shaper = fleet.url(settings.shaper) if settings.shaper else None
@@ -140,10 +141,12 @@ class Service:
         self.session_manager.closing = self._lull.closing(now)
         self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.runner.measured)
         if self.session_manager.open:
-            if not self._opened:
-                self._opened = True  # the seats that it has inherited now hold what was kept warm here
+            if self._opened_at is None:
+                self._opened_at = now  # the seats that it has inherited now hold what was kept warm here
                 resources.lender.texts.forget_cell(self._context.cell, now)
                 resources.prefill.budget.claim(self._context.cell, 0, now)
+            if (open_s := now - self._opened_at) < RESUMING_S and self.scheduler.waits_at_home_s(now).max() > open_s:
+                self.scheduler.hurry(now)  # a session has had no turn since the last primary
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
         sessions = resources.loop.running()
@@ -182,7 +185,9 @@ class Service:
         pace = resources.pace  # first, since a process that stalls finds its verifier and disk late too
         if pace.stalling(now) and (pace.lost_share(now) > CRAWLING_SHARE or self.longest_wait_s(now) > LATE_WAIT_S):
             return Trouble(Cause.SLOW, "its process keeps stalling", pace.stalling_for_s(now))
-        if resources.loop.runner.hung(now):
+        if now < pace.woke_at + STUCK_S:
+            return None
+        if resources.loop.runner.hung(now, pace.woke_at):
             return Trouble(Cause.BROKEN, "its verifier has hung")
         if self._context.copy.stalled_s(now) > STALLED_DISK_S:
             return Trouble(Cause.BROKEN, "its disk has stalled")

@@ -74,7 +74,7 @@ class Controller(Protocol):
         """These seats are out of their batch. Returns the order to put in each one's ack."""
 
     def returned(self, seats: list[int], now: float) -> None:
-        """These seats are in no batch, and should have a turn at home soon: a lender failed, or a handover is near."""
+        """These seats are in no batch, and should have a turn at home soon, since a lender failed."""
 
     def orders(self, now: float) -> list[tuple[int, Order]]:
         """Orders that should not wait for an ack, as when a round begins. Asked after every batch and tick."""

@@ -61,8 +61,10 @@ class BatchRunner:
         """When the running batch should end."""
         return self.due_at - self._last_s * (self.batches > 1)
 
-    def hung(self, now: float) -> bool:
-        return self.measured and self.batches > 0 and now > self.due_at + self._verifier.patience_s
+    def hung(self, now: float, since: float = -inf) -> bool:
+        """Time before `since` is not counted."""
+        due_at = max(self.due_at, since + self._last_s)
+        return self.measured and self.batches > 0 and now > due_at + self._verifier.patience_s
 
     def submit(self, jobs: list[Job], reserved: int, then: Callable[[Verified], object]) -> None:
         """`reserved` is the cache that was set aside for what the batch yields."""

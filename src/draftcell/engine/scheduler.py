@@ -21,7 +21,7 @@ from draftcell.replication.primary import Primary
 from draftcell.sessions.table import Session, Table
 
 UNSAVED_S = 1.0  # with a write held this long, more batches would only pile up
-HURRIED_S = 0.2  # after the last call to hurry
+HURRIED_S = 0.15  # after the last call to hurry
 
 Turn = tuple[Seat, Job]
 
@@ -90,6 +90,8 @@ class CellScheduler:
             text = placement.add(seat.number, session, new, now)
             if new:
                 self.meter.prompted(text.prompt_tokens, text.missing())
+        elif not new and seat.session is None and seat.number in placement.unadmitted:
+            placement.place(seat.number, new, now)  # the last primary had admitted it
 
     def forget(self, seat: Seat, now: float) -> None:
         """The verifier has no more use for the seat's session."""
@@ -165,8 +167,6 @@ class CellScheduler:
     def hurry(self, now: float) -> None:
         """Give every session a turn soon, the longest wait first, whatever the policy would prefer."""
         self._hurried_until = now + HURRIED_S
-        seats = self.seats.by_number.values()
-        self.controller.returned([seat.number for seat in seats if seat.state is READY], now)
 
     def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict]) -> None:
         """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""

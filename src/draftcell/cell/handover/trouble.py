@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 WINDOW_S = 1.6  # two long stalls, after which a third would break a promise
 LONGEST_STALL_S = 0.7  # of one stall that counts, so that a single pause or a jump of the clock is not slowness
+LONG_PAUSE_S = 0.5
 SLOW_SHARE = 0.5
 FIRST_REST_S = 10.0
 LONGEST_REST_S = 600.0
@@ -32,6 +33,7 @@ class Pace:
     """
 
     def __init__(self) -> None:
+        self.woke_at = -inf  # from a long pause or a jump of the clock, after which everything looks overdue
         self._stalls: deque[tuple[float, float]] = deque()  # when each ended, and its length
         self._rest_until = -inf
         self._rest_s = 0.0
@@ -39,6 +41,8 @@ class Pace:
     def stalled(self, now: float, seconds: float) -> None:
         self._stalls.append((now, min(seconds, LONGEST_STALL_S)))
         self.lost_share(now)
+        if seconds > LONG_PAUSE_S:
+            self.woke_at = now
 
     def lost_share(self, now: float) -> float:
         while self._stalls and self._stalls[0][0] < now - WINDOW_S:

@@ -95,6 +95,7 @@ class Rounds(Policy):
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         self._owed[outcome.seat] = False
+        self._awaited.discard(outcome.seat)  # if its turn was called early
         return self._as_tree(outcome.seat, DRAFT_AHEAD) if self.settings.draft_ahead else NO_DRAFT
 
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:

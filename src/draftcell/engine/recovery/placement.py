@@ -55,17 +55,22 @@ class Placement:
         text = self.prefill.cache.open(session.id, session.head.request, session.tokens)
         self.remove(seat, now)
         self.texts[seat], self.seats[session.id] = text, seat
+        self.place(seat, new, now)
+        return text
+
+    def place(self, seat: int, new: bool, now: float) -> None:
+        text = self.texts[seat]
         if new:
             self.unadmitted.add(seat)
             self.deadline[seat] = now + text.missing() / self.prefill.pace.tokens(1)  # so that short ones go first
         else:
+            self.unadmitted.discard(seat)
             self.deadline[seat] = now + RESUME_WITHIN_S
         if new or self.nearly_home(seat):
             self.bring_home(seat)
         else:
             self.send_away(seat, NOWHERE)
             self.homeless = True
-        return text
 
     def await_phone(self, seat: int, now: float) -> None:
         """The text was inherited, but its phone may have left. Until the phone claims it, others' texts come first."""
