@@ -48,3 +48,21 @@ cause. A resume cancels the phone's place in a running batch, so it was never co
 Counting every such walk-out as a turn cured it, and broke Fair for honest phones on a 1 Mbit/s uplink, whose repeated asks sometimes land
 during their batch: waits reached 2.7 s. Forgiving the first walk-out keeps those waits under 1.6 s. The two phones now cost nothing measurable
 under `loose`, and 3 to 4% under `cohorts` (six seeds of 20 s), as do two that never draft.
+
+## The first comparisons flattered `flow`
+
+The table of random crowds gave `fifo` one length for all 24, and its slots stayed empty while drafts were on their way. In the simulator at 959d6f2:
+
+| Mean part of the ceiling | |
+| --- | --- |
+| `fifo:1` on every crowd, as first published | 52% |
+| Its best length for each crowd | 77.3% |
+| The same, filling empty slots with the phones served last | 84.9% |
+| `flow` | 88.4% |
+
+So most of the published lead was fillers and a length to suit the crowd, which `flow` finds by itself. On three crowds the filling `fifo` is ahead, by 0.1 to
+0.6 points. Drafting ahead takes `loose` on `rush-hour` from 46% to 57%. Its planner then credits each phone with the time since its last turn. On the random
+crowds it gains one point on average and loses on some, and I did not find out why.
+
+With ranked drafters the rivals get the learnt trust and best-first trees too. The study climbs over length, tree size and filling on one seed. For match day
+I tried 15 settings in all, and three steps with nine tokens and fillers was best.
