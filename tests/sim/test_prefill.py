@@ -250,3 +250,20 @@ def test_each_verifier_draws_its_own_jitter():
     """The checker takes the draws to be independent."""
     sim = running(1, for_s=0, jitter=0.2)
     assert len({machine.verifier._jitter.random() for machine in sim.machines.values()}) == 3
+
+
+def test_a_long_text_on_one_helper_is_kept_warm_on_another_while_the_cache_at_home_is_full():
+    group = {"prompt_bytes": 8000, "prefix": None, "reply_tokens": 3000, "join_s": 0}
+    sim = running(1, 1, 1, 1, 1, servers=5, lend=True, for_s=0, group=group)
+    for machine in sim.members()[1:]:
+        budget = machine.node.resources.prefill.budget
+        budget.refresh, budget.free = lambda now: None, 0  # so whichever takes over has no room to fetch text
+    sim.run_for(15)
+    sim.faults.inject("kill")
+    sim.run_for(8)
+    (host,) = service(sim).scheduler.placement.hosts
+    since_s = sim.now_s
+    sim.faults.kill(sim.machines[host.name])
+    sim.run_for(4)
+    acks_s = [row["t"] for row in events(sim, "ack", since_s - 1) if row["phone"] == 0 and row["tokens"]]
+    assert max(later - earlier for earlier, later in pairwise([*acks_s, sim.world.now])) < 1.5

@@ -64,15 +64,36 @@ class Scatter:
             for column in np.flatnonzero(hosted & ~cached & (helper.rank[sizes.seats] != Rank.URGENT)).tolist():
                 seat = int(sizes.seats[column])
                 helper.order(seat, sizes.reply[column], Rank.URGENT, float(placement.deadline[seat]))
-            exposed = np.delete(self._cold[:, hosted], row, axis=0).min(axis=0).sum()
-            exposed /= EXPOSED_S * (self._rates.sum() - self._rates[row])
+            exposed = self._elsewhere_s(row, hosted) / EXPOSED_S
             if hosted.any():
                 placement.hosts[helper] = self._by_seat(hosted & cached)
             placement.lendable[helper] = self._by_seat(cached & hosted if exposed > 0.5 else cached)
             if helper.stock.leaving or exposed > 1 or (at_home and now > helper.offered_at + OFFERING_S):
                 wanted |= hosted & cached
+            if exposed > 1 and NOWHERE not in hosts:
+                self._copy(row, np.flatnonzero(hosted & cached))
         if NOWHERE not in hosts:
             self._fetch(np.flatnonzero(wanted))
+
+    def _elsewhere_s(self, row: int, columns: Flags) -> float:
+        """How long the other verifiers would take to prefill these texts. One text cannot be divided among them."""
+        cold, rates = np.delete(self._cold[:, columns], row, axis=0), np.delete(self._rates, row)
+        return float(max(cold.min(axis=0).sum() / rates.sum(), (cold.T / rates).min(axis=1).max(initial=0)))
+
+    def _copy(self, row: int, columns: Ints) -> None:
+        """Have another helper keep warm the longest of these texts that the cache at home has no room for."""
+        sizes, others = self._sizes, np.delete(np.arange(1, len(self._rates)), row - 1)
+        homeless = columns[self._cold[0, columns] + sizes.to_come[columns] > self._placement.prefill.budget.free]
+        if not len(homeless) or not len(others):
+            return
+        column = homeless[np.delete(self._cold[:, homeless], row, axis=0).min(axis=0).argmax()]
+        seat, free = int(sizes.seats[column]), np.array([helper.stock.free for helper in self._helpers])
+        for other in sorted(others.tolist(), key=lambda other: (self._cold[other, column], -free[other - 1])):
+            helper = self._helpers[other - 1]
+            if free[other - 1] >= self._cold[other, column] and not helper.stock.leaving:
+                if helper.rank[seat] > Rank.NEEDED:
+                    helper.order(seat, sizes.reply[column], Rank.NEEDED)
+                return
 
     def _spread(self, columns: Ints) -> Ints:
         """The text that is warm somewhere is placed first, then the longest, each where it would be done soonest."""
