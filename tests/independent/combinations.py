@@ -86,14 +86,15 @@ class Combinations(Faults):
     async def restore_etcd(self):
         """Every member's folder goes back past two changes of primary, so etcd's revisions go back too."""
         for member in self.fleet.etcd:
-            member.copy_data(member.data.with_suffix(".old"))
+            # This process carries the wires between servers, so it must not be held up.
+            await asyncio.to_thread(member.copy_data, member.data.with_suffix(".old"))
         await self.crash(self.primary, outage=partial(self.wait, 1, 2))
         await self.wait(1, 4)
         then = self.rng.choice([None, "crash", "power_cut"])
         with self.fault("restore_etcd", stops=bool(then), short_copies=bool(then)):
             for member in self.fleet.etcd:
                 member.kill()
-                shutil.rmtree(member.data)
+                await asyncio.to_thread(shutil.rmtree, member.data)
                 member.data.with_suffix(".old").rename(member.data)
             for member in self.fleet.etcd:
                 member.start()
@@ -229,11 +230,12 @@ class Combinations(Faults):
 
     async def upgrade(self):
         """Servers one at a time, with a fault while the fleet is mixed, and then the shapers."""
+        wipes = [] if self.fleet.layout.secure else ["wipe_standby"]  # with a secret, an upgrade must keep its folders
         for number in self.rng.sample(self.everyone, len(self.everyone)):
             self.fleet.servers[number].source = None
             await self.restart_gently(number)
             await asyncio.sleep(1)
-            await self.play(self.rng.choice(["kill_primary", "pause_primary", "wipe_standby", "power_cut"]))
+            await self.play(self.rng.choice(["kill_primary", "pause_primary", "power_cut", *wipes]))
             await self.wait(1, 2)
             await self.settle()
         for cell, shaper in enumerate(self.fleet.shapers):

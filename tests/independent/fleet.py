@@ -184,7 +184,7 @@ class Fleet:
     async def new_etcd(self):
         for member in self.etcd:
             member.kill()
-            shutil.rmtree(member.data)
+            await asyncio.to_thread(shutil.rmtree, member.data)
         token = secrets.token_hex(4)
         for member in self.etcd:
             member.command.append(f"--initial-cluster-token={token}")

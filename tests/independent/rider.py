@@ -129,7 +129,8 @@ class Rider:
             text = next_turn(theirs.text, theirs.id, "", "What did they ask?")
             session, claim, expect = Session(["", 0, 1], [], text=text), 0, "missing_text"
         elif theirs and theirs.id:
-            session, claim, expect = Session(theirs.request, [], theirs.id, home=theirs.home), 0, "unknown_session"
+            home = theirs.home if self.phone.prefixes else None  # a cell on 0.1.0 never tells another a final no
+            session, claim, expect = Session(theirs.request, [], theirs.id, home=home), 0, "unknown_session"
         else:
             session, claim, expect = Session(["", 0, 1], [], self.rng.randbytes(12)), 0, "unknown_session"
         self.phone.attend(session, "probe", claim=claim, expect=expect)
