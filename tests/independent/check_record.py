@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
-from .record import ACK, ADMIT, ASK, COMPOSE, DRAFT, ERROR, PREFIXES, REFUSE, RESUME, STATUS, Violation
+from .record import ACK, ADMIT, ASK, COMPOSE, DRAFT, ERROR, LEAVE, PREFIXES, REFUSE, RESUME, STATUS, Violation
 from .shares import Shares
 from .target import END, reply
 from .waits import PROGRESS_S, RESUME_S, Wait, judge_waits, outage, primary_fault
@@ -16,6 +16,7 @@ ADMISSION_S = 15
 CACHED_ADMISSION_S = 45
 # Expiry counts only the time in which the cell was served, and an abandoned reply runs on for 10 s.
 EXPIRY_LATE = 2
+SEAT_KEPT_S = 10
 MOVING = "moving"  # stands among the cells of a wait that began with a move
 EMPTY_CACHES = ("power_cut", "two_old_disks")
 
@@ -66,7 +67,7 @@ class RecordCheck:
         self.violations, self.counts = [], Counter()
         self.shares = Shares()
         self._sessions, self._tickets, self._owners = {}, {}, {}
-        self._links, self._wants = {}, {}
+        self._links, self._wants, self._seated_until = {}, {}, {}
         self._newest_epoch, self._leaders, self._primaries = defaultdict(int), {}, {}
         self._waits, self._allowances, self._stopped_at = [], [], {}
         self._prefixes, self._rotated, self._short_until = [{}], False, float("-inf")
@@ -168,12 +169,15 @@ class RecordCheck:
                 self._sessions[key].own_tokens = (len(event["request"][0].encode()) - event.get("named_bytes", 0)) // 4
             self._tickets[phone, event["ticket"]] = self._sessions[key]
         is_new = why in ("ask", "probe") or (why == "read_back" and self._prefill_s)
-        limit_s = self._admission_s if is_new else RESUME_S
+        # A cache that is full of seated phones' text has no room for one that gave its seat up.
+        no_room = why == "return" and self._admission_s == inf and self._t > self._seated_until[phone]
+        limit_s = self._admission_s if is_new or no_room else RESUME_S
         self._wants[phone] = Want(
             event["ticket"], why, self._t, limit_s, event["cell"], tuple(event["cells"]), event["expect"]
         )
 
     def _on_away(self, event):
+        self._seated_until[event["phone"]] = self._t + SEAT_KEPT_S
         self._stop_wanting(event["phone"])
 
     def _on_relink(self, event):
@@ -194,6 +198,8 @@ class RecordCheck:
 
     def _on_send(self, event):
         link, (tag, *fields) = self._links[event["link"]], event["message"]
+        if tag == LEAVE:
+            self._seated_until[event["phone"]] = self._t
         self.counts["drafts"] += tag == DRAFT
         self.counts["trees"] += tag == DRAFT and len(fields) > 7
         self.counts["composed"] += tag == COMPOSE
