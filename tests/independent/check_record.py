@@ -18,6 +18,7 @@ CACHED_ADMISSION_S = 45
 EXPIRY_LATE = 2
 SEAT_KEPT_S = 10
 MOVING = "moving"  # stands among the cells of a wait that began with a move
+FORGETS_SHARES = ("restart_shaper", "two_old_disks")  # an old copy does not know who was admitted
 EMPTY_CACHES = ("power_cut", "two_old_disks")
 
 
@@ -47,6 +48,7 @@ class Link:
     serving: bool = False
     unanswered: dict = field(default_factory=lambda: defaultdict(deque))
     answering: dict = field(default_factory=dict)
+    least_claim: dict = field(default_factory=dict)
     acked_to: dict = field(default_factory=dict)
 
 
@@ -126,7 +128,7 @@ class RecordCheck:
             self._short_until = inf
         if event["kind"] == "split":
             self._stopped_at["split"] = self._t
-        if event["kind"] == "restart_shaper":
+        if event["kind"] in FORGETS_SHARES:
             self.shares.shaper_down(float("inf"))
         # The phones' own view says who led. A cell between two primaries may be losing its next one.
         for cell, primary in self._primaries.items():
@@ -142,7 +144,7 @@ class RecordCheck:
         if event["kind"] == "split":
             # A reply cannot be fetched across the split, and the phone's word is never taken.
             self._allowances.append(outage(MOVING, self._stopped_at["split"], self._t))
-        if event["kind"] == "restart_shaper":
+        if event["kind"] in FORGETS_SHARES:
             self.shares.shaper_down(self._t + RESUME_S)
 
     def _cold_s(self):
@@ -191,6 +193,8 @@ class RecordCheck:
         session = self._tickets.get((phone, event["ticket"]))
         if session and code == "unknown_session" and self._t - session.served_at >= self._retention_s:
             self.counts["expired"] += 1
+            if want:  # it is refused, and not told, while a server that could have it is unheard
+                want.limit_s = self._admission_s
         elif want and code != want.expect:
             check = "lost" if code in ("position_not_saved", "unknown_session") and not want.expect else "error"
             self._broken(check, f"phone {phone} ticket {want.ticket} ({want.why}) got {code}, not {want.expect}")
@@ -206,6 +210,7 @@ class RecordCheck:
         if tag in (ASK, COMPOSE, RESUME) and (session := self._tickets.get((event["phone"], fields[0]))):
             self.counts["resumes"] += tag == RESUME
             position = fields[2] if tag == RESUME else 0
+            link.least_claim[fields[0]] = min(position, link.least_claim.get(fields[0], position))
             link.unanswered[fields[0]].append(Request(position, session.held, self._newest_epoch[link.cell]))
 
     def _on_recv(self, event):
@@ -274,8 +279,7 @@ class RecordCheck:
         is_answer = ticket in link.answering
         request = link.answering.pop(ticket, None)
         # An old copy cannot know that a phone holds more than it claims, but must never serve one that says so.
-        claimed = request and min(each.position for each in (request, *link.unanswered[ticket]))
-        if request and end < (claimed if self._t < self._short_until else request.held):
+        if request and end < (link.least_claim[ticket] if self._t < self._short_until else request.held):
             self._broken("lost", f"{who} had {request.held} tokens acknowledged, and then only {end} were saved")
         elif request and end < request.held:
             self.counts["made_again"] += request.held - end
