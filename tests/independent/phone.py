@@ -134,7 +134,12 @@ class Phone:
         if old and sum(link.server == old.server for link in self.links) == 1:
             self.primary = None
             self.dial(old.server)
-            asyncio.get_running_loop().call_later(1, self.close, old, "replaced")
+            asyncio.get_running_loop().call_later(1, self._close_replaced, old)
+
+    def _close_replaced(self, link):
+        if link is self.primary:  # it spoke before the new link did
+            self.note("relink")
+        self.close(link, "replaced")
 
     def stall_primary_link(self):
         """Give a link up, with messages on it that TCP will deliver much later."""
