@@ -135,6 +135,8 @@ class Peers:
 
 
 class Outbound:
+    """Owns the link on which this server sends to one other."""
+
     def __init__(self, peers: Peers, name: str, network: Network, url: str) -> None:
         self.quiet_s = 0.0  # since the last echo, or since one became due
         self.expecting = True
@@ -183,6 +185,8 @@ class Outbound:
 
 
 class Inbound:
+    """Owns a link on which one other server sends to this one."""
+
     def __init__(self, peers: Peers, link: Link) -> None:
         self._peers = peers
         self.link = link

@@ -33,6 +33,8 @@ class Outcome(Struct, gc=False):
 
 
 class Controller(Protocol):
+    """Decides one cell's orders, shares and turns. It does no I/O, and sees only what phones and batches show."""
+
     drafts: list[HeldDraft]  # by seat; the primary fills them, and the controller weighs them
 
     def seat(self, seat: int, phone: str, now: float) -> None:

@@ -24,6 +24,8 @@ FAILED_OVER_S, RESUMED_S = 0.02, 0.3  # after such a wait a session goes first, 
 
 
 class Policy(ABC):
+    """Owns what is known of each seat: its draft, its estimates, its share and its last turn."""
+
     def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
         self.settings = settings
         self.cost = cost

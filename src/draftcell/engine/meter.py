@@ -22,6 +22,8 @@ Times = tuple[list[float], list[float], float]  # a batch's waits, those for a f
 
 
 class Histogram:
+    """Owns counts by bucket, and the sum of what was counted."""
+
     def __init__(self, bounds: Sequence[float]) -> None:
         self.bounds = bounds
         self.counts = [0] * (len(bounds) + 1)

@@ -32,6 +32,8 @@ class Claim:
 
 @dataclass(frozen=True)
 class Poll:
+    """What the other servers have answered, which is all that a claim may rest on."""
+
     me: Member
     candidates: list[str]
     standbys: int

@@ -18,6 +18,8 @@ logger = logging.getLogger("draftcell")
 
 @dataclass
 class Context:
+    """This server's copy of one cell, and its ways to reach the other servers and the record."""
+
     cell: int
     me: Member
     candidates: list[str]  # the servers that may hold the cell, its home first

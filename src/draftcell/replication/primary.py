@@ -38,6 +38,8 @@ class Held(NamedTuple):
 
 
 class Owner(Protocol):
+    """What a primary tells the replica that holds it."""
+
     def deposed(self, reason: str) -> None: ...
 
     def adopted(self, pieces: list[Piece]) -> None:

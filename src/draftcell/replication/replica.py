@@ -34,6 +34,8 @@ class Occupant(Protocol):
 
 
 class Replica:
+    """Owns this server's role in one cell, and any election that it is running."""
+
     def __init__(self, context: Context, service: Occupant) -> None:
         self.context = context
         self.role: Primary | Standby = Standby(context)

@@ -12,6 +12,8 @@ STALLED_S = 2.0  # with a disk this far behind, nothing more is taken on
 
 
 class Standby:
+    """Owns the stream from one primary, and the replies that wait for the disk."""
+
     def __init__(self, context: Context) -> None:
         self.in_step = False
         self.silent_s = float("inf")  # counted in ticks, so that this process's own pauses are left out

@@ -24,6 +24,8 @@ LONG_CATCH_UP_S, LOG_EVERY_S = 1.0, 10.0
 
 
 class Listener(Protocol):
+    """What the streams to the standbys tell their primary."""
+
     def adopted(self, pieces: list[Piece]) -> None:
         """These came from a follower's copy, and the table now holds them."""
 

@@ -35,6 +35,8 @@ def owner(phone: str) -> bytes:
 
 
 class Session(Struct, weakref=True):
+    """One request, its owner, and its reply so far."""
+
     id: bytes
     head: Head
     tokens: "array[int]"

@@ -18,6 +18,8 @@ FIRST_LINK_S = 8.0
 
 @dataclass
 class Successor:
+    """Owns what one standby has said of its phones and its readiness."""
+
     follower: Follower
     condition: Condition
     most_phones: int  # that have been linked to it at once

@@ -9,6 +9,8 @@ KEPT = 192  # changes, which may come at every tick
 
 
 class Airtime:
+    """Owns the recent history of each seat's share."""
+
     def __init__(self) -> None:
         self._changes = 0
         self._at = np.zeros(KEPT)  # a ring, like the tables

@@ -26,6 +26,8 @@ MOST_SHARES = 12  # no phone gets more than this many equal shares, whatever it 
 
 @dataclass(frozen=True)
 class Uplink:
+    """What a cell's uplink charges for a message."""
+
     bytes_s: float
     token_bytes: float
     message_bytes: float

@@ -13,6 +13,8 @@ RAMP = 2.0  # tokens a second
 
 
 class Auction:
+    """Owns every seat's bid, and the time by which it must be picked."""
+
     def __init__(self) -> None:
         self.latest_at = np.full(MAX_SEATS, np.inf)  # when each seat must be picked, whatever it bids
         self._level = np.full(MAX_SEATS, -np.inf)

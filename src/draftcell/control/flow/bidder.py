@@ -20,6 +20,8 @@ PROBE_S = 0.3  # long enough for a slow phone to draft one token
 
 
 class Bidder:
+    """Owns one seat's order, and its credit against the rate floor."""
+
     __slots__ = (
         "_auction",
         "_batch",

@@ -32,6 +32,8 @@ class Choice:
 
 
 class Options:
+    """Owns the tables of what each length earns and takes, for one round of planning."""
+
     def __init__(self, crowd: Crowd, uplink: Uplink, terms: Terms, longest: int) -> None:
         lengths = np.arange(1, longest + 1)[:, None]
         piece = np.minimum(lengths, uplink.piece_tokens)

@@ -36,6 +36,8 @@ FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have it
 
 
 class Flow(Policy):
+    """Owns the market, the auction and a bidder for each seat."""
+
     def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
         super().__init__(settings, cell, cost)
         self.market = Market(cost, settings.floor_tokens_s, self.uplink.padded)

@@ -174,6 +174,8 @@ class Planned(Rounds):
 
 
 class Lockstep(Planned):
+    """Rounds in which every phone drafts the same length."""
+
     def _solve(self, problem: Round) -> RoundPlan:
         return one_length(problem)
 

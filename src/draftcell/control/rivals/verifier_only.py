@@ -9,6 +9,8 @@ from draftcell.protocol.phone import NO_DRAFT, Order
 
 
 class VerifierOnly(Policy):
+    """Orders no drafts, and serves in turn."""
+
     def ready(self, now: float) -> int:
         return int(np.count_nonzero(self.waiting))
 
