@@ -50,6 +50,9 @@ async def measure(link, phones):
         print(
             f"{size} at a time: {size * len(took_s) / sum(took_s):,.0f} changes/s, {1000 * median(took_s):.1f} ms each"
         )
+    moved = {name: address.replace("198.18.", "198.19.") for name, address in list(addresses.items())[:100]}
+    moved_s = await answered(await send(changes(phones), addresses | moved))
+    print(f"{len(moved)} leave and as many join: {1000 * moved_s:.0f} ms")
     sent = asyncio.Queue()
 
     async def every_tick():

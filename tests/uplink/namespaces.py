@@ -85,7 +85,8 @@ def station(phones):
 
 def rates_bit_s():
     """What the kernel holds for each address of cell 0."""
-    classes = re.findall(r"class htb (\S+) .*? rate (\d+)([KM]?)bit", run("tc class show dev dcell0"))
-    rates = {name: int(rate) * UNITS[unit] for name, rate, unit in classes}
+    classes = re.findall(r"class htb (\S+) parent (\S+) .*?rate (\d+)([KM]?)bit", run("tc class show dev dcell0"))
+    rates = {name: int(rate) * UNITS[unit] for name, _, rate, unit in classes}
+    parents = {name: parent for name, parent, *_ in classes}
     filters = re.findall(r"flowid (\S+).*\n\s+match (\w{8})/ffffffff", run("tc filter show dev dcell0"))
-    return {socket.inet_ntoa(bytes.fromhex(address)): rates[name] for name, address in filters}
+    return {socket.inet_ntoa(bytes.fromhex(address)): rates[parents[name]] for name, address in filters}

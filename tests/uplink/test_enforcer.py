@@ -1,6 +1,7 @@
 """`draftcell enforce` on this kernel, with phones in network namespaces."""
 
 import asyncio
+import re
 import secrets
 import time
 from contextlib import closing, contextmanager
@@ -28,6 +29,11 @@ SERVERS = tuple(
     for n, name in enumerate("abc")
 )
 CELLS = (CellSettings(id=0, home="a", capacity_mbit_s=1, shaper="127.0.0.1:7403"),)
+
+
+def sure(*shares):
+    """In bits a second: the floor, and three quarters of the rest."""
+    return pytest.approx(sum(1000 + 0.75 * (share - 1000) for share in shares), abs=8)
 
 
 def start_enforcer(fleet, name="enforcer"):
@@ -79,7 +85,32 @@ def test_a_full_uplink_is_divided_as_the_shares_say(tmp_path):
         assert not asyncio.run(tell(({"a": 800_000, "b": 200_000}, addresses))).refusal
         large, small, none = asyncio.run(saturate(handsets, 6))
         assert large + small + none < 1.1 * CAPACITY_BYTES_S
-        assert large > 2 * small > 4 * none
+        assert large > 2 * small > 0
+        assert large > 1.5 * none > 0.1 * large
+
+
+@pytest.mark.parametrize("shares", [{"a": 1000}, {}], ids=["seated", "joining"])
+def test_acks_do_not_queue_behind_an_upload(tmp_path, shares):
+    async def run_both(handset):
+        async def answer(reader, writer):
+            writer.write(bytes(size))
+            while await reader.read(1 << 16):
+                pass
+
+        loop, size, got = asyncio.get_running_loop(), 300_000, 0
+        with closing(await asyncio.start_server(answer, STATION, SERVERS[0].port)):
+            uploading = asyncio.create_task(saturate([handset], 1000))
+            await asyncio.sleep(1)
+            with await handset.open(STATION, SERVERS[0].port) as connection:
+                while got < size:
+                    got += len(await loop.sock_recv(connection, 1 << 16))
+            assert not uploading.done()
+
+    with station(1) as (handset,), enforcer_alone(tmp_path):
+        asyncio.run(tell((shares, {"a": handset.address})))
+        asyncio.run(run_both(handset))
+        queues = re.findall(r"Sent (\d+) bytes (\d+) pkt", run("tc -s class show dev dcell0"))
+        assert any(int(packets) > 3 and int(size) / int(packets) < 80 for size, packets in queues)
 
 
 def test_classes_follow_the_shares_and_the_addresses(tmp_path):
@@ -87,20 +118,20 @@ def test_classes_follow_the_shares_and_the_addresses(tmp_path):
     with station(0), enforcer_alone(tmp_path) as (fleet, enforcer):
         table = {"a": 500_000, "b": 100_000, "c": 1000, "d": 1000}, {"a": one, "b": one, "c": "::1", "d": "1 x\nqdisc"}
         assert asyncio.run(tell(table)).unbound == ["c", "d"]
-        assert rates_bit_s() == {one: 600_000}
+        assert rates_bit_s() == {one: sure(500_000, 100_000)}
         asyncio.run(tell(table, ({}, {"b": two}), ({"a": 200_000}, {"a": ""})))
-        assert rates_bit_s() == {one: 200_000, two: 100_000}
+        assert rates_bit_s() == {one: sure(200_000), two: sure(100_000)}
         assert "capacity" in asyncio.run(tell(({"a": 999_000, "b": 2000}, {}))).refusal
         asyncio.run(tell(({"b": 300_000}, {})))
-        assert rates_bit_s() == {two: 300_000}
+        assert rates_bit_s() == {two: sure(300_000)}
 
         run("ip link del dcell0")
         assert "tc -batch" in asyncio.run(tell(({"b": 400_000}, {}))).refusal
         assert not asyncio.run(tell(({"b": 400_000}, {}))).refusal
-        assert rates_bit_s() == {two: 400_000}
+        assert rates_bit_s() == {two: sure(400_000)}
 
         assert "cannot listen" in fleet.run("enforce", "--device", BRIDGE).stderr
-        assert rates_bit_s() == {two: 400_000}
+        assert rates_bit_s() == {two: sure(400_000)}
         enforcer.process.terminate()
         assert enforcer.process.wait(30) == 0
         assert "dcell0" not in run("ip link") + run(f"tc filter show dev {BRIDGE} ingress")

@@ -12,10 +12,12 @@ from typing import NoReturn
 
 from draftcell.enforcer.classes import Classes
 from draftcell.errors import UserError
+from draftcell.protocol.limits import FLOOR_SHARE
 from draftcell.settings import CellSettings
 
 PREFERENCE = 7403  # of its filters on the phones' device, which may have others
-QUEUE_PACKETS = 8  # for each phone; TCP's acks wait in it too, and without them the phone hears nothing
+FOR_JOINING = 0.25  # of each share above the floor; or one phone that filled the uplink would keep all others out
+QUEUE_PACKETS = 8  # in each of a phone's queues, which a thin share takes seconds to empty
 
 log = logging.getLogger(__name__)
 
@@ -112,7 +114,7 @@ class Gateway:
         self._placed = {phone: known[phone] for phone in self._shares if phone in known}
         by_address: Counter[str] = Counter()
         for phone, address in self._placed.items():
-            by_address[address] += self._shares[phone]
+            by_address[address] += (share := self._shares[phone]) - int(FOR_JOINING * max(share - FLOOR_SHARE, 0))
         await _batch(self._classes.change(by_address))
 
 
