@@ -87,3 +87,20 @@ of four at 93.4%. Against the same phones with plain chains, in the simulator:
 | `ranked-match-day` | 15,393 | 1.05 | 1.19 |
 
 Only positions on the right reply were recorded, so a wrong branch is given the confidences of the right one at its depth.
+
+## On real processes
+
+One run each at 1a195c4, on a 32-core AMD EPYC virtual machine whose load was 17 to 32 from other work. Every promise held, and under `flow` the slowest 5% had
+2.0 tokens/s or more. The rivals fill empty slots, and have the sizes that were best in the simulator.
+
+| | `flow` | With `--seed 101`, `102` | `fifo` | `tetris` |
+| --- | --- | --- | --- | --- |
+| `ranked` | 1.160 | 1.147, 1.140 | 1.077 (6x16) | 1.076 (6x16) |
+| `ranked-token-cost` | 1.005 | 1.005, 1.001 | 0.834 (12x3) | 0.935 (8x16) |
+| `ranked-match-day`, the packed cell | 2.045 | 1.996, not run | 1.769 (3x9) | not run; 1.94 simulated, as `fifo` |
+
+The simulator gives 1.176, 1.165 and 1.167 for the first row. I had aimed at 1.20, 1.03 and 2.20, and reached none of them.
+
+Trees are more sensitive to a slow machine than chains. At 7dabf84, before the primary's work for a message was cut, I ran six benches at once on a virtual
+machine whose host was short of CPU. `ranked` gave 1.05 to 1.12, token cost 0.98 to 1.00 and match day 1.24 to 1.66, while plain `rush-hour` gave 0.928 in a
+calmer wave. A turn has three messages against a chain's two, but I did not itemise that loss.
