@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 
 LOOP_STEP_S = 0.001
+LEAST_PUNCTUAL_S = 20 * LOOP_STEP_S  # sleeping in shorter waits would take too much of the loop's time
 
 
 class RealClock:
@@ -46,6 +47,8 @@ class PunctualClock:
                 time.sleep(left_s)
             callback()
 
+        if when < self.time() + LEAST_PUNCTUAL_S:
+            return self._clock.call_at(when, callback)
         return self._clock.call_at(when - LOOP_STEP_S, sleep_the_rest)
 
 

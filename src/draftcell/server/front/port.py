@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 PROGRAM = (sys.executable, "-P", "-m", MODULE)
 SILENT_S = 4 * wire.BEAT_S
 GATHER_S = 0.035  # before a timer, unless a batch is about to be planned
+LONG_READ_S = 0.0005
 READ_BYTES = 1 << 18
 
 decode = msgspec.msgpack.Decoder(list[Up]).decode
@@ -124,7 +125,10 @@ class PhonePort:
 
     def read(self) -> None:
         if self._transport is not None and (not self._watching or time.monotonic() > self._heard_at + SILENT_S):
+            began = time.monotonic()
             self._read()
+            if time.monotonic() > began + LONG_READ_S:
+                self._read()  # what came meanwhile
 
     def tell(self, event: Down) -> None:
         if not self._events:
