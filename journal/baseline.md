@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `4e843a0`. It has the paper's two modes, `naive` and `verifier-only`, saving on three disks, the shaper
+The baseline is commit `4e843a0`. It has the paper's two modes, `naive` and `verifier-only`, saving on three disks, the shaper
 and failover. It has no `flow`, and its default policy is `loose`. Later versions are measured against it.
 
 One run each, on a shared 32-core Intel Xeon virtual machine, with `draftcell bench SCENARIO --policy POLICY`:
@@ -17,7 +17,7 @@ Both kept every promise. The verifier was busy 57% and 56% of the time, which is
 
 ## What the first fault run found
 
-The commit before the tag broke Fair twice in `faults`. A reply's seat was freed half a second after its last ack was sent. When every
+The commit before it broke Fair twice in `faults`. A reply's seat was freed half a second after its last ack was sent. When every
 phone's link was cut, two such acks never arrived, so two phones were still admitted and had no share. The server cannot know that a
 reply is over until the phone says so. It now keeps the seat until `Leave`, or until the phone has been silent for 10 s.
 

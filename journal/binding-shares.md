@@ -60,3 +60,24 @@ The first layout (d822bd8) passed its tests of rates, and then failed real phone
 
 The likely cause was that an ack which reports a repeated segment has 64 bytes, so after one timeout all acks went to the slow queue. I did not capture packets to confirm that,
 nor take the two guesses out again. Three classes a phone made a first table of 1,000 seven to ten times slower, and a change of rate no slower.
+
+## The shipped design, measured
+
+`python benchmarks/binding.py 300` runs one real phone in a cell of 0.1 Mbit/s, and counts the bytes that TCP acknowledged.
+
+| The phone | Mbit/s in its first 5 s | Mbit/s in the next 300 s | Longest wait |
+| --- | --- | --- | --- |
+| Asks with prompts of 16 kB, one after another | 0.10 | 0.083 | 0.33 s |
+| Ignores its share and offers 6.4 Mbit/s | 0.6 | 0.088 | |
+
+`unshare --net python benchmarks/enforcer.py` times it with 1,000 phones, from a message to its answer. These are from Linux 7.3 on a busy machine.
+
+| Shares in a message | In force after | Changes a second, awaiting each answer |
+| --- | --- | --- |
+| 1 | 2.9 ms | 340 |
+| 100 | 4.3 ms | 23,000 |
+| 1,000 | 14.0 ms | 71,000 |
+| 1,000, while 100 phones leave and 100 join | 198 ms | |
+| A first table of 1,000 | 681 ms | |
+
+The most that a primary sends is every share every 20 ms. Those were in force within 25 ms.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A reviewer needed ten files to follow one token at 860d88a. `_plan` had three callers, lent turns were committed and saved by a method of
+At 860d88a one token passed through ten files. `_plan` had three callers, lent turns were committed and saved by a method of
 their own, a getter replanned the controller, and a seat's state was implied by five fields that two classes changed. The names were
 metaphors (desk, reception, premises, crew), and `Station` meant both the batch loop and a railway station.
 
