@@ -40,3 +40,17 @@ primary's own verifier 85% busy. It is now off while lenders help: 99% busy, and
 
 **Planning a round after its last verdict** was free in the simulator too. On real processes `loose` reached 90.7% of its figure on `rush-hour`,
 and on `token-cost` 87.3%, where it gave up drafting. Planning during the last batch (34e4265) gave 93.2% on both.
+
+## By the number of phones
+
+From a busy 32-core Intel Xeon virtual machine, before the server had a front process.
+
+`python benchmarks/control.py` uses the `rush-hour` crowd. Picking and orders are for one batch of 64.
+
+| Phones | Picking | Orders | Taking a draft | Replanning, each second | The whole controller | tokens/s | The primary | Its CPU for a token |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 | 124 µs | 159 µs | 3.4 µs | 7 ms | 2.2% of a core | 2,517 | 31% | 123 µs |
+| 300 | 215 µs | 264 µs | 4.5 µs | 14 ms | 5.2% | 4,465 | 40% | 88 µs |
+| 1,000 | 339 µs | 392 µs | 7.2 µs | 29 ms | 8.5% | 7,374 | 50% | 67 µs |
+
+Replanning is spread over several ticks, of which 99% take under 3.2 ms. The primary's figure includes the stand-in verifier's hashing.

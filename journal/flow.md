@@ -58,3 +58,21 @@ should be expected to pass 95%, and each millisecond between a verdict and its a
 It began as a flat 1.3 s. The independent check showed that with 200 phones, where a turn for everyone takes 0.1 s, some phones still
 waited that long, and a handover on top of it broke the 2 s. It now shrinks with the time that a round takes. On twelve crowds that
 changed the mean from 87.66% to 87.69%.
+
+## Where the rest went, at 860d88a
+
+`python benchmarks/goodput_gap.py SCENARIO` removes one cost after another in the simulator. The first line is from real runs on a busy 32-core Intel Xeon virtual machine. Lines under about 0.2% of the ceiling are noise.
+
+| tokens/s lost to | `rush-hour` | `token-cost` | `heavy-drafts` | `fast-verifier` |
+| --- | --- | --- | --- | --- |
+| Real computing, and a slower disk than the simulator's | 80 to 110 | 24 | 4 | 1,500 to 4,470 |
+| The floor | 1 | 43 | 3 | 0 |
+| Starts and ends of replies | 75 | 2 | 3 | 81 |
+| Saving | 40 | 0 | 0 | 181 |
+| The time to upload | 97 | 4 | in the rest | 2,185 |
+| The rest | 191 | 224 | 222 | 1,847 |
+
+Batches are full in all four, and the verifier is over 99% busy in the first three. On `fast-verifier` it idles 5% to 22% of the time, which
+costs 600 to 2,800 tokens a second; late acks and longer drafts make up the remainder of the first line. "The rest" holds the wait for a batch
+to start, wrong estimates, turns forced by the longest wait, and the time that a phone takes to draft the verifier's own token, which the ceiling
+leaves out. With heavy drafts it is mostly uplink that phones hold by right and cannot use.

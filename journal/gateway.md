@@ -40,3 +40,31 @@ With one client, the gateway adds about 3 ms to the first text. `guidellm` with 
 
 Without a drafter, the gateway and `chat` sent no tokenizer fingerprint, so against a real model with no `--model` they printed the
 stand-in's made-up words. I had thought of the check as the drafter's. It belongs to whoever turns ids into text.
+
+## Each interface, timed
+
+All are from three cores of a 32-core Intel Xeon virtual machine, shared by the servers and the clients.
+
+`python benchmarks/interfaces.py` checks every answer. Its verifier takes 5 ms a batch. The times are medians in milliseconds, to
+the first text and to the end.
+
+| Clients | Prompt | Reply | Library | Gateway, streamed | Gateway, whole | `chat`, with its start |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 30 B | 8 tokens | 9 / 52 | 12 / 54 | 53 | 402 / 577 |
+| 1 | 30 B | 400 tokens | 13 / 2,558 | 14 / 2,443 | 2,469 | 441 / 3,028 |
+| 1 | 16 kB | 8 tokens | 10 / 52 | 12 / 53 | 56 | 303 / 485 |
+| 1 | 16 kB | 400 tokens | 13 / 2,485 | 14 / 2,467 | 2,481 | 449 / 3,020 |
+| 200 | 30 B | 8 tokens | 39 / 120 | 106 / 198 | 188 | 1,371 / 2,054 |
+| 200 | 30 B | 400 tokens | 38 / 4,872 | 192 / 5,382 | 4,988 | 1,154 / 4,303 |
+| 200 | 16 kB | 8 tokens | 186 / 284 | 252 / 371 | 319 | 921 / 1,303 |
+| 200 | 16 kB | 400 tokens | 205 / 4,925 | 292 / 5,410 | 4,951 | 1,280 / 4,257 |
+
+`chat` runs 8 processes where the others run 200 clients, and nearly all of its extra time is Python's start.
+
+### Resuming
+
+A phone keeps a spare link to each standby, so a failover costs it one small message. When every link is lost, it must dial again.
+[The fault runs](real-faults.md#results-by-fault) have the times for both.
+
+With TLS, a power cut needs more than three cores for 800 phones' handshakes, the shaper and three starting servers. On three, the
+slowest phone of `draftcell bench faults --secure --load-processes 2` took 3.8 to 6.7 s, and two runs of three missed the 5 s.

@@ -29,3 +29,17 @@ all of the cell's servers and merges their samples, each placed by its age so th
 
 The first real picture showed goodput falling almost to nothing at a planned handover, although the old primary serves until the last moment. The new primary's first
 sample covered a whole second, of which it had served only the end. That sample is now left out, and each epoch has its own line.
+
+## What it costs
+
+`python benchmarks/monitoring.py`, with 800 phones on six cores of a 32-core Intel Xeon virtual machine. Medians and ranges are of five
+alternating 8 s windows.
+
+| Who is looking | The primary's CPU, % of a core | Tokens/s |
+| --- | --- | --- |
+| Nobody | 49.4 (44.9 to 52.8) | 6,837 (5,873 to 6,908) |
+| A scrape every second | 48.1 (44.7 to 53.7) | 6,716 (6,110 to 6,838) |
+| The page, open in Chromium | 49.2 (44.5 to 51.9) | 6,761 (6,161 to 6,849) |
+
+The differences are within the noise. A scrape takes 2.5 ms of CPU, and an open page 1.5 ms a second. Counting a batch of 64
+takes 18 µs (`python benchmarks/meter.py`).

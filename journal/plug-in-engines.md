@@ -44,3 +44,14 @@ only first children would pass while wasting every tree.
 
 Ten faults are planted in the example, and the test names the trials that each must fail. SmolLM2-135M on the built-in verifier passes, on 156 tokens.
 That is too few to meet a near tie, which comes about once in a thousand.
+
+## The shipped design's cost
+
+`python benchmarks/plugin.py` compares a batch through the process with a direct call. A text crosses to the process only once.
+
+| Sequences | Prompt and reply | Draft | Added time | The server's CPU |
+| --- | --- | --- | --- | --- |
+| 1 | 50 tokens | 4 | 0.3 ms | 0.2 ms |
+| 64 | 50 | 4 | 0.8 ms | 0.7 ms |
+| 64 | 27,000 | 4 | 1.4 ms | 1.2 ms |
+| 64 | 50 | 62 | 1.9 ms | 1.7 ms |

@@ -48,3 +48,57 @@ the stall needed the busy shared disk, and we cannot say that smaller folds woul
 
 `lose_record` on a healthy cell is repaired by the primary's own audit, and `draftcell recover` answered "nothing to recover".
 `hard-faults` now also kills the primary 0.3 s after the record is lost or rolled back, and that does reach the operator's path.
+
+## Results by fault
+
+One run each under `flow`, on AMD EPYC virtual machines of six or eight cores that ran nothing else. All but `standby-faults` are from 860d88a.
+
+`draftcell bench faults`, with 800 phones, keeps every promise. The slowest phone's resume, and in brackets the slowest with a channel of 0.35
+or better:
+
+| | SQLite | `--etcd` | `--etcd --secure` | Separate machines, with TLS |
+| --- | --- | --- | --- | --- |
+| Primary crashes | 0.62 s (0.62) | 0.62 s (0.62) | 0.68 s (0.68) | 1.07 s (1.07) |
+| Primary falls silent | 1.40 s (1.40) | 1.45 s (1.45) | 1.49 s (1.49) | 1.46 s (1.46) |
+| Every phone's link is cut | 0.98 s (0.88) | 0.93 s (0.86) | 1.65 s (1.34) | |
+| Every server is killed, from the relaunch | 1.96 s (1.87) | 1.81 s (1.66) | 2.64 s (2.40) | 2.21 s (2.21) |
+| Longest wait in a standby's fault | 1.59 s | 1.64 s | 1.60 s | 1.60 s |
+
+The last column has three servers of three cores, three etcd members and the phones on seven machines. Its crashes are losses of power, which
+drop unsynced writes and close no link. With TLS, the restart of a whole cell needs those cores: on a starved machine it has taken up to 6.7 s.
+
+`draftcell bench hard-faults --etcd` keeps every promise too:
+
+| Fault | Slowest resume |
+| --- | --- |
+| The primary is muted or deafened | 2.1 s |
+| Its verifier hangs; its disk is full; its disk is slow | 1.5 s, 1.6 s, 1.7 s |
+| It dies with etcd's leader | 2.3 s |
+| It dies with a standby, and both are relaunched after 1 s | 2.8 s |
+| It dies with the record lost, and `recover` is run 2.7 s later | 4.4 s |
+| The shaper restarts | 1.5 s |
+| A standby's fault, a drain, a clock jump or etcd down | No wait over 1.6 s |
+
+In `draftcell bench standby-faults` the longest wait is 1.63 s with etcd up, 1.59 s with its leader lost too, and 1.57 s with it down.
+
+### A cold reconnect
+
+A failover uses links that phones keep spare. When every link is cut, a phone must dial, and with TLS it sends 897 bytes in five
+packets before its session resumes; without, 352 in three. A weak phone [holds a share](../docs/uplink.md#weak-phones) that carries those in 3 s.
+`python benchmarks/cold_reconnect.py` cuts 1,000 phones at once.
+
+### Two soaks, before resting sessions moved to disk
+
+`draftcell bench soak` runs for 25 minutes: about 800 phones at a time out of 4,130, 49,700 sessions and 49 random faults. It was run as
+packaged, and for 21 minutes with `retention_s = 180`, which spans seven retention times.
+
+| | Retention 900 s | Retention 180 s |
+| --- | --- | --- |
+| The five promises | Kept | Kept |
+| Slowest resume: crash, silence, whole cell | 0.83 s, 1.78 s, 3.61 s | 0.91 s, 1.52 s, 3.44 s |
+| A data folder that no fault has emptied | Level at 46 MB | Level at 14 MB |
+| The largest data folder | 93 MB, still growing slowly | Level at 34 MB |
+| A server's peak memory in each 150 s | Rising to 201 MB; flat only in the last five minutes | 117 to 139 MB from the fifth minute on |
+
+The larger folders hold the files that were set aside after a `corrupt` fault. A copy that has caught up also keeps that snapshot for a whole
+retention time, so at the default, 25 minutes are too few to show the level.

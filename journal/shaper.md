@@ -55,3 +55,20 @@ The shaper accepts a phone's connection before it dials the server, so a phone u
 a dead server. During a power cut that took the phones' processes from 40% to 90% of a core each, and the restarting servers,
 which need 0.8 s alone, took 2.2 s. The preamble can now ask for one byte once the server has accepted, so the dial fails where
 it would on a real network. No airtime changes: a failed dial was never charged.
+
+## Is it the lab that is measured?
+
+One run each, on three to six cores of a busy 32-core Intel Xeon virtual machine, before the server had a front process.
+
+| Scenario | Primary's CPU | Shaper's CPU | Shaper late, median and p99 | Busiest phones' process | Phones late |
+| --- | --- | --- | --- | --- | --- |
+| `rush-hour`, on two cores | 38% | 35% | 0.7 ms, 15 ms | 24% | 1.3 ms, 6 ms |
+| `overload` | 45% | 42% | 1.1 ms, 63 ms | 25% | 0.8 ms, 8 ms |
+| `match-day` | 88% | 72% | 2.6 ms, 52 ms | 39% | 1.5 ms, 8 ms |
+| `fast-verifier` | 99% | 77% | 1.3 ms, 70 ms | 43% | 1.8 ms, 7 ms |
+
+Lateness delays a message and never costs a phone airtime, and round trips are 10 to 40 ms. The primary fills its core first, but
+the shaper is close behind: it takes about 30 µs for each message, half of it in the kernel (`python benchmarks/shaper.py`), so
+one cell cannot go much beyond 30,000 messages a second. The summary warns when either lateness passes 100 ms at p99.
+
+`draftcell check` judges a minute of 40 cells, 5.5 million events, in 69 s and 336 MB (`python benchmarks/check.py`).

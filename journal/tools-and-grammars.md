@@ -63,3 +63,15 @@ it had no live times, under each of three system prompts. A second grammar begin
 `benchmarks/decoding.py`; the figures are in the manual. The worst gap is compiling 60 tools, 8 ms on the server's thread at admission.
 Its verdict is cached, so an app's fixed tools pay there once. LangChain 1.8.11 (`langchain-openai`) ran unchanged against the 360M model: `bind_tools`
 whole and streamed, a tool result, and `with_structured_output` by both methods.
+
+## The shipped design's cost
+
+`python benchmarks/decoding.py`, with SmolLM2's 49,152 tokens, on one core of a shared 32-core machine. A request with no rules pays nothing.
+
+| | Small (2 tools or fields) | Large (60) |
+| --- | --- | --- |
+| Compiling a grammar, at admission and again for the reply | 1.5 to 1.7 ms | 2.3 to 8.3 ms |
+| Choosing a token under it, mean | 0.05 to 0.15 ms | 0.06 to 0.22 ms |
+| The gateway's work on a request with ten earlier turns | 0.8 ms | 2.3 ms |
+
+`top_k` adds 0.07 ms to each sampled token, and `top_p` 0.36 ms.
