@@ -63,3 +63,51 @@ moved every known seed. So each seed keeps its run, and 58% add a second fleet f
 The first 2,000 seeds had four failures, all with 400 or 800 phones. In two, a full cell never went home, because refused phones opened their spare links one by one as
 they were admitted. In two, `cohorts` let a wait pass 2 s by leaving slots empty. A later seed showed that a jump of the clock erased the order of the queue: every phone
 resumed, and each wait was cut to the 5 s that a phone may claim.
+
+## The mix of seeds
+
+85% of seeds are storms: up to 20 s of overlapping faults, often timed to hit a catch-up. State is lost only while every cell has
+all its standbys, since [the promises](../docs/promises.md) cover one such loss at a time. The other seeds have two faults, one after the other.
+
+58% of seeds then run a second fleet, nearly always with two faults in turn. One in seven of those has 250 to 800 phones in one cell. A quarter of
+seeds run a third fleet, whose verifiers have [a cache](../docs/prefill.md). So about 67% of seeds judge every wait during faults, and 8% seat
+200 phones or more. `draftcell chaos` prints both shares.
+
+## Planted bugs, counted
+
+`python tests/planted.py 200` edits the real core in memory, and counts the seeds in which one of [the checks](../docs/simulator.md#random-faults) fails. A crash does not count.
+
+| Bug | Caught, of 200 seeds | Seeds until the first |
+| --- | --- | --- |
+| An ack before the standbys have it | 200 | 1 |
+| An ack before the primary has synced | 123 | 3 |
+| A confirmation before the standby has synced | 168 | 1 |
+| A primary that ignores a later epoch in the record | 8 | 38 |
+| A standby that follows any epoch | 0 |  |
+| No epoch check at all | 147 | 1 |
+| A takeover that keeps the epoch | 136 | 2 |
+| A takeover by a standby that was unlisted | 61 | 4 |
+| A takeover by a standby that has restarted | 9 | 1 |
+| A standby that is listed before it is awaited | 15 | 4 |
+| A swap that timed out is taken not to land | 0 |  |
+| A catch-up that takes nothing from the standby | 8 | 5 |
+| A new log that leaves out running sessions | 120 | 3 |
+
+A script in `tests/sim/test_chaos.py` catches the swap that lands late. A standby that follows any epoch does no harm alone, since a
+deposed primary also awaits its own successor. [Another page](skipping-a-standby.md#results) has the bugs planted in the rule for skips.
+
+## Error against real runs
+
+From a 32-core Intel Xeon virtual machine. `python benchmarks/simulator_error.py rush-hour:flow token-cost:flow ...` makes one real run of each on 5 cores, and one simulated run.
+Each pair is real / simulated, and rates are in tokens a second.
+
+| Scenario | Policy | Goodput | Error | Slowest 5% | Longest wait | Simulating took |
+| --- | --- | --- | --- | --- | --- | --- |
+| `rush-hour` | `flow` | 6,221 / 6,363 | +2.3% | 2.27 / 2.07 | 1.32 / 1.27 s | 34 s |
+| `token-cost` | `flow` | 4,052 / 4,074 | +0.6% | 1.98 / 1.98 | 1.47 / 1.30 s | 27 s |
+| `heavy-drafts` | `flow` | 2,603 / 2,611 | +0.3% | 1.91 / 1.91 | 1.33 / 1.26 s | 17 s |
+| `fast-verifier` | `flow` | 17,683 / 21,812 | +23.3% | 10.53 / 11.30 | 1.35 / 1.29 s | 95 s |
+| `rush-hour` | `loose` | 2,901 / 3,110 | +7.2% | 2.80 / 2.98 | 0.61 / 0.57 s | 20 s |
+
+The simulator is always the optimist, since its computing takes no time. On `fast-verifier` the real processes are short of CPU, so
+take such a figure as what the policy allows, and measure the rest with `bench`.
