@@ -53,8 +53,14 @@ class Receiver(Protocol):
 Acceptor = Callable[[Link], Receiver]
 
 
+class Dialled(Link, Protocol):
+    @property
+    def reached(self) -> bool:
+        """The other machine has accepted the connection. Until then, none of the handshake has been sent."""
+
+
 class Network(Protocol):
-    def dial(self, url: str, receiver: Receiver) -> Link: ...
+    def dial(self, url: str, receiver: Receiver) -> Dialled: ...
 
 
 class ArchiveChange(NamedTuple):

@@ -74,7 +74,7 @@ class Clock:
 class Link:
     def __init__(self, world, url, receiver):
         self.world, self.url, self.receiver = world, url, receiver
-        self.open, self.muted, self.status = True, False, None
+        self.open, self.muted, self.status, self.reached = True, False, None, True
 
     def send(self, data):
         self.world.sent.append({"url": self.url, "at": self.world.clock.now} | to_named(wire.from_phone.decode(data)))

@@ -238,3 +238,20 @@ def test_so_is_the_link_to_one_that_stops_serving_before_any_successor_speaks(pa
     assert world.links[A].open
     world.wait(300)
     assert world.links[A].open == kept
+
+
+def test_a_machine_that_does_not_accept_is_passed_over_and_given_longer_next_time():
+    world, dialled_at = World([A]), []
+    dial = world.dial
+
+    def dial_in_vain(url, receiver):
+        dialled_at.append(world.clock.now)
+        link = dial(url, receiver)
+        link.reached, link.close = False, lambda: given_s.append(world.clock.now - dialled_at[-1])
+        return link
+
+    world.dial, given_s = dial_in_vain, []
+    world.ask(REQUEST)
+    world.clock.run(30)
+    assert given_s[:3] == pytest.approx([0.5, 1, 2])
+    assert given_s[3] >= 12

@@ -54,7 +54,7 @@ def test_only_the_new_question_is_uploaded(take_turn, tmp_path):
                 uploads.append(len(data))
             link.send(data)
 
-        return SimpleNamespace(send=send, close=link.close)
+        return SimpleNamespace(send=send, close=link.close, reached=True)
 
     async def run(fleet):
         pool = Pool(lambda n: fleet.client(f"phone {n}", text=TEXT, network=SimpleNamespace(dial=dial)), 4, 4, 30)

@@ -31,7 +31,7 @@ class App(Listener):
         app, link = self, self.handset.dial(url, receiver)
 
         class Counted:
-            close = link.close
+            close, reached = link.close, True
 
             def send(self, data):
                 if isinstance(wire.from_phone.decode(data), wire.Ask):

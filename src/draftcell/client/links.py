@@ -5,7 +5,9 @@ does. Spares pay for it ahead of a failover. With no primary, servers are dialle
 """
 
 import random
+from collections import Counter
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Protocol
 
 import msgspec
@@ -21,6 +23,7 @@ STALL_S = 0.25  # a tick this late means that the silence was this process's own
 HANDSHAKE_S = 2.5  # how long an opening link has the uplink to itself
 TLS_HANDSHAKE_S = 4.0
 OPEN_WITHIN_S = 12.0
+REACH_WITHIN_S = 0.5  # for a machine to accept the connection; twice as long after each miss
 STUCK_S = 1.0  # past a handshake's time, a link to a server that has since become the primary is dialled again
 TAKEOVER_S = 1.5  # how long an open link is given to name the primary, before others are tried at a guess
 REDIAL_LIKELIEST_S = 0.4
@@ -89,6 +92,7 @@ class Links:
         self._lines: dict[str, Line] = {}
         self._last_primary: Line | None = None
         self._redial_at: dict[str, float] = {}
+        self._unreached: Counter[str] = Counter()  # dials in a row that were not accepted in time
         self._likeliest_failed_at = 0.0
         self._unhurried_at = 0.0  # no spare is opened, and no guess dialled beside an open link, before this
         self._needed = False
@@ -170,6 +174,7 @@ class Links:
         """Epochs are compared only among open links, so a cell that was set up afresh is followed too."""
         opened = line.status is None
         line.status = status
+        self._unreached.pop(line.url, None)
         if opened and self.primary is None:
             self._hold_off(TAKEOVER_S)
             for first in status.servers[:1]:  # it is vouched for, so its long wait after a silence is over
@@ -285,9 +290,20 @@ class Links:
         url = min(due, key=lambda url: max(due[url], now))
         if due[url] <= now:
             line = self._lines[url] = Line(self, self._network, url, now)
+            if (within_s := REACH_WITHIN_S * 2 ** self._unreached[url]) < self._handshake_s:
+                self._clock.call_at(now + within_s, partial(self._pass_over, line))
             self._owner.greet(line.link.send)
         elif due[url] < self._tick_at:
             self._dial_timer = self._clock.call_at(due[url], self._dial_next)
+
+    def _pass_over(self, line: Line) -> None:
+        """A dial to a machine that is off or cut off uses no uplink, so the next server need not wait for it."""
+        if self._stopped or line.status or line.link.reached or self._lines.get(line.url) is not line:
+            return
+        self._unreached[line.url] += 1
+        line.link.close()
+        self._forget(line, "it did not answer", SILENCE_S)
+        self._dial_next()
 
     def _due_times(self) -> dict[str, float]:
         """The servers worth dialling, best first, each with the earliest time to do it."""

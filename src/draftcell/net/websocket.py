@@ -1,6 +1,7 @@
 """Links over WebSockets."""
 
 import asyncio
+import contextlib
 import logging
 import socket
 import ssl
@@ -45,6 +46,7 @@ class WebSocketLink(picows.WSListener):
         self._closed = False
         self.file_number = -1
         self.address = ""
+        self.reached = False
         self.dialling: asyncio.Task[None] | None = None
 
     def send(self, data: bytes) -> None:
@@ -163,6 +165,13 @@ def _report(error: Exception) -> None:
     asyncio.get_running_loop().call_exception_handler({"message": "a link's receiver failed", "exception": error})
 
 
+async def open_directly(host: str, port: int) -> socket.socket:
+    transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, host, port)
+    with contextlib.closing(transport):
+        connection: socket.socket = transport.get_extra_info("socket").dup()
+    return connection
+
+
 class WebSocketNetwork:
     """Dials links, with fresh `headers` for each. `opener` makes the socket, for traffic that goes through a shaper."""
 
@@ -170,7 +179,7 @@ class WebSocketNetwork:
         self,
         tls: ssl.SSLContext | None = None,
         headers: Callable[[], dict[str, str]] = dict,
-        opener: Opener | None = None,
+        opener: Opener = open_directly,
         within_s: float = HELLO_WITHIN_S,
     ) -> None:
         self.tls = tls
@@ -184,7 +193,11 @@ class WebSocketNetwork:
         return link
 
     async def _connect(self, url: str, link: WebSocketLink) -> None:
-        opener = self._opener
+        async def open_socket(where: picows.WSParsedURL) -> socket.socket:
+            connection = await self._opener(where.host, where.port)
+            link.reached = True
+            return connection
+
         try:
             async with asyncio.timeout(self._within_s):
                 await picows.ws_connect(
@@ -196,7 +209,7 @@ class WebSocketNetwork:
                     max_redirects=0,
                     websocket_handshake_timeout=None,
                     read_buffer_init_size=2048,
-                    socket_factory=(lambda where: opener(where.host, where.port)) if opener else None,
+                    socket_factory=open_socket,
                 )
         except TimeoutError:
             link.fail("no answer in time")

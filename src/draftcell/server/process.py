@@ -22,7 +22,7 @@ from draftcell.net.credentials import is_loopback
 from draftcell.net.process import crash
 from draftcell.net.security import Security
 from draftcell.net.websocket import WebSocketNetwork, listen
-from draftcell.ports import Link, Network, Receiver
+from draftcell.ports import Dialled, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
@@ -62,7 +62,7 @@ class Detour:
         self._network = network
         self._urls = urls
 
-    def dial(self, url: str, receiver: Receiver) -> Link:
+    def dial(self, url: str, receiver: Receiver) -> Dialled:
         return self._network.dial(self._urls.get(url, url), receiver)
 
 

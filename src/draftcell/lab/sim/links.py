@@ -49,12 +49,25 @@ class Port:
 class End:
     """One end of a link."""
 
-    __slots__ = ("_carry", "_early", "_greeting", "_on_close", "_process", "_receiver", "_tap", "far", "host", "open")
+    __slots__ = (
+        "_carry",
+        "_early",
+        "_greeting",
+        "_on_close",
+        "_process",
+        "_receiver",
+        "_tap",
+        "far",
+        "host",
+        "open",
+        "reached",
+    )
     far: "End"
     address = ""
 
     def __init__(self, host: Host, carry: Carrier, on_close: Callback | None = None) -> None:
         self.open = False
+        self.reached = True
         self.host = host
         self._process: Process | None = None
         self._carry = carry
@@ -133,7 +146,7 @@ class End:
             self._receiver = port.accept(self)
 
     def _opened(self) -> None:
-        early, self._early = self._early or [], None
+        early, self._early, self.reached = self._early or [], None, True
         for data in early:
             self.send(data)
 

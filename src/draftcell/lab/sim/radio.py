@@ -74,6 +74,8 @@ class Station:
         if self._dark or port is None or (port.host.powered and not port.listening):
             pipe.close()  # the shaper finds that nobody listens before it charges for anything
             world.after(REFUSED_IN_S, end.broken)
+        cut = (air, host.name) in self._backhaul.cuts or (host.name, air) in self._backhaul.cuts
+        end.reached = host.powered and not (cut or self.relay.paused)
         far = End(host, lambda _, arrive: pipe.down(partial(self._pass, down, arrive)))
         end.connect(receiver, partial(self._backhaul.ports.get, url), far, HELLO_WITHIN_S)
         return end
