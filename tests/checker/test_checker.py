@@ -275,3 +275,9 @@ def test_the_worst_resumes_are_grouped_and_a_standbys_return_counts_against_it()
     worst = report([*history, fault(5.5), Repair(7, "kill", "primary", 0, 0), *standby]).worst_resumes
     assert (worst["primary_crash"].resume_s, worst["standby"].longest_wait_s, len(worst)) == (0.7, 1.75, 2)
     assert list(report([*history, fault(13), *standby]).worst_resumes) == ["overlapping"]
+
+
+@pytest.mark.parametrize(("target", "verdicts"), [("primary", set()), ("standby", {"fair"})])
+def test_a_rider_may_move_while_waiting_for_a_failover(target, verdicts):
+    history = [*stalled(5, 9), Fault(5.5, "kill", target, 0), Shares(8, 1, 1, {"0": 0.1, "1": 0.1})]
+    assert broken([*history, Move(8, 0, 1), Move(8, 1, 1)]) == verdicts

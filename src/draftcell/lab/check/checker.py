@@ -209,7 +209,7 @@ class Checker:
             self._shares.admit(move.phone, move.cell, move.t + RESUME_WITHIN_S, moved=True)
             self.tally.seat(reply.cell, move.t, -1)
             self.tally.seat(move.cell, move.t, 1)
-            reply.cell, reply.moved_s = move.cell, move.t
+            reply.left_cell, reply.cell, reply.moved_s = reply.cell, move.cell, move.t
         elif (reply := self._latest.get(move.phone)) and reply.admitted_s is None:
             reply.cell = move.cell
 

@@ -19,14 +19,14 @@ class Reply:
     """One session as its phone saw it, beside what the target alone would produce."""
 
     __slots__ = (
-        "_state", "_target", "admitted_s", "asked_s", "cell", "length", "moved_s",
+        "_state", "_target", "admitted_s", "asked_s", "cell", "left_cell", "length", "moved_s",
         "phone", "prefix", "progress_s", "prompt_tokens", "session", "shown", "stored", "wrong",
     )  # fmt: skip
 
     def __init__(self, ask: Ask, model_seed: int, prefix_text: str = "") -> None:
         self.session = ask.session
         self.phone = ask.phone
-        self.cell = ask.cell
+        self.cell = self.left_cell = ask.cell
         self.prefix = ask.prefix
         self.prompt_tokens = text_tokens(ask.prompt)
         self.asked_s = ask.t

@@ -81,11 +81,19 @@ class Waits:
         spans = ((outage.fault.t, outage.counted_from_s) for outage in dropped)
         return max((up - down for down, up in spans if down <= end_s and start_s <= up + RESUME_WITHIN_S), default=0)
 
+    def _move_by_s(self, reply: Reply) -> float:
+        """A wait is saved by a move only if it was not yet too long in the cell that the rider left."""
+        deadline_s = reply.progress_s + LONGEST_WAIT_S
+        for outage, earns_time in self._by_cell[reply.left_cell]:
+            if earns_time and reply.progress_s - IN_FLIGHT_S <= outage.fault.t <= deadline_s:
+                deadline_s = max(deadline_s, outage.counted_from_s + RESUME_WITHIN_S)
+        return deadline_s
+
     def judge(self, reply: Reply, end_s: float) -> None:
         """The reply's wait is over: new tokens came, the phone left or the run ended."""
         start_s = reply.progress_s
         wait_s, deadline_s = end_s - start_s, start_s + LONGEST_WAIT_S
-        if interrupted := start_s <= reply.moved_s <= deadline_s:
+        if interrupted := start_s <= reply.moved_s <= self._move_by_s(reply):
             deadline_s = reply.moved_s + RESUME_WITHIN_S
         for outage, earns_time in self._by_cell[reply.cell]:
             began_before = start_s <= outage.fault.t + IN_FLIGHT_S + self._slack_s
