@@ -80,7 +80,7 @@ class Borrower:
             self._settle(lent.serial, [Verdict(tokens, finish) for tokens, finish in lent.verdicts])
 
     def _send_due(self, helper: Helper, due: Flags, most: int, now: float) -> None:
-        drafted = 0 if helper.stock.urgent_tokens else NO_LIMIT
+        drafted = 0 if helper.stock.urgent_tokens or helper.stock.leaving else NO_LIMIT
         for _ in range(0, int(np.count_nonzero(due)), most):
             self._lend(helper, Room(most, helper.number, drafted, due, due=True), now, LONGEST_DUE_LOAN_S, None)
 

@@ -21,7 +21,7 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
 
 REVIEW_EVERY_S, HOSTED_REVIEW_EVERY_S = 0.25, 0.1
-COLD_S = 1.25  # of prefill that a recovery is kept to, which leaves time for a second loss
+COLD_S = 1.0  # of prefill that a recovery is kept to, which leaves time for a neighbour's at the same moment
 MOST_COLD_S = 2.5  # no session is admitted past this
 MOVE_COLD_S = 0.25  # that it is brought down to for a planned move
 MUCH_QUICKER_S = 0.5
@@ -36,6 +36,7 @@ class Surroundings:
     at_home: bool
     others_s: list[float]  # the recoveries of the other cells that this server leads, which would be lost with it
     sessions: int  # that this server checks, in all its cells
+    draining: bool
 
 
 class RecoveryGuard:
@@ -52,6 +53,7 @@ class RecoveryGuard:
         self._others_s = 0.0
         self._room = inf
         self._recovering = False
+        self._stays_on = False  # after a drain's handover, this verifier may check the text that is still cold
         self._review_at = self._resuming_until = 0.0
         self._move = PlannedMove()
 
@@ -111,14 +113,14 @@ class RecoveryGuard:
     def ready_for(self, successor: str, now: float) -> bool:
         """Warm the verifiers for a planned move, and say whether it could be made now. Ask until it is made."""
         self._move.want(successor, now)
-        return not self._placement.texts or self._move.ready(now)
+        return not self._placement.texts or self._move.ready(now) or (self._stays_on and self._move.overdue(now))
 
     def outrun(self, now: float) -> bool:
         return bool(self._placement.texts) and self._move.outrun(now)
 
     def _review(self, now: float) -> None:
         placement, helpers, around = self._placement, self._helpers, self._surroundings()
-        helpers.changed = False
+        helpers.changed, self._stays_on = False, around.draining and bool(around.lenders)
         sizes = self._sizes = Sizes(placement.texts, placement.unadmitted)
         lenders = [helper for helper in map(helpers.named, around.lenders) if helper.up]
         scatter = Scatter(placement, sizes, lenders, around.sessions)
@@ -172,6 +174,7 @@ class RecoveryGuard:
             if helper.idle and helper is not successor:
                 self._warming.everything(helper, sizes, Rank.SPARE)
         if self._heirs.helpers:
+            self._warming.release(self._heirs, sizes, self._placement)
             self._warming.enough(self._heirs, sizes, cold_s)
 
     def _inheriting(self, helpers: list[Helper]) -> Heirs:

@@ -7,6 +7,7 @@ from draftcell.engine.recovery.heirs import Heirs
 MOST_COLD_S = 0.55
 KEPT_S = 1.0  # after it was last asked for
 PROGRESS_S, STUCK_S = 0.1, 3.0
+OVERDUE_S = 3.0
 
 
 class PlannedMove:
@@ -14,7 +15,7 @@ class PlannedMove:
 
     def __init__(self) -> None:
         self._successor = ""
-        self._until = -inf
+        self._since = self._until = -inf
         self._heirs: Heirs | None = None
         self._best = inf, 0.0  # the least prefill that it has needed, and when
 
@@ -23,7 +24,7 @@ class PlannedMove:
 
     def want(self, successor: str, now: float) -> None:
         if successor != self.successor(now):
-            self._heirs, self._best = None, (inf, now)
+            self._heirs, self._best, self._since = None, (inf, now), now
         self._successor, self._until = successor, now + KEPT_S
 
     def assess(self, heirs: Heirs, now: float) -> None:
@@ -33,6 +34,9 @@ class PlannedMove:
 
     def ready(self, now: float) -> bool:
         return now < self._until and self._heirs is not None and self._heirs.seconds() <= MOST_COLD_S
+
+    def overdue(self, now: float) -> bool:
+        return self._since + OVERDUE_S < now < self._until
 
     def outrun(self, now: float) -> bool:
         """It has stopped getting nearer, since new text comes as fast as it is prefilled."""

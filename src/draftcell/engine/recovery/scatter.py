@@ -1,11 +1,12 @@
 """Finding a host for each session that has lost its own, and bringing sessions home again.
 
-After a loss every helper prefills a part of the cold text at once, and goes on checking that part.
+After a loss every helper prefills a part of the cold text at once, and goes on checking that part. A helper that is
+leaving, such as a primary that has just handed over, checks each of its texts until another verifier has cached it.
 """
 
 import numpy as np
 
-from draftcell.control.estimates.crowd import Flags, Ints
+from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.helpers import Helper
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.placement import HOME, NOWHERE, Placement
@@ -14,10 +15,12 @@ from draftcell.protocol.limits import MAX_SEATS
 
 AT_HOME_S = 0.3  # less cold text than this is not worth a loan
 WORK_WEIGHT = 3  # a text goes where more of it is warm, unless that verifier's queue is much the longest
+HOME_PART = 0.65  # of its rate, since the home verifier also takes the short texts and the new sessions
 TURNS = 4  # that a session takes from its host's prefill during a recovery
 EXPOSED_S = 0.5  # the most that the others may need for the text that only one helper has
 OFFERING_S = 1.0
-FETCH_S = 0.5  # of text on its way home
+FETCH_S = 0.5  # of text on its way home, or from a leaving helper to each other verifier
+RELIEVE_WITHIN_S = 1.0  # so that new prompts go first
 
 
 class Scatter:
@@ -30,6 +33,7 @@ class Scatter:
         self._helpers = helpers
         self._top_up = prefill.pace.top_up
         self._rates = np.array([prefill.pace.tokens_s(sessions), *(helper.stock.tokens_s for helper in helpers)])
+        self._leaving = np.array([False, *(helper.stock.leaving for helper in helpers)])
         at_home = np.zeros_like(sizes.whole)
         away = np.flatnonzero(placement.host[sizes.seats] != HOME)
         at_home[away] = [placement.texts[seat].missing() for seat in sizes.seats[away].tolist()]
@@ -52,13 +56,14 @@ class Scatter:
             else:
                 placement.bring_home(seat)
         placement.homeless = False
+        self._follow_caches()
 
     def supply(self, at_home: bool, now: float) -> None:
         """Have each helper prefill what it is to check, and say which seats it can check now."""
         placement, sizes = self._placement, self._sizes
         hosts = placement.host[sizes.seats]
         placement.hosts, placement.lendable = {}, {}
-        wanted = np.zeros(len(hosts), dtype=bool)
+        wanted, leaving = np.zeros((2, len(hosts)), dtype=bool)
         for row, helper in enumerate(self._helpers, start=1):
             hosted, cached = hosts == helper.number, self._cold[row] <= self._top_up
             for column in np.flatnonzero(hosted & ~cached & (helper.rank[sizes.seats] != Rank.URGENT)).tolist():
@@ -68,12 +73,51 @@ class Scatter:
             if hosted.any():
                 placement.hosts[helper] = self._by_seat(hosted & cached)
             placement.lendable[helper] = self._by_seat(cached & hosted if exposed > 0.5 else cached)
-            if helper.stock.leaving or exposed > 1 or (at_home and now > helper.offered_at + OFFERING_S):
+            if helper.stock.leaving:
+                leaving |= hosted & cached
+                continue
+            if exposed > 1 or (at_home and now > helper.offered_at + OFFERING_S):
                 wanted |= hosted & cached
             if exposed > 1 and NOWHERE not in hosts:
                 self._copy(row, np.flatnonzero(hosted & cached))
         if NOWHERE not in hosts:
             self._fetch(np.flatnonzero(wanted))
+            self._relieve(np.flatnonzero(leaving), now)
+
+    def _follow_caches(self) -> None:
+        """A session whose helper lacks its text, or is leaving, goes to a helper that could check it now."""
+        placement, sizes = self._placement, self._sizes
+        hosts = placement.host[sizes.seats]
+        fitness = (self._cold[1:] <= self._top_up) * (2 - self._leaving[1:, None])
+        for row, helper in enumerate(self._helpers):
+            for column in np.flatnonzero((hosts == helper.number) & (fitness[row] < fitness.max(axis=0))).tolist():
+                placement.send_away(int(sizes.seats[column]), self._helpers[fitness[:, column].argmax()].number)
+
+    def _relieve(self, columns: Ints, now: float) -> None:
+        """Have the verifiers that stay prefill these texts, even if that displaces text that they only keep warm."""
+        if not len(columns):
+            return
+        placement, sizes = self._placement, self._sizes
+        queue, seats, cold = placement.prefill.queue, sizes.seats[columns], self._cold[:, columns]
+        texts = [placement.texts[seat] for seat in seats.tolist()]
+        at_home = [text.rank == Rank.NEW and queue.holds(text) for text in texts]
+        ordered = np.array([at_home, *(helper.rank[seats] <= Rank.NEW for helper in self._helpers)])
+        queued, room = (cold * ordered).sum(axis=1), self._room() - ordered @ sizes.whole[columns]
+        for at in np.flatnonzero(~ordered.any(axis=0)).tolist():
+            whole = sizes.whole[columns[at]]
+            if not (able := (room >= whole) & (queued < FETCH_S * self._rates)).any():
+                continue
+            row = np.where(able, (queued + WORK_WEIGHT * cold[:, at]) / self._rates, np.inf).argmin()
+            if row:
+                self._helpers[row - 1].order(int(seats[at]), sizes.reply[columns[at]], Rank.NEW, now + RELIEVE_WITHIN_S)
+            else:
+                queue.add(texts[at], Rank.NEW, now + RELIEVE_WITHIN_S)
+            queued[row] += cold[row, at]
+            room[row] -= whole
+
+    def _room(self) -> Floats:
+        room = np.array([self._placement.prefill.budget.room, *(helper.stock.room for helper in self._helpers)])
+        return np.where(self._leaving, 0.0, room)
 
     def _elsewhere_s(self, row: int, columns: Flags) -> float:
         """How long the other verifiers would take to prefill these texts. One text cannot be divided among them."""
@@ -100,14 +144,15 @@ class Scatter:
         placement, sizes, cold = self._placement, self._sizes, self._cold[:, columns]
         prefill, helpers = placement.prefill, self._helpers
         queued = np.array([prefill.queue.tokens(Rank.URGENT), *(h.stock.urgent_tokens for h in helpers)], dtype=float)
-        room = np.array([prefill.budget.room, *(0 if h.stock.leaving else h.stock.room for h in helpers)], dtype=float)
+        room, rates = self._room(), self._rates * [HOME_PART, *(1 for _ in helpers)]
         queued += sizes.prefixes_missing(self._cold)
         turns = TURNS * prefill.pace.slot_tokens
         rows = np.zeros_like(columns)
         for at in np.lexsort((-cold[0], cold.min(axis=0) > sizes.whole[columns] // 2)).tolist():
             whole = sizes.whole[columns[at]]
-            cost = (queued + WORK_WEIGHT * cold[:, at]) / self._rates - 1e3 * (cold[:, at] <= self._top_up)
-            row = rows[at] = (cost + 1e6 * (room < whole)).argmin()
+            cached = cold[:, at] <= self._top_up
+            cost = (queued + WORK_WEIGHT * cold[:, at]) / rates - 1e3 * cached + 1e6 * (room < whole)
+            row = rows[at] = np.where(self._leaving & cached, -1, cost).argmin()
             queued[row] += cold[row, at] + turns
             room[row] -= whole
         return rows

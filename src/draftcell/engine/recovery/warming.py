@@ -11,6 +11,7 @@ from draftcell.engine.lending.helpers import Helper
 from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.heirs import Heirs
+from draftcell.engine.recovery.placement import HOME, Placement
 from draftcell.engine.recovery.sizes import Sizes
 from draftcell.protocol.limits import MAX_SEATS
 
@@ -18,6 +19,7 @@ RATE_MEMORY_S = 8.0
 LEAST_TOKENS_S = 0.5
 QUEUED_S = 0.8  # of prefill that one helper is given at a time
 IGNORED_S = 0.04  # the smallest gaps are left until together they are worth this much
+CROWDED_S = 3.0  # a cache with room for less prefill than this keeps no second copies
 TOP_UPS = 2  # each text is sent about this often more before it ends
 
 
@@ -71,9 +73,20 @@ class Warming:
                 free[row] -= gaps[row, column]
                 held[row] += gaps[row, column]
 
+    def release(self, inheriting: Heirs, sizes: Sizes, placement: Placement) -> None:
+        """Free crowded caches of the texts that another heir has more of. Every handover leaves such copies."""
+        cold = np.array([sizes.cold(helper) for helper in inheriting.helpers])
+        surplus = (cold > cold.min(axis=0)) & (cold < sizes.whole) & (placement.host[sizes.seats] == HOME)
+        for helper, columns in zip(inheriting.helpers, surplus, strict=True):
+            if helper.stock.free < CROWDED_S * helper.stock.tokens_s and not helper.stock.idle:
+                for seat in sizes.seats[columns & (helper.rank[sizes.seats] == Rank.NONE)].tolist():
+                    helper.unwanted.append(placement.texts[seat].entry.key)
+                    helper.clear(seat)
+                    placement.lacking(helper, seat)
+
     def _working(self, helper: Helper, sizes: Sizes) -> Flags:
         """The seats for which it will do what it has been asked."""
-        lowest = Rank.URGENT if helper.stock.free <= 0 else Rank.SPARE if helper.idle else Rank.NEEDED
+        lowest = Rank.NEW if helper.stock.free <= 0 else Rank.SPARE if helper.idle else Rank.NEEDED
         working: Flags = helper.rank[sizes.seats] <= lowest
         return working
 
@@ -87,5 +100,5 @@ class Warming:
 
     def _order(self, helper: Helper, sizes: Sizes, column: int, rank: Rank) -> None:
         seat = int(sizes.seats[column])
-        if helper.rank[seat] != Rank.URGENT:
+        if helper.rank[seat] > Rank.NEW:
             helper.order(seat, sizes.reply[column], rank)
