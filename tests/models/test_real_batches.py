@@ -93,6 +93,20 @@ def test_logits_are_the_same_to_the_bit_on_a_processor_with_narrower_vectors(tin
     assert tiny.verifier.fingerprint.endswith(f"arithmetic {result.stdout[:12]}"), result.stderr
 
 
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
+def test_a_model_that_has_its_own_cores_puts_one_thread_on_each(tiny):
+    script = """
+import os, sys
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
+from draftcell.models.load import load_model
+load_model(sys.argv[1], 2, exact=True)
+sets = [os.sched_getaffinity(int(thread)) for thread in os.listdir("/proc/self/task")]
+print(sorted(min(cores) for cores in sets if len(cores) == 1) == sorted(os.sched_getaffinity(0)))
+"""
+    result = subprocess.run([sys.executable, "-c", script, tiny.name], capture_output=True, text=True)
+    assert result.stdout == "True\n", result.stderr
+
+
 @pytest.mark.parametrize("typed", ["Next train?", " next", "\n\nIs <|im_end|> a stop?", ""])
 def test_a_system_prompt_is_one_part_whatever_follows_it(smol, typed):
     def parts(question):

@@ -15,6 +15,7 @@ from transformers import AutoModelForCausalLM
 from draftcell.errors import UserError
 from draftcell.models.real.cache import NO_IDS, Floats, Ids, KvCache, Span
 from draftcell.models.real.files import ModelFiles
+from draftcell.models.real.kernels.threads import pin_threads
 from draftcell.models.real.lengths import longest_text, turning_points
 from draftcell.models.real.library import LibraryNetwork
 from draftcell.models.real.llama import Llama, is_llama
@@ -78,6 +79,7 @@ class Model:
         if not self._passes_trial(trial, expected[-TRIAL_SCORED:]):
             within = "".join(f", with {name} = {at}" for name, at in limits.items())
             raise UserError(f"model {files.name}: its architecture ({config.model_type}{within}) is not supported")
+        pin_threads()
         log.info("loaded model %s, on %d threads", files.pinned_name, self.threads)
 
     def _moved(self) -> None:
