@@ -27,10 +27,10 @@ PLUGIN = "plugin:"
 SPIN_COUNT = "10000"
 
 
-def load_verifier(settings: ModelSettings, clock: Clock) -> Verifier:
+def load_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Verifier:
     """Call inside the event loop that the verifier is to answer on."""
     if settings.name == STAND_IN:
-        return HashVerifier(settings, clock)
+        return HashVerifier(settings, clock, server)
     if settings.name.startswith(PLUGIN):
         from draftcell.models.plugin.verifier import PluginVerifier
 

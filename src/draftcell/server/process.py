@@ -107,7 +107,7 @@ async def run_server(launch: Launch) -> None:
 async def _build_node(
     launch: Launch, fleet: Fleet, security: Security, clock: RealClock, stack: contextlib.AsyncExitStack
 ) -> tuple[Node, Store]:
-    verifier = load_verifier(fleet.model, PunctualClock(clock))
+    verifier = load_verifier(fleet.model, PunctualClock(clock), launch.name)
     store = open_store(fleet.records)
     binding = Binding(store, fleet, launch.data, verifier.fingerprint)
     records = CellRecords(store, binding)

@@ -65,7 +65,7 @@ class HashVerifier:
         self._cache = hashed_cache.CountingCache()
         self._drops: deque[list[bytes]] = deque()  # for each batch submitted, the keys to drop after it
         self._runs: deque[Callable[[], None]] = deque()  # the running batch, and those behind it
-        self._jitter = Random(f"jitter {settings.seed} {name} {clock.time()}")  # so that no two servers draw alike
+        self._jitter = Random(f"jitter {settings.seed} {name}")  # so that no two servers draw alike
 
     def objection(self, request: Request) -> str:
         return ""
