@@ -47,3 +47,16 @@ def test_the_account_agrees_with_the_verifier_whatever_is_prefilled_checked_or_d
             cache.close(texts.pop(rng.randrange(len(texts))), world.now)
             cache.sweep(world.now)
     assert checked > 50
+
+
+def test_an_overfull_cache_drops_a_running_text_that_can_be_prefilled_again_in_time():
+    world = World(0)
+    cache = Cache(HashVerifier(ModelSettings(prefill_token_ms=2, cache_tokens=1000), world))
+    cache.token_s = 0.002
+    short, long, waiting = (cache.open(b"%d" % n, Request("x" * n, 0, 100), array("I")) for n in (400, 3200, 600))
+    for text, checked_at in (short, 10.0), (long, 10.5):
+        cache.prefill(text, 1000, Space(0, 6, 2000))
+        text.checked_at, text.live_until = checked_at, 100
+    waiting.rank = Rank.URGENT
+    assert cache.prefill(waiting, 1000, Space(11, 6, 2000))
+    assert (short.missing() > 0, long.missing()) == (True, 0)

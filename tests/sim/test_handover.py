@@ -242,13 +242,16 @@ def test_a_successor_first_serves_the_phones_that_had_tokens_between_two_stalls(
     sim.conclude()
 
 
+@pytest.mark.parametrize("record_s", [0.003, 0.1])  # so that it is called before or after it has stalled again
 @pytest.mark.parametrize("servers", [3, 4])
-def test_a_successor_does_not_wait_for_the_stalling_primary_that_it_replaces(servers):
-    sim = running(30, servers=servers, hardware=Hardware(record_s=0.1))
+def test_a_successor_does_not_wait_for_the_stalling_primary_that_it_replaces(servers, record_s):
+    sim = running(30, servers=servers, max_batch=64, hardware=Hardware(record_s=record_s))
     slow = sim.primary()
     sim.faults.stutter(slow)
     sim.run_until(lambda: sim.primary() is not slow, 4, "a handover")
-    assert sim.run_until(sim.serving, 1, "the successor to serve") < 0.25
+    since_s = sim.now_s
+    sim.run_for(1)
+    assert longest_gap_s(sim, since_s) < 0.3
 
 
 @pytest.mark.parametrize("after_s", [0.0, 0.02, 0.04, 0.06, 0.08])

@@ -17,11 +17,19 @@ from draftcell.settings import ControlSettings
 # A tenth of a station's verifier: 1,000 tokens of prefill a second.
 VERIFIER = {"max_batch": 8, "fixed_ms": 16, "per_sequence_ms": 0.5, "per_token_ms": 1, "prefill_token_ms": 1}
 LONG_REPLIES = {"prefix": "trips", "prompt_bytes": [100, 700], "reply_tokens": [150, 500], "join_s": [0, 8]}
+LONG_TEXT = {"prompt_bytes": 8000, "prefix": None, "reply_tokens": 3000, "join_s": 0}
 
 
-def running(*crowds, servers=3, lend=False, for_s=25, policy="flow", group=None, **verifier):
+def running(*crowds, servers=3, standbys=2, lend=False, for_s=25, policy="flow", group=None, **verifier):
     phones = [RIDERS | LONG_REPLIES | {"cell": n, "count": count} | (group or {}) for n, count in enumerate(crowds)]
-    plan = {"seed": 1, "duration_s": 1000, "servers": servers, "lend": lend, "prefix_bytes": {"trips": 800}}
+    plan = {
+        "seed": 1,
+        "duration_s": 1000,
+        "servers": servers,
+        "standbys": standbys,
+        "lend": lend,
+        "prefix_bytes": {"trips": 800},
+    }
     plan |= {"uplink": {"capacity_mbit_s": 40}, "verifier": VERIFIER | verifier, "phones": phones}
     sim = Trial(msgspec.convert(plan, Scenario), ControlSettings(policy=policy), Hardware(), seed=1)
     sim.run_for(for_s)
@@ -252,9 +260,9 @@ def test_each_verifier_draws_its_own_jitter():
     assert len({machine.verifier._jitter.random() for machine in sim.machines.values()}) == 3
 
 
-def test_a_long_text_on_one_helper_is_kept_warm_on_another_while_the_cache_at_home_is_full():
-    group = {"prompt_bytes": 8000, "prefix": None, "reply_tokens": 3000, "join_s": 0}
-    sim = running(1, 1, 1, 1, 1, servers=5, lend=True, for_s=0, group=group)
+def hosted_on_a_helper(**verifier):
+    """Cell 0 has one session, which only that machine checks."""
+    sim = running(1, 1, 1, 1, 1, servers=5, lend=True, for_s=0, group=LONG_TEXT, **verifier)
     for machine in sim.members()[1:]:
         budget = machine.node.resources.prefill.budget
         budget.refresh, budget.free = lambda now: None, 0  # so whichever takes over has no room to fetch text
@@ -262,8 +270,40 @@ def test_a_long_text_on_one_helper_is_kept_warm_on_another_while_the_cache_at_ho
     sim.faults.inject("kill")
     sim.run_for(8)
     (host,) = service(sim).scheduler.placement.hosts
+    return sim, sim.machines[host.name]
+
+
+def test_a_long_text_on_one_helper_is_kept_warm_on_another_while_the_cache_at_home_is_full():
+    sim, host = hosted_on_a_helper()
     since_s = sim.now_s
-    sim.faults.kill(sim.machines[host.name])
+    sim.faults.kill(host)
     sim.run_for(4)
     acks_s = [row["t"] for row in events(sim, "ack", since_s - 1) if row["phone"] == 0 and row["tokens"]]
     assert max(later - earlier for earlier, later in pairwise([*acks_s, sim.world.now])) < 1.5
+
+
+def test_a_helper_keeps_room_for_a_session_that_has_all_its_turns_in_offered_slots(monkeypatch):
+    sim, host = hosted_on_a_helper(per_sequence_ms=0, per_token_ms=0)  # so that spare slots cost nothing
+    monkeypatch.setattr("draftcell.engine.lending.borrower.DUE_AFTER_S", 100)
+    sim.run_for(8)
+    assert any(row["phone"] == 0 for row in events(sim, "ack", sim.now_s - 0.5))
+    assert host.node.lender.texts.live(host.process.time()) == 1
+
+
+def test_a_session_whose_text_was_dropped_at_home_is_checked_where_it_is_warm():
+    sim = running(1, lend=True, for_s=10, group=LONG_TEXT)
+    placement = service(sim).scheduler.placement
+    (text,) = placement.texts.values()
+    placement.prefill.cache._drop(text.entry)
+    since_s = sim.now_s
+    sim.run_for(4)
+    assert longest_wait_s(sim, since_s) < 1.2
+
+
+def test_a_neighbours_claim_on_the_cache_does_not_keep_a_cells_own_riders_out():
+    group = {"prompt_bytes": 2000, "prefix": None, "reply_tokens": [30, 60], "join_s": 0}
+    sim = running(14, 1, servers=2, standbys=1, for_s=0, cache_tokens=4000, group=group)
+    wake = sim.faults.drop_phones(1)
+    sim.run_for(5)
+    wake()
+    sim.run_until(lambda: any(row["phone"] == 14 for row in events(sim, "ack")), 20, "the quiet cell's rider")

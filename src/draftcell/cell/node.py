@@ -230,8 +230,8 @@ class Node:
             self.lender.borrowed(sender.name, message)
             resources.loop.wake()
         elif isinstance(message, peer.Warm):
-            runner = resources.loop.runner
-            working = runner.measured and not runner.hung(self._clock.time())
+            runner, now = resources.loop.runner, self._clock.time()
+            working = runner.measured and not (runner.hung(now, resources.pace.woke_at) or resources.pace.stalling(now))
             self._send(sender.name, self.lender.stock(message, resources.loop.running(), working, resources.draining))
             resources.loop.wake()
         elif (cell := self.cells.get(message.cell)) is not None:

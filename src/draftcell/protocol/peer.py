@@ -276,6 +276,7 @@ class Loan(Struct, array_like=True, gc=False):
     excerpt: Excerpt
     draft: list[int]
     parents: Sequence[int]
+    hosted: bool = False  # the lender alone checks this session, so it must keep the text
 
 
 class Borrow(Message):

@@ -31,6 +31,7 @@ class Follower:
         self.heard_at = now
         self.lost_at: float | None = None  # when its link closed
         self.late_at = -inf
+        self.absent_at = -inf  # when a claim went ahead without it
         self.catch_up: CatchUp | None = None
         self.log_at = now  # when its catch-up will have gone on long enough to be logged
         self.in_step_seq = 0  # the first write that left it with everything

@@ -17,6 +17,7 @@ ANSWER_WITHIN_S = 1.0  # or the next candidate is called as well
 LATE_S = 0.3  # behind another follower
 RECENT_S = 1.5
 STEADY_S = 2.0  # that an unhealthy follower must keep up before acks wait for it again
+DOUBTED_S = 1.0
 CATCH_UP_TRIPS = 4
 RESERVES = 1
 
@@ -104,6 +105,8 @@ class InSyncSet:
         def late(follower: Follower) -> bool:
             if follower.lost_at is not None:
                 return freshest > follower.lost_at
+            if now < follower.absent_at + DOUBTED_S and follower.condition and not follower.condition.healthy:
+                return any(other is not follower for other in confirming)  # it answered between two stalls
             farther_s = max(0.0, trip_s[follower.name] - nearest_s) * (1 if follower.confirming else CATCH_UP_TRIPS)
             return freshest - max(follower.owes_since, first_in_step_at) > LATE_S + farther_s
 

@@ -80,7 +80,7 @@ class Primary:
         self._merged_write = 0  # once this is synced, the disk has all that was inherited
         self.in_sync.muster(now, [record], ())
         for name in claim.absent:
-            self.in_sync.followers[name].lost_at = now
+            self.in_sync.followers[name].lost_at = self.in_sync.followers[name].absent_at = now
         copy.record = record
         copy.whole = copy.whole or self._inheritance.complete
         copy.on_synced = self._release

@@ -88,7 +88,8 @@ class Borrower:
         if turns := self._scheduler.take(now, room):
             self._serial += 1
             self._out[self._serial] = Out(helper, turns, now + within_s, room.due)
-            loans = [helper.loan(seat.number, job) for seat, job in turns]
+            hosted = (self._scheduler.placement.host == helper.number).item
+            loans = [helper.loan(seat.number, job, hosted(seat.number)) for seat, job in turns]
             self._context.send(helper.name, Borrow(self._context.cell, self._serial, offered_at, loans))
 
     def _settle(self, serial: int, verdicts: list[Verdict]) -> None:

@@ -71,9 +71,9 @@ class Helper:
             return Excerpt(session, request, 0, tokens.tobytes())
         return Excerpt(session, None, min(start, len(tokens)), tokens[start:].tobytes())
 
-    def loan(self, seat: int, job: Job) -> Loan:
+    def loan(self, seat: int, job: Job, hosted: bool) -> Loan:
         excerpt = self.excerpt(seat, job.session, job.request, cast("array[int]", job.tokens))
-        return Loan(excerpt, job.draft, job.parents[: len(job.draft)])
+        return Loan(excerpt, job.draft, job.parents[: len(job.draft)], hosted)
 
     def take_stock(self, stock: Stock, seats: Mapping[bytes, int]) -> None:
         self.stock, self.known, self.unwanted = stock, {}, []

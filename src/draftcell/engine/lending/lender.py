@@ -66,7 +66,7 @@ class Lender:
         prefill.budget.claim(warm.cell, warm.claim, now)
         texts = self.texts.warm(warm, now)
         tokens_s = prefill.pace.tokens_s(sessions + self.texts.live(now)) * working
-        cache = prefill.queue.tokens(Rank.URGENT), prefill.budget.room, prefill.budget.free
+        cache = prefill.queue.tokens(Rank.URGENT), prefill.budget.offered(now), prefill.budget.free
         return Stock(warm.cell, warm.poll, texts, tokens_s, *cache, idle=not sessions, leaving=leaving)
 
     def offer(self, planned_at: float, own: int) -> None:
@@ -80,7 +80,7 @@ class Lender:
             if (text := self.texts.extend(borrow.cell, excerpt)) is None:
                 loans.append(None)
                 continue
-            if borrow.offered_at is None:
+            if loan.hosted:
                 text.live_until = now + LIVE_S
             text.lent_at, position = now, excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
             loans.append((text, Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)))

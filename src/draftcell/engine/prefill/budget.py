@@ -15,6 +15,7 @@ from draftcell.models.base import NO_LIMIT
 NEW_PART = 0.9  # of the cache; the rest is for sessions that resume, and for replies that grow unevenly
 FULL_PART = 0.97
 CLAIM_KEPT_S = 2.0
+OWN_PART = 0.45  # that this server's own sessions can win back from a neighbour's claim
 
 
 class CacheBudget:
@@ -26,11 +27,17 @@ class CacheBudget:
         self.may_grow = NO_LIMIT  # a reply with more tokens than this still to come gets only the turns that are due
         self._cache = cache
         self._claims: dict[int, tuple[int, float]] = {}  # by cell: tokens, and until when
+        self._wanted = 0, -inf  # the same, for a new session here that only those claims keep out
 
     @property
     def room(self) -> int:
         """For text that this verifier might inherit."""
         return max(int(FULL_PART * self._cache.limit) - self.peak, 0)
+
+    def offered(self, now: float) -> int:
+        """The room that neighbours are told of. They admit no more than that, so their claims shrink to it."""
+        wanted, until = self._wanted
+        return self.room if now > until else min(max(int(NEW_PART * self._cache.limit) - wanted, 0), self.room)
 
     def claim(self, cell: int, tokens: int, now: float) -> None:
         self._claims[cell] = tokens, now + CLAIM_KEPT_S
@@ -51,6 +58,8 @@ class CacheBudget:
             text.live_until = before
         if peak <= limit:
             self.peak = peak
+        elif new and peak <= min(OWN_PART * self._cache.limit, heirs_room):
+            self._wanted = peak, now + CLAIM_KEPT_S
         return peak <= limit
 
     def refresh(self, now: float) -> None:

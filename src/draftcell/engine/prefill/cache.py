@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from math import inf
 
 from draftcell.engine.prefill.text import Entry, Rank, Text
 from draftcell.models.base import Job, Verdict, Verifier
@@ -39,6 +40,7 @@ class Cache:
     def __init__(self, verifier: Verifier) -> None:
         self.limit = verifier.cache_tokens  # 0 if the verifier has no cache
         self.held = 0
+        self.token_s = 0.0  # what it costs to prefill a dropped token again
         self.texts: dict[Text, None] = {}
         self._verifier = verifier
         self._entries: dict[bytes, Entry] = {}
@@ -172,4 +174,9 @@ class Cache:
             if entry.held and entry not in pinned
         ]
         victims = [(own, entry) for own, entry in victims if own > max(rank, Rank.NEW) or rank == Rank.URGENT]
-        return sorted(victims, key=lambda pair: (-pair[0], -max((t.checked_at + 1 for t in pair[1].texts), default=0)))
+        return sorted(victims, key=lambda pair: (-pair[0], -self._slack(*pair)))
+
+    def _slack(self, rank: int, entry: Entry) -> float:
+        """Higher for a text whose next turn is later, less the time to prefill it again if that turn is here."""
+        checked_at = max((text.checked_at for text in entry.texts), default=-inf)
+        return checked_at - entry.held * self.token_s * (rank == Rank.URGENT)

@@ -41,3 +41,4 @@ class Prefill:
             self.cache.sweep(now)
             if self.needed:
                 self.budget.refresh(now)
+                self.cache.token_s = 1 / self.pace.tokens_s(0)

@@ -121,7 +121,17 @@ class Placement:
         fits = self.prefill.cache.check(self.texts[seat], job, lacking, space)
         if not fits:
             self.bring_home(seat)
+            if not self._ready[seat] and seat not in self.unadmitted:
+                self._use_warm_copy(seat)
         return fits
+
+    def _use_warm_copy(self, seat: int) -> None:
+        """The cache at home has dropped the text. A lender that has most of it is quicker than a new prefill."""
+        text, lenders = self.texts[seat], [helper for helper in self.lendable if not helper.stock.leaving]
+        helper = max(lenders, key=lambda helper: helper.warm[seat], default=None)
+        if helper is not None and len(text.tokens) - helper.warm[seat] < text.own_missing() / 2:
+            self.send_away(seat, helper.number)
+            self._helpers.changed = True
 
     def served(self, seats: list[int], now: float) -> None:
         self.deadline[seats] = now + TURN_WITHIN_S
