@@ -1,6 +1,7 @@
-"""Two neighbouring servers that fall silent together, so that one cell loses its primary and a standby."""
+"""Faults among busy neighbours: two that fall silent together, and drains when the caches around are nearly full."""
 
 import pytest
+from sim import test_prefill as cached
 from simulated import events, running
 
 
@@ -14,3 +15,23 @@ def test_a_rider_who_moves_in_finds_the_third_server_in_time(kind):
     sim.move(3, 0)
     sim.run_for(2.5)
     assert any(row["phone"] == 3 and row["tokens"] for row in events(sim, "ack", moved_s + 0.1))
+
+
+def test_two_busy_neighbours_are_cut_off_together():
+    sim = cached.running(60, 50, 30, 40, 40, 40, servers=6, lend=True)
+    repairs = [sim.faults.inject("isolate", cell=cell) for cell in (0, 1)]
+    sim.run_for(6)
+    for repair in repairs:
+        repair()
+    sim.conclude()
+
+
+def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadline():
+    sim = cached.running(70, 50, 50, 50, 50, servers=5, lend=True, for_s=40, cache_tokens=32_000)
+    since_s, old = sim.now_s, sim.primary()
+    old.node.drain(stopping=True)
+    sim.run_until(old.node.drained, 14, "the drain")
+    old.kill()
+    sim.run_for(2)
+    assert cached.longest_wait_s(sim, since_s) < 1.8
+    assert not events(sim, "refuse", since_s)

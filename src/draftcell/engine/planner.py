@@ -71,7 +71,8 @@ class BatchPlanner:
         longest_s = self._prefill.pace.due_s
         if waits_s is not None and len(waits_s) > space.slots:
             longest_s = max(longest_s, float(-np.sort(-waits_s)[space.slots]) - 1e-6)
-        for scheduler in sorted(schedulers, key=lambda scheduler: scheduler.turns_due):
+        claims = {each: -each.waits_at_home_s(space.now).max() if rushed else each.turns_due for each in schedulers}
+        for scheduler in sorted(schedulers, key=claims.__getitem__):
             slots = min(space.slots, space.tokens)
             if rushed:
                 room = Room(slots, drafted_tokens=0, seats=scheduler.waits_at_home_s(space.now) > longest_s, due=True)

@@ -15,7 +15,6 @@ from draftcell.protocol.limits import MAX_SEATS
 
 AT_HOME_S = 0.3  # less cold text than this is not worth a loan
 WORK_WEIGHT = 3  # a text goes where more of it is warm, unless that verifier's queue is much the longest
-HOME_PART = 0.65  # of its rate, since the home verifier also takes the short texts and the new sessions
 TURNS = 4  # that a session takes from its host's prefill during a recovery
 EXPOSED_S = 0.5  # the most that the others may need for the text that only one helper has
 OFFERING_S = 1.0
@@ -144,14 +143,14 @@ class Scatter:
         placement, sizes, cold = self._placement, self._sizes, self._cold[:, columns]
         prefill, helpers = placement.prefill, self._helpers
         queued = np.array([prefill.queue.tokens(Rank.URGENT), *(h.stock.urgent_tokens for h in helpers)], dtype=float)
-        room, rates = self._room(), self._rates * [HOME_PART, *(1 for _ in helpers)]
+        room = self._room()
         queued += sizes.prefixes_missing(self._cold)
         turns = TURNS * prefill.pace.slot_tokens
         rows = np.zeros_like(columns)
         for at in np.lexsort((-cold[0], cold.min(axis=0) > sizes.whole[columns] // 2)).tolist():
             whole = sizes.whole[columns[at]]
             cached = cold[:, at] <= self._top_up
-            cost = (queued + WORK_WEIGHT * cold[:, at]) / rates - 1e3 * cached + 1e6 * (room < whole)
+            cost = (queued + WORK_WEIGHT * cold[:, at]) / self._rates - 1e3 * cached + 1e6 * (room < whole)
             row = rows[at] = np.where(self._leaving & cached, -1, cost).argmin()
             queued[row] += cold[row, at] + turns
             room[row] -= whole
