@@ -307,3 +307,11 @@ def test_a_neighbours_claim_on_the_cache_does_not_keep_a_cells_own_riders_out():
     sim.run_for(5)
     wake()
     sim.run_until(lambda: any(row["phone"] == 14 for row in events(sim, "ack")), 20, "the quiet cell's rider")
+
+
+def test_a_new_primary_counts_the_text_that_it_inherits_before_it_admits_more():
+    group = {"prompt_bytes": 2000, "prefix": None, "reply_tokens": 400, "draft_tokens_s": 1, "join_s": 0}
+    sim = running(200, for_s=6, cache_tokens=4000, group=group)
+    sim.faults.inject("kill")
+    sim.run_for(2)
+    assert service(sim).scheduler.placement.prefill.budget.peak <= 4000

@@ -83,7 +83,7 @@ class RecoveryGuard:
         prefill = self._placement.prefill
         if not prefill.needed or session in self._placement.seats:
             return True
-        if new and (self.recovery_s > MOST_COLD_S or now < self._resuming_until):
+        if new and (self._placement.homeless or self.recovery_s > MOST_COLD_S or now < self._resuming_until):
             return False
         text = prefill.cache.open(session, request, ())
         fits = prefill.budget.admits(text, new, self._room, now)
@@ -125,7 +125,10 @@ class RecoveryGuard:
         lenders = [helper for helper in map(helpers.named, around.lenders) if helper.up]
         scatter = Scatter(placement, sizes, lenders, around.sessions)
         if helpers.heard_all(now) or not around.lenders:
+            homeless = placement.homeless
             scatter.rehost()
+            if homeless:
+                placement.prefill.budget.refresh(now)
         scatter.supply(around.at_home, now)
         urgent = placement.prefill.queue.tokens(Rank.URGENT) > placement.prefill.pace.with_checks
         hosted = sum(int(seats.sum()) for seats in placement.hosts.values())

@@ -191,6 +191,7 @@ class SessionManager:
                 if not session.finish:  # one with no tokens may never have been admitted
                     self._scheduler.expect(seat, session, now, new=not session.tokens)
                     self._scheduler.placement.await_phone(seat.number, now)
+        self._scheduler.placement.prefill.budget.refresh(now)  # before any new session is measured against it
         seats.review(now)
 
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
