@@ -35,3 +35,18 @@ def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadlin
     sim.run_for(2)
     assert cached.longest_wait_s(sim, since_s) < 1.8
     assert not events(sim, "refuse", since_s)
+
+
+def test_an_heir_that_is_kept_busy_by_a_recovery_does_not_count_as_stalling():
+    sim = cached.running(60, 50, 30, 40, 40, 40, servers=6, lend=True)
+    for cell in (0, 1):
+        sim.faults.inject("isolate", cell=cell)
+    heir = sim.machines["s2"]
+    sim.run_until(heir.node.resources.prefill.rushed, 2, "the recovery")
+    for _ in range(14):
+        heir.process.pause()
+        sim.run_for(0.1)
+        heir.process.resume()
+        sim.run_for(0.02)
+    assert not heir.node.resources.pace.stalling(sim.world.now)
+    assert [sim.primary(cell) for cell in (0, 1, 2)] == [heir] * 3

@@ -31,6 +31,7 @@ from draftcell.settings import CellSettings, Fleet
 
 TICK_S = 0.02
 LATE_TICK_S = 0.02  # less than this is the event loop's ordinary work
+RUSHED_TICK_S = 0.2  # the same during a recovery, which a handover would only begin again
 LONGEST_TICK_S = 0.1  # time that this process spent paused says nothing about the others
 
 
@@ -199,7 +200,8 @@ class Node:
 
     def _tick(self) -> None:
         now = self._clock.time()
-        if (late_s := now - self._ticked_at - TICK_S) > LATE_TICK_S:
+        late_s = now - self._ticked_at - TICK_S
+        if late_s > RUSHED_TICK_S or (late_s > LATE_TICK_S and not self.resources.prefill.rushed()):
             self.resources.pace.stalled(now, late_s)
         elapsed_s, self._ticked_at = min(now - self._ticked_at, LONGEST_TICK_S), now
         self._clock.call_at(now + TICK_S, self._tick)
