@@ -46,3 +46,40 @@ us think that the simulator had nothing more to find.
 | Seven | Waits of 2.03 to 2.46 s with heavy drafts. Since 402cdf5 a phone closed its link the moment that its primary stopped serving, and a mere clock jump then cost it a handshake. | 7569913: only after 0.25 s |
 | 20700 | A session expired after 11 s of a 15 s retention, because each of many clock jumps advanced the cell's clock by a second. | None. It is stated in the promises. The seed still fails. |
 | 25110 | The record was rolled back just after a swap that only a muted primary knew of. The takeover listed a standby that lacked one token until its catch-up. The new primary had everything. | None: no server that could be heard knew better. It is stated in the promises. The seed still fails. |
+
+## Handovers and caches
+
+With judged waits in two thirds of the seeds, and a cache in a quarter, 10 of 3,000 seeds failed (6f7d13a). None lost a token. After the
+first fixes below, 2 of 3,000 did (2f30a7a). To meet the rarer kinds sooner, we also ran one kind of fleet alone: only stalls, or only the
+slowest prefill. Those runs are marked "narrowed", and their seeds do not replay with `draftcell chaos`.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 914851, 1000492, 1000547, 1002213 | A server that had given up its cell counted as out of reach until a new link came. The old links had outlasted the cut, so the cell never went home. | It pings the links that it has (d439526). |
+| 914934, 1001660 | A successor waited 0.3 s for the stalling server that it had replaced. It then served last the phones that had had a token between two stalls, although they are due first. | The request says that its sender is unhealthy, and for how long (d439526, b40b791, 2e97445). |
+| 901064 | Only `flow` heeded the sweep before a planned handover, and the sweep ended a batch too soon. | The scheduler calls the turns itself (b40b791). |
+| 1000315, 1001404 | Under the rivals, resumed sessions waited for a round of drafts. | The same call, until every inherited session has had a turn (20ab354) |
+| 1001355, 1002223 | A jump of the clock made the running batch look hung. The needless handover cost a cell with a cache over 2 s. | Time before a long pause or a jump is not counted (20ab354). |
+| 1001614 | A successor threw away the warm text of a session that was admitted but had no token yet. | It keeps that text as a new session's until the phone resumes (20ab354). |
+| 1005241, and narrowed | **For 0.25 s after a takeover, admission measured requests against an empty cache.** Sessions then evicted each other, the longest texts as readily as any. | Inherited text is counted first (9bc58c7), and eviction weighs the time to prefill again (2e97445). The overfilling was traced in the narrowed run only. |
+| 1005533 | A busy neighbour's claim on a cache kept that server's own riders out for the whole run. | The server offers less room while they wait (2e97445). |
+| Narrowed | A lender counted a session as its own only on turns that were due. One that ran well, in offered slots, was evicted as mere warm text. | Each loan says whether the lender is the host (2e97445). |
+| Narrowed | The bound on what one helper alone may hold divided a single text among the others, and did nothing when the cache at home was full. | Another helper keeps it warm (2f30a7a). |
+| Narrowed | After a second stall, a server rested for 30 s before its cell could go home. | The first rest is 10 s, not 15 (b40b791). |
+
+Two causes were in the harness, and neither fix changed a check. A shaper that was killed while starting came up during the second fault
+(914567, 917184; 2ef5b2d). Every verifier drew the same jitter, so a fleet's mean strayed further than independent draws could (1001274; 4006f99).
+
+### What still fails
+
+A primary may acknowledge some tokens after its fault has begun, and then be replaced. It does so between two stalls, on a slow disk, or as
+it wakes from a pause of just over 0.8 s. The checker takes such an ack as the resume, and allows 2 s for the next token, where every other
+phone has 5 s from the fault. With a cache, the takeover and the prefill may not fit in those 2 s. The waits that we saw were 2.0 to 2.9 s,
+and all ended within 5 s of the fault.
+
+| Option | Result |
+| --- | --- |
+| Allow those waits 5 s from the fault | It matches the promise for a failover, but is looser than today's check. Not done. |
+| Hold acks back after a stall | It would pass the check by making phones wait longer. Not built. |
+| Hand over at the first long stall | Every 0.7 s pause would become a failover, and a wake-up's acks would still start the 2 s. Not built. |
+| On a slow disk, warm the successor first | Built and dropped. The disk's own waits passed 1.5 s first, so the handover only came later. In four cells the longest waits went from 1.81, 1.76, 1.53 and 2.18 s to 2.21, 0.73, 1.89 and 2.44 s. |

@@ -80,21 +80,29 @@ seeds run a third fleet, whose verifiers have [a cache](../docs/prefill.md). So 
 | Bug | Caught, of 200 seeds | Seeds until the first |
 | --- | --- | --- |
 | An ack before the standbys have it | 200 | 1 |
-| An ack before the primary has synced | 123 | 3 |
-| A confirmation before the standby has synced | 168 | 1 |
-| A primary that ignores a later epoch in the record | 8 | 38 |
+| An ack before the primary has synced | 144 | 3 |
+| A confirmation before the standby has synced | 181 | 1 |
+| A primary that ignores a later epoch in the record | 9 | 8 |
 | A standby that follows any epoch | 0 |  |
-| No epoch check at all | 147 | 1 |
-| A takeover that keeps the epoch | 136 | 2 |
-| A takeover by a standby that was unlisted | 61 | 4 |
-| A takeover by a standby that has restarted | 9 | 1 |
-| A standby that is listed before it is awaited | 15 | 4 |
-| A swap that timed out is taken not to land | 0 |  |
-| A catch-up that takes nothing from the standby | 8 | 5 |
-| A new log that leaves out running sessions | 120 | 3 |
+| No epoch check at all | 173 | 1 |
+| A takeover that keeps the epoch | 193 | 1 |
+| A takeover by a standby that was unlisted | 51 | 4 |
+| A takeover by a standby that has restarted | 17 | 9 |
+| A catch-up that takes nothing from the standby | 15 | 2 |
+| A catch-up that ends after one page | 3 | 19 |
+| A skip without the reserve | 33 | 1 |
+| A skip of every late standby | 31 | 1 |
+| A skip that the record does not allow | 100 | 1 |
+| A takeover that trusts a restarted disk | 0 |  |
+| A takeover that drops the silent from the list | 0 |  |
+| A restarted server that counts at once | 0 |  |
+| A new log that leaves out running sessions | 180 | 1 |
+
+These counts are from about 2f30a7a. Three bugs were not counted again. Earlier, 15 seeds of 200 caught a standby that is listed before it is
+awaited. None caught a swap that is taken not to land, or a takeover that merges nothing.
 
 A script in `tests/sim/test_chaos.py` catches the swap that lands late. A standby that follows any epoch does no harm alone, since a
-deposed primary also awaits its own successor. [Another page](skipping-a-standby.md#results) has the bugs planted in the rule for skips.
+deposed primary also awaits its own successor. [Another page](skipping-a-standby.md#results) names the scripts that catch the last three zeros.
 
 ## Error against real runs
 
