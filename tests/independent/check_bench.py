@@ -25,6 +25,7 @@ FORMATS = {
 }
 PHONE_KEYS = ("draft_tokens_s", "agreement", "channel", "round_trip_ms")
 FROM_REPAIR = ("power_cut", "drop_phones")
+HARMLESS = ("drain", "clock_jump", "etcd_down")
 SEATS = 1000
 CLOCK_S = 1e-4
 
@@ -154,7 +155,7 @@ class BenchCheck:
 
     def _on_fault(self, event):
         self._faults[event["kind"], event["cell"], event["target"]].append(self._t)
-        if event["target"] == "primary" and event["kind"] not in FROM_REPAIR:
+        if event["target"] == "primary" and event["kind"] not in FROM_REPAIR + HARMLESS:
             self._allowances.append(primary_fault(event["cell"], self._t))
         self._allowances += [primary_fault(cell, self._t) for cell in event.get("leads", ())]
 
@@ -181,7 +182,7 @@ class BenchCheck:
         if self.counts["tokens"] > self._slots:
             self._broken("unverified", f"{self.counts['tokens']} tokens came from batches with room for {self._slots}")
         for fault in self._scenario.get("faults", []):
-            times = self._faults[fault["kind"], fault["cell"], fault["target"]]
+            times = self._faults[fault["kind"], fault.get("cell", 0), fault.get("target", "primary")]
             if not any(abs(t - fault["at_s"]) < 1 for t in times):
                 self._broken("fault_missing", f"{fault} did not happen")
         self.violations += [*judge_waits(self._waits, self._allowances), *self.shares.violations]
