@@ -80,7 +80,8 @@ class Phone:
             return
         session, rng = self.session, self.rng
         moving = session.home not in (None, self.cell)
-        if session.id is None or (self.claim is None and not moving and rng.random() < 0.1):
+        # Asking again for a reply that has no token yet is what a phone that was never admitted does.
+        if session.id is None or (session.held and self.claim is None and not moving and rng.random() < 0.1):
             message = session.text.ask(self.ticket, *session.request[1:])
         else:
             position = self.claim
