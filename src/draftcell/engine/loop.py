@@ -37,8 +37,8 @@ class BatchLoop:
         return sum(scheduler.running for scheduler in self.schedulers)
 
     def occupied(self) -> bool:
-        """No batch will be planned before a timer fires."""
-        return self._timer is not None or self.runner.batches > 1
+        """No batch will be planned before a timer fires, and there will be time then to take in what has come."""
+        return (self._timer is not None or self.runner.batches > 1) and self.runner.last_s > MOST_LEAD_S
 
     def catch_up(self) -> None:
         """Take in all that phones have said, before any turn is given. The caller wakes the loop if it must."""

@@ -34,7 +34,7 @@ class BatchRunner:
         self._cost = cost
         self._clock = clock
         self._on_batch = on_batch
-        self._last_s = 0.0  # how long the last batch submitted should take
+        self.last_s = 0.0  # how long the last batch submitted should take
         self._probes = probes(verifier, prefill, clock.time())
         self._warmed_up = False
         self._recent = deque([1.0] * RECENT_BATCHES, maxlen=RECENT_BATCHES)  # times taken over times predicted
@@ -59,11 +59,11 @@ class BatchRunner:
     @property
     def ends_at(self) -> float:
         """When the running batch should end."""
-        return self.due_at - self._last_s * (self.batches > 1)
+        return self.due_at - self.last_s * (self.batches > 1)
 
     def hung(self, now: float, since: float = -inf) -> bool:
         """Time before `since` is not counted."""
-        due_at = max(self.due_at, since + self._last_s)
+        due_at = max(self.due_at, since + self.last_s)
         return self.measured and self.batches > 0 and now > due_at + self._verifier.patience_s
 
     def submit(self, jobs: list[Job], reserved: int, then: Callable[[Verified], object]) -> None:
@@ -73,7 +73,7 @@ class BatchRunner:
 
         def done(verified: Verified) -> None:
             self.batches -= 1
-            self.due_at = verified.end + (self._last_s if self.batches else 0.0)
+            self.due_at = verified.end + (self.last_s if self.batches else 0.0)
             if self.measured and verified.typical:
                 self._recent.append((verified.end - verified.start) / predicted_s)
             if self._warmed_up and verified.typical and not self._probing_again:
@@ -87,8 +87,8 @@ class BatchRunner:
                 self._on_batch(jobs, verified)
             then(verified)
 
-        predicted_s = self._last_s = self._cost.predict(len(jobs), drafted, prefilled)
-        self.due_at = max(self.due_at, self._clock.time()) + self._last_s
+        predicted_s = self.last_s = self._cost.predict(len(jobs), drafted, prefilled)
+        self.due_at = max(self.due_at, self._clock.time()) + self.last_s
         self.batches += 1
         self._verifier.submit(jobs, done)
 
