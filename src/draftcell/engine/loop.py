@@ -83,11 +83,11 @@ class BatchLoop:
         now = self._clock.time()
         for_guests = self._commit(batch.cells, verified.verdicts[batch.prefills :])
         self.wake()
+        if not idle:
+            self._step_ahead()  # before the save, in case it is overdue
         for scheduler in self.schedulers:
             scheduler.save(now)
         self._lender.answer(batch.guests, iter(for_guests))
-        if not idle:
-            self._step_ahead()
 
     def _commit(self, cells: list[tuple[CellScheduler, list[Turn]]], verdicts: list[Verdict]) -> list[Verdict]:
         """Returns the verdicts that are left over."""
