@@ -74,11 +74,12 @@ Two causes were in the harness, and neither fix changed a check. A shaper that w
 
 A primary may acknowledge some tokens after its fault has begun, and then be replaced. It does so between two stalls, on a slow disk, or as
 it wakes from a pause of just over 0.8 s. The checker takes such an ack as the resume, and allows 2 s for the next token, where every other
-phone has 5 s from the fault. With a cache, the takeover and the prefill may not fit in those 2 s. The waits that we saw were 2.0 to 2.9 s,
+phone has 5 s from the fault. With a cache, the takeover and the prefill may not fit in those 2 s. The waits that we saw were 2.0 to 3.1 s,
 and all ended within 5 s of the fault.
 
 | Option | Result |
 | --- | --- |
+| Warm the heirs after the first stall, and prefill those phones' text first | Kept. In six simulated cells, the longest such wait went from 2.09, 1.71, 2.12, 2.22, 1.63 and 3.08 s to 1.66, 1.58, 1.41, 1.47, 1.48 and 2.32 s. Of seven narrowed seeds that had failed, one still does. |
 | Allow those waits 5 s from the fault | It matches the promise for a failover, but is looser than today's check. Not done. |
 | Hold acks back after a stall | It would pass the check by making phones wait longer. Not built. |
 | Hand over at the first long stall | Every 0.7 s pause would become a failover, and a wake-up's acks would still start the 2 s. Not built. |

@@ -315,3 +315,12 @@ def test_a_new_primary_counts_the_text_that_it_inherits_before_it_admits_more():
     sim.faults.inject("kill")
     sim.run_for(2)
     assert service(sim).scheduler.placement.prefill.budget.peak <= 4000
+
+
+@pytest.mark.parametrize(("riders", "after_s"), [(14, 8), (20, 7), (20, 9)])
+def test_the_phones_that_a_stalling_primary_served_between_stalls_keep_their_two_seconds(riders, after_s):
+    sim = running(riders, 2, 2, for_s=after_s, group={"prompt_bytes": [800, 1600]})
+    repair = sim.faults.inject("stutter")
+    sim.run_for(4)
+    repair()
+    sim.conclude()

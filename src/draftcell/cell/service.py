@@ -234,7 +234,11 @@ class Service:
         lenders = [name for name in dict.fromkeys((self._home, *nearby, *standbys)) if name != me and fleet.lend]
         others_s = [other.placement.recovery_s for other in loop.schedulers if other is not self.scheduler]
         sessions = sum(scheduler.at_home for scheduler in loop.schedulers)
-        return Surroundings(standbys, lenders, me == self._home, others_s, sessions, self._resources.draining)
+        draining, stalled = (
+            self._resources.draining,
+            self._context.clock.time() < self._resources.pace.woke_at + STUCK_S,
+        )
+        return Surroundings(standbys, lenders, me == self._home, others_s, sessions, draining, stalled)
 
     def _seats_elsewhere(self) -> int:
         return self._resources.seats() - len(self.scheduler.seats)

@@ -37,6 +37,7 @@ class Surroundings:
     others_s: list[float]  # the recoveries of the other cells that this server leads, which would be lost with it
     sessions: int  # that this server checks, in all its cells
     draining: bool
+    stalled: bool  # this process has just been paused for long, and may soon have to hand over
 
 
 class RecoveryGuard:
@@ -166,6 +167,8 @@ class RecoveryGuard:
 
     def _warm(self, standbys: list[Helper], around: Surroundings, now: float) -> None:
         sizes, cold_s = self._sizes, max(COLD_S - self._others_s, COLD_S / (1 + len(around.others_s)))
+        if around.stalled:
+            cold_s = min(cold_s, MOVE_COLD_S)
         successor = self._helpers.all.get(self._move.successor(now))
         if successor is not None and successor.up:
             self._move.assess(self._inheriting(self._heirs.helpers if around.lenders else [successor]), now)

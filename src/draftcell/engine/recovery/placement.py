@@ -82,6 +82,15 @@ class Placement:
         if self._unclaimed_until.pop(seat, None) is not None and self.host[seat] == HOME:
             self.bring_home(seat)
 
+    def hasten(self, seat: int, now: float, waited_s: float) -> None:
+        """The session is owed a turn within the usual time, and not that of a resume, so its text goes first."""
+        if (text := self.texts.get(seat)) is None:
+            return
+        text.deadline = self.deadline[seat] = now + TURN_WITHIN_S - waited_s
+        for helper in self._helpers.all.values():
+            if helper.number == self.host[seat]:
+                helper.order(seat, len(text.tokens), Rank.URGENT, text.deadline)
+
     def remove(self, seat: int, now: float) -> None:
         if (text := self.texts.pop(seat, None)) is not None:
             self._leave_home(seat)

@@ -299,6 +299,8 @@ class SessionManager:
         self._vacate(seat, now)
         self._scheduler.expect(seat, session, now, new)
         self._scheduler.placement.claim(seat.number)
+        if self._served_since_fault(resume, now):
+            self._scheduler.placement.hasten(seat.number, now, resume.waited_ms / 1000)
         within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
         self._admission.seated(connection.phone, session, now)
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
@@ -309,11 +311,12 @@ class SessionManager:
             self._starting[seat] = (now - waited_s, now + within_s)
 
     def _waited_s(self, resume: Resume, now: float) -> float:
-        """A session that has had a token since the fault has resumed already, and so is due before the others."""
-        waited_s = resume.waited_ms / 1000
-        if 0 < waited_s < now - self.failed_at < LONGEST_CLAIMED_WAIT_S:
-            waited_s += LONGEST_CLAIMED_WAIT_S - PROMISED_WAIT_S
-        return min(waited_s, LONGEST_CLAIMED_WAIT_S)
+        ahead_s = LONGEST_CLAIMED_WAIT_S - PROMISED_WAIT_S if self._served_since_fault(resume, now) else 0.0
+        return min(resume.waited_ms / 1000 + ahead_s, LONGEST_CLAIMED_WAIT_S)
+
+    def _served_since_fault(self, resume: Resume, now: float) -> bool:
+        """Such a session has resumed already, and so is due before the others."""
+        return 0 < resume.waited_ms / 1000 < now - self.failed_at < LONGEST_CLAIMED_WAIT_S
 
     def _refuse(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> None:
         self._admission.refused(connection.phone, refusal[0], now)
