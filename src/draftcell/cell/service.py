@@ -138,6 +138,7 @@ class Service:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         resources = self._resources
+        self.guard.stalled = now < resources.pace.woke_at + STUCK_S
         self.session_manager.closing = self._lull.closing(now)
         self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.runner.measured)
         if self.session_manager.open:
@@ -234,11 +235,7 @@ class Service:
         lenders = [name for name in dict.fromkeys((self._home, *nearby, *standbys)) if name != me and fleet.lend]
         others_s = [other.placement.recovery_s for other in loop.schedulers if other is not self.scheduler]
         sessions = sum(scheduler.at_home for scheduler in loop.schedulers)
-        draining, stalled = (
-            self._resources.draining,
-            self._context.clock.time() < self._resources.pace.woke_at + STUCK_S,
-        )
-        return Surroundings(standbys, lenders, me == self._home, others_s, sessions, draining, stalled)
+        return Surroundings(standbys, lenders, me == self._home, others_s, sessions, self._resources.draining)
 
     def _seats_elsewhere(self) -> int:
         return self._resources.seats() - len(self.scheduler.seats)

@@ -37,7 +37,6 @@ class Surroundings:
     others_s: list[float]  # the recoveries of the other cells that this server leads, which would be lost with it
     sessions: int  # that this server checks, in all its cells
     draining: bool
-    stalled: bool  # this process has just been paused for long, and may soon have to hand over
 
 
 class RecoveryGuard:
@@ -45,6 +44,7 @@ class RecoveryGuard:
 
     def __init__(self, placement: Placement, helpers: Helpers, surroundings: Callable[[], Surroundings]) -> None:
         self.inheritable_at = inf  # when other verifiers last worked and had room for the sessions' text
+        self.stalled = False  # this process has just been paused for long, and may soon have to hand over
         self._placement = placement
         self._helpers = helpers
         self._surroundings = surroundings
@@ -101,7 +101,7 @@ class RecoveryGuard:
         placement = self._placement
         if seat not in placement.unadmitted:
             return placement.cached(seat)
-        if self._recovering or placement.homeless or not placement.cached(seat):
+        if self.stalled or self._recovering or placement.homeless or not placement.cached(seat):
             return False
         text = placement.texts[seat]
         whole = text.entry.tokens + self._sizes.private(text.shared)
@@ -167,7 +167,7 @@ class RecoveryGuard:
 
     def _warm(self, standbys: list[Helper], around: Surroundings, now: float) -> None:
         sizes, cold_s = self._sizes, max(COLD_S - self._others_s, COLD_S / (1 + len(around.others_s)))
-        if around.stalled:
+        if self.stalled:
             cold_s = min(cold_s, MOVE_COLD_S)
         successor = self._helpers.all.get(self._move.successor(now))
         if successor is not None and successor.up:
