@@ -60,3 +60,19 @@ def test_an_overfull_cache_drops_a_running_text_that_can_be_prefilled_again_in_t
     waiting.rank = Rank.URGENT
     assert cache.prefill(waiting, 1000, Space(11, 6, 2000))
     assert (short.missing() > 0, long.missing()) == (True, 0)
+
+
+def test_two_copies_of_a_request_that_share_different_blocks_use_one_entry():
+    world = World(1)
+    verifier = HashVerifier(ModelSettings(prefill_token_ms=0.01), world)
+    cache, results = Cache(verifier), []
+    shared, private = (Request("Hi", 1, 9, prefix=("Be brief.",), owner="ada", public=count) for count in (1, 0))
+    guest = cache.open(b"a", shared, ())
+    verifier.submit(cache.prefill(guest, 100, Space(world.now, 6, 100)), results.append)
+    own = cache.open(b"a", private, ())
+    cache.close(guest, world.now)
+    job = Job(b"a", private, (), 0, [])
+    assert cache.check(own, job, 0, Space(world.now, 6, 100))
+    verifier.submit([job], results.append)
+    world.run_to(world.now + 1)
+    assert len(results[1].verdicts[0].tokens) == 1

@@ -36,7 +36,7 @@ from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.binding import Binding
 from draftcell.storage.contents import session_files
 from draftcell.storage.folder import DataFolder
-from draftcell.storage.lineage import read_stamp
+from draftcell.storage.lineage import never_stamped
 from draftcell.storage.records import CellRecords, open_store
 from draftcell.storage.store import Store
 
@@ -80,7 +80,7 @@ async def run_server(launch: Launch) -> None:
         raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
     asyncio.get_running_loop().set_exception_handler(crash)
     async with contextlib.AsyncExitStack() as stack:
-        upgrading = read_stamp(launch.data) is None and bool(session_files(launch.data))
+        upgrading = never_stamped(launch.data) and bool(session_files(launch.data))
         clock = RealClock()
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(fleet)
         phones = PhonePort(clock, partial(_phone_options, host, server.port, most_bytes))

@@ -3,6 +3,7 @@
 import logging
 import os
 import shutil
+import zlib
 from pathlib import Path
 from typing import TypeVar
 
@@ -36,6 +37,14 @@ class Stamp(Struct, frozen=True):
     place: str  # where in the cluster its records were
 
 
+class _Sealed(Stamp, frozen=True):
+    crc: int  # of the rest, since a flipped bit would otherwise read as another fleet or model
+
+
+def _crc(stamp: Stamp) -> int:
+    return zlib.crc32(msgspec.json.encode((stamp.lineage, stamp.place)))
+
+
 def decoded(value: bytes | None, kind: type[T]) -> T | None:
     """A value that cannot be decoded counts as missing."""
     try:
@@ -45,18 +54,29 @@ def decoded(value: bytes | None, kind: type[T]) -> T | None:
 
 
 def read_stamp(folder: Path) -> Stamp | None:
+    """None if it is missing or damaged. The folder's sessions must then be checked against the model."""
     try:
-        return decoded((folder / FILE_NAME).read_bytes(), Stamp)
+        sealed = decoded((folder / FILE_NAME).read_bytes(), _Sealed)
     except (FileNotFoundError, NotADirectoryError):
         return None
     except OSError as error:
         raise UserError(f"{folder}: cannot use the data folder: {error.strerror}") from None
+    if sealed is None or sealed.crc != _crc(sealed):
+        log.warning("%s is damaged, and will be written again", folder / FILE_NAME)
+        return None
+    return Stamp(sealed.lineage, sealed.place)
+
+
+def never_stamped(folder: Path) -> bool:
+    return not (folder / FILE_NAME).exists()
 
 
 def write_stamp(folder: Path, stamp: Stamp) -> None:
     draft = folder / f"{FILE_NAME}.new"
     draft.touch(0o600)
-    draft.write_bytes(msgspec.json.format(msgspec.json.encode(stamp)) + b"\n")
+    draft.write_bytes(
+        msgspec.json.format(msgspec.json.encode(_Sealed(stamp.lineage, stamp.place, _crc(stamp)))) + b"\n"
+    )
     _sync(draft)
     draft.replace(folder / FILE_NAME)
     _sync(folder)

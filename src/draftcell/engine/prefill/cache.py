@@ -53,6 +53,8 @@ class Cache:
             for part in shared:
                 entry = self._entries.get(part.key) or self._add(part.key, part.tokens, entry)
             entry = self._add(session, own.tokens, entry)
+        # Two copies of a request can differ in which blocks are shared, and the entry hangs from the first one's.
+        request = entry.texts[0].request if entry.texts else request
         text = Text(entry, request, tokens, self._verifier.context_tokens)
         entry.texts.append(text)
         self.texts[text] = None
@@ -83,7 +85,7 @@ class Cache:
             return False
         if text.shared_missing() or not self._make_room(lacking + yields, text, Rank.URGENT, space):
             return False
-        job.cached, job.prefill = length - lacking, lacking
+        job.request, job.cached, job.prefill = text.request, length - lacking, lacking
         self.held += length - entry.held
         self._reserved += yields
         entry.held, entry.job, text.checked_at = length, job, space.now
