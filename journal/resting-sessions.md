@@ -56,6 +56,18 @@ The first version cost 2.89 µs of CPU for each saved token, against 2.25 before
 above, locks in memory (SQLite's `unix-excl`), and replacing a log at three times its first size and not two brought them level.
 Zeroing dropped logs still writes a quarter more bytes, and a write that carries a compaction takes about 18 ms and not 10.
 
+| CPU for a saved token, both run at once | 860d88a | Now |
+| --- | --- | --- |
+| Rush hour | 2.46 µs | 2.44 µs |
+| Prompts of 4 kB | 3.75 µs | 2.87 µs |
+| Replies of ten tokens, 380 sessions a second | 3.74 µs | 7.86 µs |
+
+The last row is the price of an index: about 45 µs more for each session, or 2% of a core at that rate.
+
+Two later measurements changed the code. A start checked sessions in the index's order, which is thousands of scattered reads on a cold
+disk, so it now reads each segment from end to end first. And a million very small sessions took 1.32 times their data, until the
+fields that a request leaves at their defaults were no longer stored.
+
 ## What went wrong
 
 A test drives a copy and a plain dictionary with the same random changes and crashes. It found two faults at once.
