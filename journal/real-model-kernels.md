@@ -72,8 +72,29 @@ After 949c962, 16 simulated runs kept every promise, with a longest wait of 1.72
 is likely, and not shown. Two real runs since then kept every promise. During one, the host took a fifth of the machine's busy time, and it gave
 201 tokens/s with a median first token of 5.7 s. The other gave 256.
 
-A row costs 3.4 ms in the cell on the AVX2 machine, against 1.75 ms alone. Both standbys prefill as much as the primary checks, and my guess is
-that the 32 virtual cores are 16 real ones. I did not confirm it.
+## Two threads on one core
+
+A row cost 3.4 ms in the cell on the AVX2 machine, against 1.75 ms alone. I guessed that the virtual cores shared real ones with the standbys. On
+the other machine `model_trees.py` was far too slow, and I blamed other work. Then three of its runs, under different loads, gave 42, 44 and 45
+tokens/s for 8 sessions. Every pass was about 160 ms too long whatever its size, and so was a batch in the cell. A pass has about 300 steps, and
+0.5 ms is about what a waiting thread spins for. That fits two threads left on one core, though I did not watch them there.
+
+With each thread pinned to a core (8006aca), the same benchmark under the same load gave:
+
+| Tokens/s, with no draft | 1 session | 8 | 64 |
+| --- | --- | --- | --- |
+| Threads free to move, three runs | 5, 6, 72 | 42, 44, 45 | 258, 254, 251 |
+| Pinned | 87 | 498 | 1,238 |
+
+The one run of 64 phones with faults after this was cut off at 125 s, before it printed, so that figure is still the one from before. Earlier runs
+had taken 108 to 122 s, and this installation started about 25 s more slowly.
+
+## Trees
+
+On recorded guesses a tree of 8 yields 3.84 tokens a check, against 3.42 for a chain. But this verifier is at its best with 0 to 4 drafted tokens, where
+the best tree is nearly always the chain. Trees need a verifier whose tokens are nearly free. In a cell with 2 cores a server, on the busy machine, 8 phones
+got 175 tokens/s with no drafts, 197 with plain chains and 185 with trees. The recordings follow only the target's reply, so after a wrong guess they
+replay the guesses for the right one, which cannot count.
 
 ## llama.cpp
 
@@ -83,5 +104,8 @@ AVX-512 machine. It is turned off in the published figures. Each of its slots is
 
 ## Still open
 
-A pass has about 300 points at which every thread waits for the slowest. With 60 runnable processes on 32 cores, one phone's pass took
-200 ms in place of 11. A pool whose threads take tasks, and wait only for tasks already taken, would suffer less. It was not built.
+- A lone phone on a slow verifier waits about 0.4 s for each first token, while the verifier is idle. That leaves it only level with llama.cpp, where its
+  pass of 18 ms would allow about 50 tokens/s. The likely cause is that a standby with none of the cell's sessions is taken to lack the system prompt
+  too, so admission waits until it has been warmed again.
+- A pass waits at each step for its slowest thread, so other work on one core slows all eight. A pool whose threads wait only for tasks already taken
+  would suffer less. It was not built.
