@@ -18,6 +18,7 @@ from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import Job, Verifier
 
 LEAVING_WEIGHT = 4  # how much more of a shared verifier a cell gets just before its handover
+SHARED_DUE_S = 1.1  # a wait that takes a slot in another cell's batch
 PREFILL_SLOTS = 1 / 8  # of a batch, that prefill may take from checks
 WARMING_BATCHES = 1.5  # the time that a batch may spend on keeping text warm, in full batches
 
@@ -65,14 +66,17 @@ class BatchPlanner:
         self, schedulers: list[CellScheduler], rushed: bool, space: Space
     ) -> list[tuple[CellScheduler, list[Turn]]]:
         """Cells that share the verifier get turns in proportion to their sessions, or by their waits in a rush."""
-        cells = []
+        cells: list[tuple[CellScheduler, list[Turn]]] = []
         least_due = min((scheduler.turns_due for scheduler in schedulers), default=0.0)
         waits_s = self._waits_s(schedulers, space.now) if rushed else None
         longest_s = self._prefill.pace.due_s
         if waits_s is not None and len(waits_s) > space.slots:
             longest_s = max(longest_s, float(-np.sort(-waits_s)[space.slots]) - 1e-6)
         claims = {each: -each.waits_at_home_s(space.now).max() if rushed else each.turns_due for each in schedulers}
-        for scheduler in sorted(schedulers, key=claims.__getitem__):
+        ordered = sorted(schedulers, key=claims.__getitem__)
+        if self._prefill.needed and not rushed:
+            cells += [(scheduler, self._due_turns(scheduler, space)) for scheduler in ordered[1:]]
+        for scheduler in ordered:
             slots = min(space.slots, space.tokens)
             if rushed:
                 room = Room(slots, drafted_tokens=0, seats=scheduler.waits_at_home_s(space.now) > longest_s, due=True)
@@ -85,6 +89,12 @@ class BatchPlanner:
             scheduler.turns_due += len(turns) / (weight * max(scheduler.at_home, 1)) - least_due
             cells.append((scheduler, turns))
         return cells
+
+    def _due_turns(self, scheduler: CellScheduler, space: Space) -> list[Turn]:
+        """A cell with few sessions here seldom goes first, which its policy does not allow for."""
+        due = scheduler.waits_at_home_s(space.now) > SHARED_DUE_S
+        slots = min(space.slots // 2, space.tokens, int(np.count_nonzero(due)))
+        return scheduler.take_at_home(Room(slots, drafted_tokens=0, seats=due, due=True), space) if slots else []
 
     def _prefills(self, schedulers: list[CellScheduler], wanted: int, space: Space) -> list[Job]:
         """As much as leaves every session its turn in time."""
