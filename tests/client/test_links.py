@@ -255,3 +255,19 @@ def test_a_machine_that_does_not_accept_is_passed_over_and_given_longer_next_tim
     world.clock.run(30)
     assert given_s[:3] == pytest.approx([0.5, 1, 2])
     assert given_s[3] >= 12
+
+
+@pytest.mark.parametrize("name", ["ada", "bo", "cy"])
+def test_a_rider_who_moves_in_opens_its_spares_without_the_spread_of_a_crowd(name):
+    first, *spares = servers = ["wss://a", "wss://b", "wss://c"]
+    world = World(["wss://old"], name)
+    world.ask(REQUEST)
+    world.check_dials("wss://old", 0)
+    world.phone.move(servers, 1)
+    world.check_dials(first, 0)
+    status(world, first, serving=True, servers=servers)
+    world.receive(first, {"type": "Admit", "ticket": 1, "session": "00" * 12})
+    ack(world, [5], url=first)
+    for spare in spares:
+        world.check_dials(spare, 1400)
+        status(world, spare, servers=servers)

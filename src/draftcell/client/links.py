@@ -82,6 +82,7 @@ class Links:
         self.pacer = Pacer(clock, self._transmit)
         self.trouble = "no server has answered"  # the latest reason for having no primary
         self.flowing = False  # a reply is under way, so a spare's handshake holds up nothing urgent
+        self.newcomer = False  # a rider who has moved in is no part of a crowd, so its first spares need no spread
         self._clock = clock
         self._network = network
         self._owner = owner
@@ -188,7 +189,8 @@ class Links:
             self._drop_handshakes()
             self.primary, self.epoch, self.flowing = line, status.epoch, False
         if self.primary is not None and (switch or opened):
-            self._hold_off(SPARE_GAP_S, self._spread_s)
+            self._hold_off(SPARE_GAP_S, 0 if self.newcomer else self._spread_s)
+            self.newcomer &= len(self._lines) < len(status.servers)
         elif line is self.primary and not {*status.servers} <= {*self._members}:
             self._hold_off(0, self._spread_s)
         if line is self.primary:
