@@ -85,7 +85,7 @@ def test_a_full_uplink_is_divided_as_the_shares_say(tmp_path):
         assert not asyncio.run(tell(({"a": 800_000, "b": 200_000}, addresses))).refusal
         large, small, none = asyncio.run(saturate(handsets, 6))
         assert large + small + none < 1.1 * CAPACITY_BYTES_S
-        assert large > 2 * small > 0
+        assert large > 2 * small > large / 4
         assert large > 1.5 * none > 0.1 * large
 
 
