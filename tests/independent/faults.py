@@ -29,6 +29,7 @@ class Faults:
             "wipe": partial(self.crash, damage="wipe"),
             "rollback": partial(self.crash, damage="rollback"),
             "corrupt": partial(self.crash, damage="corrupt"),
+            "misspell": partial(self.crash, damage="misspell"),
             "pause": self.pause,
             "partition": partial(self.partition, sends=False, hears=False),
             "mute": partial(self.partition, sends=False, hears=True),
@@ -90,6 +91,10 @@ class Faults:
             shutil.rmtree(data)
         if how == "rollback":
             (self.fleet.folder / "old-copy").rename(data)
+        if how == "misspell":  # a flipped bit that leaves the file readable
+            content = bytearray((data / "lineage.json").read_bytes())
+            content[self.rng.choice([at for at, byte in enumerate(content) if byte in b"23456789"])] ^= 1
+            (data / "lineage.json").write_bytes(content)
         for path in sorted(filter(Path.is_file, data.iterdir())) if how == "corrupt" else ():
             content = bytearray(path.read_bytes())
             for _ in range(self.rng.choice([3, 30, 300]) if content else 0):
