@@ -25,7 +25,7 @@ those above it. The machine's load moves all figures, so compare ratios.
 untouched. What needed thought was a paused front: its server would hold the cell with no phone able to reach it. The server therefore blocks once the
 front has been silent for 0.2 s, and the others see an ordinary pause.
 
-**Top-ups** were half of all drafts. A top-up is now ordered only if it can be expected to earn 0.12 of a token. In the simulator, over two seeds:
+**Top-ups** were half of all drafts. A top-up was then ordered only if it could be expected to earn 0.12 of a token. In the simulator, over two seeds:
 
 | Least worth | 0 | 0.04 | 0.08 | 0.13 | No top-ups |
 | --- | --- | --- | --- | --- | --- |
@@ -34,6 +34,10 @@ front has been silent for 0.2 s, and the others see an ordinary pause.
 
 So this is a trade: 0.3% to 0.5% of goodput for about 13% of the CPU. I expected to win that back by choosing lengths that arrive just before a batch is
 picked. It gave 6,306 against 6,310 with no top-ups, and was not committed.
+
+The threshold was later lowered from 0.12 to 0.04. Half the CPU was missed either way, and goodput matters more. Side by side on real processes, for 40 s
+each, 860d88a gave 6,333 tokens/s for 8.2 s of CPU, a threshold of 0.12 gave 6,299 for 5.2 + 2.8 s, and one of 0.02 gave 6,324 for 5.5 + 3.2 s. Reading
+every message at once, or undoing the shared writes, changed goodput by no more than the noise. The quiet machine's table below is from before that change.
 
 **Shared writes.** A busy cell's admissions made writes of their own between batches. They now wait for the batch's, 35 ms at most.
 
