@@ -324,3 +324,12 @@ def test_the_phones_that_a_stalling_primary_served_between_stalls_keep_their_two
     sim.run_for(4)
     repair()
     sim.conclude()
+
+
+def test_a_helper_keeps_its_texts_through_a_jump_of_its_clock():
+    sim, host = hosted_on_a_helper()
+    cache = host.node.resources.prefill.cache
+    held = cache.held
+    sim.faults.clock_jump(host)
+    host.node.lender.texts.tick(host.process.time())  # before any message has come
+    assert cache.held == held

@@ -90,6 +90,8 @@ class GuestTexts:
     def tick(self, now: float) -> None:
         if now < self._sweep_at:
             return
+        if now > self._sweep_at + SWEEP_EVERY_S:  # a pause or a jump of the clock says nothing about the primaries
+            self._heard_at = dict.fromkeys(self._heard_at, now)
         self._sweep_at = now + SWEEP_EVERY_S
         for cell, texts in self._cells.items():
             if now > self._heard_at.get(cell, -FORGET_AFTER_S) + FORGET_AFTER_S:
