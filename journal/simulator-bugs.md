@@ -50,7 +50,7 @@ us think that the simulator had nothing more to find.
 ## Handovers and caches
 
 With judged waits in two thirds of the seeds, and a cache in a quarter, 10 of 3,000 seeds failed (6f7d13a). None lost a token. After the
-first fixes below, 2 of 3,000 did (2f30a7a). To meet the rarer kinds sooner, we also ran one kind of fleet alone: only stalls, or only the
+first fixes below, 2 of 3,000 did (2f30a7a), and 4 of the next 3,000 (dc64b09). To meet the rarer kinds sooner, we also ran one kind of fleet alone: only stalls, or only the
 slowest prefill. Those runs are marked "narrowed", and their seeds do not replay with `draftcell chaos`.
 
 | Seeds | Cause | Fix |
@@ -63,6 +63,9 @@ slowest prefill. Those runs are marked "narrowed", and their seeds do not replay
 | 1001614 | A successor threw away the warm text of a session that was admitted but had no token yet. | It keeps that text as a new session's until the phone resumes (20ab354). |
 | 1005241, and narrowed | **For 0.25 s after a takeover, admission measured requests against an empty cache.** Sessions then evicted each other, the longest texts as readily as any. | Inherited text is counted first (9bc58c7), and eviction weighs the time to prefill again (2e97445). The overfilling was traced in the narrowed run only. |
 | 1005533 | A busy neighbour's claim on a cache kept that server's own riders out for the whole run. | The server offers less room while they wait (2e97445). |
+| 1006206, 1007642 | A small cell on a shared verifier was charged for slots that nobody else wanted, once for 26 rounds. It starved when its neighbour filled the batches. | The debt is limited, a cell counts as an eighth of a batch at least, and one with a wait past 1.3 s goes first. A limit of one round put a wait at 1.53 s among three full cells, so it is two. |
+| 1007023 | A restarted primary confirmed its own loss, and a cold standby took the cell before the warm one had answered. | A cold standby waits 0.3 s for the other's answer. |
+| Narrowed | A jump of a lender's clock looked like 20 s of silence, so it forgot the sessions that only it could check. | The jump is not counted. |
 | Narrowed | A lender counted a session as its own only on turns that were due. One that ran well, in offered slots, was evicted as mere warm text. | Each loan says whether the lender is the host (2e97445). |
 | Narrowed | The bound on what one helper alone may hold divided a single text among the others, and did nothing when the cache at home was full. | Another helper keeps it warm (2f30a7a). |
 | Narrowed | After a second stall, a server rested for 30 s before its cell could go home. | The first rest is 10 s, not 15 (b40b791). |
@@ -71,6 +74,9 @@ Two causes were in the harness, and neither fix changed a check. A shaper that w
 (914567, 917184; 2ef5b2d). Every verifier drew the same jitter, so a fleet's mean strayed further than independent draws could (1001274; 4006f99).
 
 ### What still fails
+
+In seed 1008710, six phones with padded drafts were cut from their primary for 3 s. No handover was made, and one phone resumed 0.09 s late.
+It was not traced further. Silence is [excused for longer](handover.md) when drafts are padded, which is the likely cause.
 
 A primary may acknowledge some tokens after its fault has begun, and then be replaced. It does so between two stalls, on a slow disk, or as
 it wakes from a pause of just over 0.8 s. The checker takes such an ack as the resume, and allows 2 s for the next token, where every other

@@ -92,3 +92,9 @@ def test_a_standby_that_may_have_been_skipped_needs_another_server_of_the_record
 
 def test_a_disk_that_is_far_behind_leaves_the_recovery_to_another():
     assert "b is better placed" in verdict(A2, {A2: LOST, B2: replace(LOST, clock=9), C2: replace(LOST, clock=8)})
+
+
+def test_a_standby_with_a_cold_cache_waits_a_moment_to_hear_from_the_other():
+    answers = {B: replace(LOST, condition=replace(LOST.condition, cold=True)), A2: LOST}
+    assert verdict(B, answers) == "c may have the sessions' text cached"
+    assert verdict(B, answers, waited_s=0.4).record.primary == B

@@ -3,12 +3,16 @@
 import msgspec
 import pytest
 from msgspec.structs import replace
-from simulated import LONG, Probe, events, flowing, running, stored
+from simulated import LONG, Probe, events, flowing, running, scenario, stored
 
 from draftcell.cell.peers import Peers
+from draftcell.lab.scenario.spec import fleet_for
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.watch import lengths_on_disk
 from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
+from draftcell.settings import ControlSettings
 
 
 def test_a_recovery_on_an_empty_disk_expires_nothing():
@@ -199,4 +203,18 @@ def test_a_shaper_that_is_killed_while_it_starts_stays_down_until_that_repair():
     repair()
     sim.run_for(5)
     assert events(sim, "shares", since_s)[0]["whole"]
+    sim.conclude()
+
+
+def test_a_cell_that_has_used_spare_slots_does_not_pay_for_them_when_its_neighbour_fills_up():
+    slow = {"cell": 0, "count": 40, "draft_tokens_s": 3, "agreement": 0.9, "reply_tokens": 3000}
+    crowd = {"cell": 0, "count": 500, "join_s": [10, 10.5], "reply_tokens": 3000}
+    few = {"cell": 1, "count": 10, "draft_tokens_s": 60, "reply_tokens": 3000}
+    plan, control = scenario(slow, crowd, few, max_batch=64, fixed_ms=100), ControlSettings()
+    fleet = fleet_for(plan, control)
+    fleet = replace(fleet, cells=tuple(replace(cell, home="s0") for cell in fleet.cells))
+    sim = Trial(plan, control, Hardware(), 1, fleet)
+    sim.run_for(11)
+    sim.primary(1).node.cells[1].service.scheduler.turns_due += 20  # as after a long time of that
+    sim.run_for(3)
     sim.conclude()

@@ -19,6 +19,9 @@ from draftcell.models.base import Job, Verifier
 
 LEAVING_WEIGHT = 4  # how much more of a shared verifier a cell gets just before its handover
 SHARED_DUE_S = 1.1  # a wait that takes a slot in another cell's batch
+SMALLEST_CELL = 1 / 8  # of a batch, that a cell counts as, so that a few phones need not wait out a crowd's whole round
+LATE_TURN_S = 1.3  # a cell with a longer wait goes first on a shared verifier
+MOST_OWED = 2.0  # rounds
 PREFILL_SLOTS = 1 / 8  # of a batch, that prefill may take from checks
 WARMING_BATCHES = 1.5  # the time that a batch may spend on keeping text warm, in full batches
 
@@ -72,7 +75,10 @@ class BatchPlanner:
         longest_s = self._prefill.pace.due_s
         if waits_s is not None and len(waits_s) > space.slots:
             longest_s = max(longest_s, float(-np.sort(-waits_s)[space.slots]) - 1e-6)
-        claims = {each: -each.waits_at_home_s(space.now).max() if rushed else each.turns_due for each in schedulers}
+        claims = {each: each.turns_due for each in schedulers}
+        for each in schedulers if len(schedulers) > 1 else ():
+            if (wait_s := each.waits_at_home_s(space.now).max()) > LATE_TURN_S or rushed:
+                claims[each] = -wait_s
         ordered = sorted(schedulers, key=claims.__getitem__)
         if self._prefill.needed and not rushed:
             cells += [(scheduler, self._due_turns(scheduler, space)) for scheduler in ordered[1:]]
@@ -86,7 +92,9 @@ class BatchPlanner:
                 room = Room(slots, drafted_tokens=drafted, seats=scheduler.checkable(space.now))
             turns = scheduler.take_at_home(room, space) if slots else []
             weight = LEAVING_WEIGHT if space.now < scheduler.leaving_until else 1
-            scheduler.turns_due += len(turns) / (weight * max(scheduler.at_home, 1)) - least_due
+            sessions = max(scheduler.at_home, SMALLEST_CELL * self._verifier.max_batch, 1)
+            # Without a limit, the slots that the others had left would cost the cell its turns later.
+            scheduler.turns_due = min(scheduler.turns_due + len(turns) / (weight * sessions) - least_due, MOST_OWED)
             cells.append((scheduler, turns))
         return cells
 

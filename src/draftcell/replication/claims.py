@@ -115,6 +115,9 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
         best = min((member for member in poll.answers if member in record.members), key=rank)
         if best != poll.me and poll.waited_s < (UNWILLING_S if rank(poll.me)[0] else YIELD_S):
             return f"{best.name} is better placed to take over"
+        unheard = poll.silent([member.name for member in record.standbys])
+        if unheard and poll.answers[poll.me].condition.cold and poll.waited_s < YIELD_S:
+            return f"{unheard[0]} may have the sessions' text cached"
         reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
     listed = tuple(member for member in record.members if member != poll.me)
     doubted = [record.primary] * poll.unhealthy if poll.handover else listed  # a handover waits for no answers
