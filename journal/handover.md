@@ -30,6 +30,22 @@ excuse now applies only to padded drafts, at the phone's real share, and for 6 s
 primary always waited those 6 s, and a cut of 80 phones in 100 cost them 7.2 s. With plain drafts it now waits 2 s, which keeps the 5 s.
 With padded drafts such a cut is still mended late. A cut of a minority is not detected.
 
+## Long requests
+
+`big-store`, where 1,000 phones upload 16 kB prompts for short replies, made 10 handovers on a healthy cell. Sampled phones finished their
+replies and began the next upload, so their pongs queued while their spare links answered. After a handover every upload began again, nobody
+was heard for 3 s, and that caused the next one.
+
+Ignoring phones whose replies have ended would miss a cut that loses their last acks. So their silence still counts, but only after the time
+that the median recent prompt takes on a weak channel. With short prompts that is under a second. Sixty simulated seconds of `big-store` went
+from epoch 6 and 1,667 tokens/s to epoch 1 and 2,063. The price is that, with long prompts and short replies, a cut of everyone is mended
+late and a cut of most may be missed. Prompts far longer than the recent ones can still cause a handover. Seeing a message's bytes as they
+arrive would settle both, and has not been built.
+
+One wait in that run was 50 s. The phone was admitted just before a handover, and the successor answered an ask from it 50 s later and
+a resume just after. So the resume had queued behind an ask, which I take to be left over from that server's earlier epoch. A phone now
+closes its link to the last primary if a long ask on it is unanswered, as it did for padded drafts.
+
 ## Slowness
 
 Waits alone are no evidence, since a standby's fault or a cold cache lengthens them too, and a handover would make those worse. So the cause

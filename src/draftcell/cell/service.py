@@ -3,6 +3,7 @@
 from collections import deque
 from dataclasses import dataclass, field
 from math import ceil
+from statistics import median
 
 from draftcell.cell.handover.handover import Handover
 from draftcell.cell.handover.lull import Lull
@@ -32,7 +33,7 @@ from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
 from draftcell.ports import Network
-from draftcell.protocol.limits import FLOOR_SHARE
+from draftcell.protocol.limits import FLOOR_SHARE, SEAT_KEPT_S
 from draftcell.protocol.peer import Condition
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
@@ -46,6 +47,7 @@ CRAWLING_SHARE = 0.8  # of its time lost to stalls, at which even short waits me
 LATE_WAIT_S = 1.5  # longer than any policy plans for
 LONGEST_SWEEP_S = 1.0
 RESUMING_S = 5.0
+ASKING_BYTES_S = 5000  # the most that a phone with no seat is counted on to have
 LEAVING_S = 0.2  # from asking a standby to its takeover
 PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
 
@@ -96,6 +98,8 @@ class Service:
         self._home = settings.home
         self._opened_at: float | None = None
         self._padded = settings.bytes_per_draft_token > 0
+        self._links = links
+        self._uplink_bytes_s = settings.capacity_mbit_s * 1e6 / 8
         controller = make_controller(fleet.control, settings, resources.cost, tls=fleet.tls is not None)
         shaper = fleet.url(settings.shaper) if settings.shaper else None
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
@@ -118,7 +122,7 @@ class Service:
                 controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.has_other_cells
             ),
         )
-        self.reach = Reach(links, self._owed, primary.epoch, clock.time())
+        self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
         self.successors = Successors(context, primary)
         self.handover = Handover(primary, self.successors, self.reach, self._sweep_s, self._hurry, self.guard.ready_for)
         self._lull = Lull()
@@ -200,11 +204,17 @@ class Service:
 
     def _owed(self) -> dict[str, float]:
         """The phones that are owed tokens, each with how long a padded draft may keep it silent."""
-        owed = [seat for seat in self.scheduler.seats.by_number.values() if seat.running or seat.lost_at is not None]
+        owed = [seat for seat in self.scheduler.seats.by_number.values() if seat.running or seat.interrupted]
         if not self._padded:
             return {seat.phone: 0.0 for seat in owed}
         on_floor_s, shares = self.scheduler.controller.excused_s, self.shares.shares
         return {s.phone: on_floor_s(s.number) * FLOOR_SHARE / (shares.get(s.phone) or FLOOR_SHARE) for s in owed}
+
+    def _asking_s(self) -> float:
+        """How long the median recent prompt takes to upload on a perfect channel. 0 if there is none."""
+        table = self._context.copy.table
+        sizes = [len(session.head.request.prompt.encode()) for session in table.recent(table.clock - int(SEAT_KEPT_S))]
+        return median(sizes or [0]) / min(self._uplink_bytes_s / max(len(self._links), 1), ASKING_BYTES_S)
 
     def _next_batch_at(self) -> float:
         """When a batch should next be saved, for a cell that is busy enough to be in each."""

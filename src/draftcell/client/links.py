@@ -33,6 +33,7 @@ SPARE_GAP_S = 1.0
 TLS_SPREAD_S = 3.0  # a cell's TLS handshakes take a server a second, and it must go on confirming writes meanwhile
 UNLISTED_KEPT_S = 30.0  # a standby that was only slow is soon listed again
 MOST_MEMBERS = 16
+LONG_ASK_BYTES = 1000  # dearer than the handshake that it takes to be rid of it
 
 
 class Owner(Protocol):
@@ -79,6 +80,7 @@ class Links:
         self.known_epoch = 0  # the newest on any open link, when one last spoke
         self.padding = 0
         self.sent_at = 0.0
+        self.asking_bytes = 0  # of an ask that the primary has not answered, and that may still be going up
         self.pacer = Pacer(clock, self._transmit)
         self.trouble = "no server has answered"  # the latest reason for having no primary
         self.flowing = False  # a reply is under way, so a spare's handshake holds up nothing urgent
@@ -151,6 +153,8 @@ class Links:
         if isinstance(message, Prefixes):
             self._owner.offered(message)
         elif not isinstance(message, Status):
+            if line is self._last_primary and not isinstance(message, Ack):
+                self.asking_bytes = 0
             self._owner.answered(message, line is self.primary)
         else:
             line.heartbeat = data
@@ -215,9 +219,11 @@ class Links:
             self._dial_next()
 
     def _drop_backlog(self, successor: Line | None) -> None:
-        """A padded draft that is still going up to the last primary would hold a resume up for seconds."""
+        """A padded draft or a long ask that is still going up to the last primary would hold a resume up."""
         last, self._last_primary = self._last_primary, successor
-        if self.padding and last is not None and last is not successor and self._lines.get(last.url) is last:
+        backlog = self.padding or self.asking_bytes > LONG_ASK_BYTES
+        self.asking_bytes = 0
+        if backlog and last is not None and last is not successor and self._lines.get(last.url) is last:
             last.link.close()
             self._forget(last, "it has stopped serving", REDIAL_S)
 

@@ -166,6 +166,7 @@ class Session:
             self._links.send(data)
         elif self._links.primary is not None:
             self._answer_by += pacer.wait_s()
+            self._links.asking_bytes = len(data)
             pacer.queue(data)
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:

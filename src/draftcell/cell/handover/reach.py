@@ -2,6 +2,9 @@
 
 An open link proves nothing, since a cut or a frozen shaper closes none. So a server pings a few phones that it has not
 heard lately. Every WebSocket client answers a ping, on a spare link too, so a standby can put the same question.
+
+A pong queues behind whatever its phone is uploading, but not on a spare link. So a phone that is owed no tokens, and
+may be sending its next request, is given the time that a request takes.
 """
 
 import random
@@ -20,6 +23,8 @@ IDLE_QUIET_S = 2.0
 ANSWER_WITHIN_S = 1.5  # while no phone at all is heard
 MOST_WITHIN_S = 2.0  # while a few are
 UPLOAD_WITHIN_S = 6.0  # the same where drafts are padded, since an answer queues behind its phone's draft
+WEAKEST_CHANNEL = 0.05
+CROWD_CHANNEL = 0.35  # some phone in a crowd has at least this
 FRESH_S = 1.2
 DIAL_WITHIN_S = 4.0  # for a phone that has found a standby to find the primary
 UNREACHED = Trouble(Cause.UNREACHED, "phones do not reach it")
@@ -51,13 +56,25 @@ def answering(links: Links, phones: Sequence[str], now: float) -> bool:
 class Reach:
     """A primary's side. Owns a sample of its phones, and how long most of them have been silent."""
 
-    def __init__(self, links: Links, seated: Callable[[], dict[str, float]], epoch: int, now: float) -> None:
-        """`seated` gives the phones that are owed tokens, each with how long its upload may keep it silent."""
+    def __init__(
+        self,
+        links: Links,
+        seated: Callable[[], dict[str, float]],
+        asking_s: Callable[[], float],
+        epoch: int,
+        now: float,
+    ) -> None:
+        """`seated` gives the phones that are owed tokens, each with how long its upload may keep it silent.
+
+        `asking_s` is how long a usual request of late takes to upload on a perfect channel.
+        """
         self.sample: list[str] = []
         self.idle = True  # nobody was owed tokens, so the sample is of phones that only keep a link
         self.heard_at = now  # from any phone
         self._links = links
         self._seated = seated
+        self._asking_s = asking_s
+        self._request_s = (-inf, 0.0)  # when `asking_s` last gave an answer, and the answer
         self._rng = random.Random(epoch)
         self._sampled_at = -inf
         self._quiet_since: float | None = None
@@ -81,7 +98,8 @@ class Reach:
         """The phones may only have gone, which a standby's pings will show. `sought_at` is its last hello."""
         if self._sought_since < self.heard_at or self._sought_since == inf:
             self._sought_since = sought_at if sought_at > self.heard_at + QUIET_S else inf
-        sought = self.idle and now - self._sought_since > DIAL_WITHIN_S
+        late_s = now - self._sought_since - DIAL_WITHIN_S
+        sought = self.idle and late_s > 0 and late_s > self._uploading_s(now, all_phones=True)
         return UNREACHED if sought or self._silent(now) else None
 
     def _silent(self, now: float) -> bool:
@@ -91,8 +109,23 @@ class Reach:
         excused_s = min(median(seated.get(phone, 0.0) for phone in self.sample), UPLOAD_WITHIN_S)
         # A few phones may all be in the middle of an upload, but a crowd never is.
         all_excused_s = excused_s if len(seated) < SAMPLE_PHONES else 0.0
+        most_excused_s = UPLOAD_WITHIN_S + excused_s if excused_s else MOST_WITHIN_S
+        since = self._quiet_since - QUIET_S
+        lost = sum(phone in seated and not most_heard(self._links, [phone], since) for phone in self.sample)
+        if 2 * lost <= len(self.sample):  # it takes phones that are owed nothing to make a silent majority
+            all_excused_s = max(all_excused_s, self._uploading_s(now, all_phones=True))
+            most_excused_s = max(most_excused_s, MOST_WITHIN_S + self._uploading_s(now, all_phones=False))
+            if most_excused_s > SEAT_KEPT_S and self.heard_at > now - QUIET_S:
+                self._sampled_at = -inf  # this sample can prove nothing in its time, and would hide a cut
         nobody = now > max(self.heard_at, self._quiet_since) + ANSWER_WITHIN_S + all_excused_s
-        return nobody or now > self._quiet_since + (UPLOAD_WITHIN_S + excused_s if excused_s else MOST_WITHIN_S)
+        return nobody or now > self._quiet_since + most_excused_s
+
+    def _uploading_s(self, now: float, all_phones: bool) -> float:
+        """How long requests may keep some phones silent, or all of them at once."""
+        if now > self._request_s[0] + SAMPLE_KEPT_S:
+            self._request_s = now, self._asking_s() or self._request_s[1]  # in a long upload, no session is recent
+        crowd = all_phones and len(self._links) >= SAMPLE_PHONES
+        return self._request_s[1] / (CROWD_CHANNEL if crowd else WEAKEST_CHANNEL)
 
     def _draw(self, now: float) -> None:
         """Keep a sample long enough for its pings to return. One that is silent is kept until its seats are gone."""

@@ -39,6 +39,7 @@ class Seat:
         "_next",
         "connection",
         "gather_until",
+        "inherited_reply",
         "job",
         "lost_at",
         "number",
@@ -60,11 +61,17 @@ class Seat:
         self.session: Session | None = None
         self.connection: PhoneConnection | None = None
         self.lost_at: float | None = None  # since when its phone is expected back
+        self.inherited_reply = False  # the last primary had begun a reply to its phone, and not ended it
         self.ticket = 0
         self.sent = 0  # the position up to which acks have been written for this ticket
         self.gather_until = 0.0  # before this, an ack with no order waits for more tokens
         self._next = NEXT[KEPT]
         self._move(KEPT)
+
+    @property
+    def interrupted(self) -> bool:
+        """Its phone is expected back for the rest of a reply."""
+        return self.lost_at is not None and (self.inherited_reply if self.session is None else not self.session.finish)
 
     def attach(self, connection: PhoneConnection, session: Session, resume: Resume, until: float) -> None:
         self._move(STARTING)

@@ -188,6 +188,7 @@ class SessionManager:
             if session.head.phone not in seats.by_phone and len(seats) < most_seats:
                 seat = seats.reserve(session.head.phone, now)
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
+                seat.inherited_reply = bool(session.tokens) and not session.finish
                 if not session.finish:  # one with no tokens may never have been admitted
                     self._scheduler.expect(seat, session, now, new=not session.tokens)
                     self._scheduler.placement.await_phone(seat.number, now)

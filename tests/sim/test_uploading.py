@@ -1,0 +1,33 @@
+"""Phones that are busy uploading requests are silent, but they have not been cut off."""
+
+import pytest
+from simulated import events, running
+
+
+def uploading(phones, channel=(0.2, 0.6)):
+    riders = {"count": phones, "prompt_bytes": 16384, "reply_tokens": [30, 60], "think_s": 0, "channel": channel}
+    return running(riders, max_batch=64, for_s=60, uplink={"capacity_mbit_s": 1.6})
+
+
+@pytest.mark.parametrize("phones", [1, 5, 40])
+def test_long_uploads_start_no_handover(phones):
+    sim = uploading(phones)
+    assert len(events(sim, "admit")) > phones
+    assert len({row["epoch"] for row in events(sim, "shares")}) == 1
+    sim.conclude()
+
+
+def test_a_phone_abandons_a_long_upload_to_a_server_that_has_handed_over():
+    """Or its resume would queue behind that upload, should the cell come back."""
+    sim = uploading(40)
+    old = sim.primary()
+    old.node.drain()
+    sim.run_until(lambda: sim.primary() is not old, 20, "a handover", step_s=0.005)
+    phones = [rider.phone for rider in sim.riders.values()]
+    unanswered = [phone for phone in phones if phone.session and not (phone.session.id or phone.session._retry)]
+    asking = {phone: phone.session for phone in unanswered}
+    sim.run_for(1)
+    waiting = [phone for phone, session in asking.items() if session.id is None]
+    switched = [phone for phone in waiting if phone.links.epoch > 1]
+    assert len(switched) > 10
+    assert not any(sim.fleet.phone_url(sim.fleet.server(old.name)) in phone.links._lines for phone in switched)
