@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 import aiohttp
+import psutil
 from msgspec.structs import replace
 
 from draftcell.client import Client, Request
@@ -22,6 +23,7 @@ from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
 from draftcell.net.tls import client_context
 from draftcell.protocol import phone as wire
+from draftcell.server.front import MODULE
 from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
 
 
@@ -163,3 +165,9 @@ async def resumed(fleet, name, phone, request, position):
                     return tokens
                 if len(tokens) % 20 == 0:
                     await link.send_bytes(wire.encode(wire.Alive()))
+
+
+def front_of(fleet, name):
+    children = psutil.Process(fleet.servers[name].process.pid).children()
+    (front,) = [child for child in children if MODULE in child.cmdline()]
+    return front

@@ -55,6 +55,7 @@ def test_a_phone_that_feigns_a_dead_channel_takes_few_seats():
     assert measured(np.r_[0.0005, np.ones(499)], 40).most_seats() >= MAX_ADMITTED - 30
 
 
+@pytest.mark.timeout(900)  # a thousand phones for minutes of virtual time
 def test_a_kill_and_the_return_home_keep_every_promise_on_a_scarce_uplink(tmp_path):
     whole = load_scenario("scarce-uplink")
     scenario = replace(whole, duration_s=62, faults=(replace(whole.faults[0], at_s=15),))

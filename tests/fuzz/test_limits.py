@@ -8,7 +8,7 @@ from contextlib import ExitStack
 import psutil
 import pytest
 from fuzz.sockets import CONTINUATION, PING, TEXT, UPGRADE, RawLink, connect, frame, hung_up, phone_link, stranger
-from real_fleet import real_fleet, riders, until
+from real_fleet import front_of, real_fleet, riders, until
 
 from draftcell.net.process import prepare
 from draftcell.protocol import limits
@@ -125,7 +125,7 @@ def test_a_crowd_of_strangers_makes_way_for_a_phone(tmp_path):
 
 @pytest.mark.parametrize("port", ["port", "admin_port"])
 def test_running_out_of_files_harms_no_seated_phone_and_passes(fleet, port):
-    server = psutil.Process(fleet.servers["a"].process.pid)
+    server = front_of(fleet, "a") if port == "port" else psutil.Process(fleet.servers["a"].process.pid)
     until(lambda: server.num_fds() < 100)
     number = getattr(fleet.settings.servers[0], port)
     before, epoch = server.rlimit(resource.RLIMIT_NOFILE), fleet.cell("a")["epoch"]

@@ -11,7 +11,7 @@ import psutil
 import pytest
 from fuzz.sockets import RawLink, connect, hung_up, phone_link
 from msgspec.structs import replace
-from real_fleet import real_fleet, until
+from real_fleet import front_of, real_fleet, until
 
 from draftcell.net.credentials import Credentials
 from draftcell.protocol.phone import DENIED, Admit, Ask, Error, Request, Resume
@@ -54,7 +54,9 @@ def bad_tokens(fleet, audience):
 
 def test_without_a_secret_a_server_stays_on_loopback_and_no_web_page_can_command_it(tmp_path):
     with real_fleet(tmp_path, "ab") as fleet:
-        links = psutil.Process(fleet.servers["a"].process.pid).net_connections()
+        links = (
+            psutil.Process(fleet.servers["a"].process.pid).net_connections() + front_of(fleet, "a").net_connections()
+        )
         assert [link.laddr.ip for link in links if link.status == "LISTEN"] == ["127.0.0.1"] * 3
         refused = fleet.run("serve", "--name", "a", "--data", tmp_path / "second", "--listen", "0.0.0.0")
         assert refused.returncode == 2

@@ -4,18 +4,11 @@ import socket
 
 import psutil
 import pytest
-from real_fleet import real_fleet, riders, until
+from real_fleet import front_of, real_fleet, riders, until
 
 from draftcell.net.process import CRASHED
-from draftcell.server.front import MODULE
 
 pytestmark = pytest.mark.cluster
-
-
-def front_of(fleet, name):
-    children = psutil.Process(fleet.servers[name].process.pid).children()
-    (front,) = [child for child in children if MODULE in child.cmdline()]
-    return front
 
 
 def leader(fleet, names):

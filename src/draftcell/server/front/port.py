@@ -152,7 +152,8 @@ class PhonePort:
 
     def _flush(self) -> None:
         events, self._events = self._events, []
-        if events and self._transport is not None:
+        # If the front has ended, the next read says so.
+        if events and self._transport is not None and not self._transport.is_closing():
             self._transport.write(wire.frame(events))
 
     def _watch(self, on: bool) -> None:
