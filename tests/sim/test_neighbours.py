@@ -50,3 +50,12 @@ def test_an_heir_that_is_kept_busy_by_a_recovery_does_not_count_as_stalling():
         sim.run_for(0.02)
     assert not heir.node.resources.pace.stalling(sim.world.now)
     assert [sim.primary(cell) for cell in (0, 1, 2)] == [heir] * 3
+
+
+def test_a_small_cell_on_a_shared_verifier_does_not_wait_for_a_rush():
+    sim = cached.running(12, 90, 90, servers=3, lend=False, cache_tokens=200_000)
+    sim.faults.inject("kill")
+    sim.run_for(8)
+    since_s = sim.now_s
+    sim.run_for(15)
+    assert cached.longest_wait_s(sim, since_s) < 1.55
