@@ -30,8 +30,8 @@ The scenario forbids lending, so only the first two rows count for it. The other
 | Scatter | 29,786 | 93.5% | 0 | 3.32 s, 4.23 s | 8.47 s |
 | Both, 2 s cold | 29,357 | 92.1% | 0 | 2.68 s, 3.22 s | 5.95 s |
 | Both, 1.5 s | 28,686 | 90.0% | 0 | 2.17 s, 3.02 s | 4.85 s |
-| **Both, 1.25 s** | 28,271 | 88.7% | 0 | 1.93 s, 2.81 s | 4.35 s |
-| Both, 1 s | 27,702 | 86.9% | 0 | 1.60 s, 2.41 s | 4.18 s |
+| Both, 1.25 s | 28,271 | 88.7% | 0 | 1.93 s, 2.81 s | 4.35 s |
+| **Both, 1 s** | 27,702 | 86.9% | 0 | 1.60 s, 2.41 s | 4.18 s |
 
 At that commit all of the single-loss runs had some wait of 2.07 to 2.47 s outside the failovers. On real processes the one that I traced was the
 return home, which is the third mistake below.
@@ -45,6 +45,8 @@ what brings the cold text down to a bound.
 The bound was first 1.5 s. That left 0.15 s with a second loss, so I gave up 1.3 points of goodput for 1.25 s. At 6b93808, on real processes on eight
 cores, `assistant-fleet` gave 88.2%, with resumes of 2.15 and 3.25 s. Two more runs each lost a second primary twice: 1 s after a first, or 1.5 or 7 s after
 it. Every promise held, the worst resume was 4.14 s, and the worst other wait was 1.95 s.
+
+On [forty machines](forty-servers.md), two neighbours that were lost together then took 5.4 s. So the bound is now 1 s, for about 1.8 points more.
 
 ## How it works, and why
 
