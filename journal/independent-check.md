@@ -125,3 +125,83 @@ do not exercise the fix to the client.
 
 Run 12 and that `match-day` were each repeated once on eight cores, and held. The code had changed too, so that fits load as the
 cause without proving it.
+
+## Caches, prefixes, trees and skipped standbys
+
+The check was extended for all that followed 0.1.0. Its phones now name prefixes, quote turns, draft trees and leave messages on links
+that deliver them late. Its driver overlaps faults, restores and replaces etcd, rotates secrets, erases text and upgrades from 0.1.0. It
+still shares no code with the product. This time the source was read too, to review the tests' limits and to trace each finding.
+
+Two or three runs went at a time, on a shared 32-core machine at a load average of 15 to 54. Results are as the check gave them at the
+time. Numbers in brackets are its own errors, listed below.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 35 | before 6f45b9c | etcd | 793075 | 7 | 3,203 | 184,092 | none | 2 limits: the check still expected 16 kB |
+| 36 | 6f45b9c | reserve, chosen | 164834 | 17 | 6,820 | 460,973 | 1.9 s | 4 short answers (check's error, 1) |
+| 37 | 6f45b9c | cache, chosen | 35336 | 14 | 3,772 | 203,183 | none | **Slow resumes with every cache cold (H)** |
+| 38 | 6f45b9c | sqlite, upgrade | 639745 | 7 | 3,424 | 193,658 | 0.1 s | 0.1.0 obeyed late messages; 9 short answers (1) |
+| 39 | 95d7cfc | cache-network, chosen | 412652 | 14 | 8,951 | 596,029 | 0.3 s | **Exit code 70 (J); waits across a split (K)**; 13 short answers (1) |
+| 40 | 95d7cfc | small-cache, chosen | 654219 | 18 | 1,399 | 58,498 | none | **17 seated phones refused (I)**; 21 returning ones waited (H) |
+| 41 | 08c2439 | cache-network, upgrade | 231949 | | | | | Did not start: 0.1.0 has no cache settings |
+| 42 | 08c2439 | network, chosen | 619829 | 17 | 20,485 | 1,585,179 | none | 9 waits across a split (K); 8 short answers (1) |
+| 43 | f027276 | network, upgrade | 582198 | 13 | 11,344 | 838,527 | 0.2 s | 8 resumes of another phone's session were refused, not denied, until the upgrade ended |
+| 44 | f027276 | secure, upgrade, chosen | 160375 | 13 | 4,398 | 284,715 | 1.0 s | **A wiped server refused its 0.1.0 peers (L)** |
+| 45 | f027276 | reserve | 248368 | 29 | 6,624 | 441,561 | 2.1 s | 61 waits (2); 44 slow resumes (3, and load); 1 phone briefly with no share, not traced |
+| 46 | a3aa8dd | network, chosen | 724036 | 12 | 17,235 | 1,310,536 | 0.1 s | Held |
+| 47 | 1a195c4 | small-cache, as in run 40 | 654219 | 18 | 2,254 | 118,232 | none | No seated phone late; 21 returning ones waited (H) |
+| 48 | 1a195c4 | cache-network, chosen | 440542 | 21 | 9,749 | 667,567 | 0.1 s | **3 phones briefly with no share (M)** |
+| 49 | 1a195c4 | reserve, chosen | 427078 | 23 | 7,976 | 538,418 | 1.9 s | 1 wait (3) |
+| 50 | 1a195c4 | cache | 630948 | 27 | 5,153 | 276,910 | none | 3 short answers (1); 24 with no share under two old disks; 1 wait on a link that the phone dropped |
+| 51 | e3aad1b | cache-network | 268521 | 40 | 13,340 | 922,817 | 0.5 s | Held; 2,811 moves |
+| 52 | e3aad1b | small-cache | 330382 | 5 | 959 | 25,890 | 0.2 s | **A primary crashed (N)**, just after the record was deleted, so the cell stopped |
+| 53 | e3aad1b | expiry | 707862 | 30 | 11,158 | 781,088 | 0.4 s | **A server never started again (O)** |
+| 54 | 4961ace | cache, chosen | 146897 | 32 | 6,224 | 350,270 | none | 7 slow resumes after three primaries in 6 s (H); 1 with no share (M); 1 wait of a phone that asked again once admitted |
+| 55 | 4961ace | network | 835092 | 35 | 27,161 | 2,083,994 | 0.7 s | Held; 2,363 moves |
+| 56 | 757eb7f | cache-network, chosen | 74612 | 22 | 12,894 | 912,449 | 0.7 s | Held; 2,661 moves |
+| 57 | c70ef3c | small-cache, chosen | 644977 | 32 | 4,937 | 304,771 | 0.1 s | Held |
+
+| Commit | Scenario | Seed | Sessions | Tokens/s | Longest wait | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 95d7cfc | `assistant` | 371640 | 3,801 | 3,646 | 2.19 s (failover) | Held, with the cache's rules |
+| 2f30a7a | `ranked` | 958178 | 2,683 | 7,962 | 1.32 s | Held |
+| 2f30a7a | `standby-faults` | 77923 | 4,760 | 6,756 | 1.65 s | Held |
+| 757eb7f | `assistant-fleet` | 470969 | | | | Stopped at its start, for want of cores |
+
+### What they found
+
+| | What happened | Outcome |
+| --- | --- | --- |
+| H | With a cache, a primary that is lost before another server has warmed up resumes in 5.6 to 6.2 s. A reply that gave up its seat waited up to 16 s for room in a full cache. | Prefill takes time and room, so the promises page now names these cases. It had not mentioned caches. |
+| I | After one failover with a small cache, admitted phones were refused for up to 15.4 s. The heir kept room for replies that had been given up, and none for those with no token yet. | Fixed; gone on the same seed |
+| J | A peer's request arrived after a stopping server had closed its database | Reported |
+| K | A rider who moves to a cell that can reach no server of the old one waits until the split heals | Unavoidable, and now on the promises page |
+| L | With a secret, a server that is wiped during the upgrade refuses 0.1.0's tokens. The cell ran on one standby until the upgrade went on. | Left; the changelog says to keep the folders |
+| M | A phone had no share for up to 0.9 s. One had its reply finished, but not acknowledged, by a cut-off primary. Three had a late `Resume` and `Leave` on an old link, while no live link held the seat; that cause is inferred. | Left. None of them resumed late. |
+| N | A paused primary and its heir both opened one session, and disagreed on whether its first block was shared. The cache later held one copy's blocks and was asked for the other's. | Fixed in 12081a3. Our first guess, a drop queued behind a batch, was wrong. The crash was seen once, so its absence since proves little. |
+| O | A flipped bit left `lineage.json` readable, and the server took its own folder for another fleet's | Fixed in 12081a3 with a checksum; a fault now aims at it |
+
+No run showed a wrong token, a gap, a position committed twice, or another phone's text. Erased and expired text was in no file, also
+after an old disk had returned.
+
+### The check's own errors
+
+1. Its phones claim fewer tokens than they hold, to expose short copies. While only old copies can answer, the server cannot know that,
+   and rightly makes the tokens again. The check now allows this in those faults alone, and the phone then forgets the rest.
+2. The driver copied etcd's folders on the thread that carries the wires between servers, and so cut them all for 2 s.
+3. An expired session is refused, and not called unknown, while two servers are unheard. That is as documented.
+
+### The tests' limits
+
+Every change to a limit since 0.1.0 was read. The packaged scenarios, the ranked drafter and the stand-in's cache match their
+specification. These were weaker than they needed to be:
+
+| Limit | Now |
+| --- | --- |
+| The checker took the floor from the server's own constant | It has its own |
+| A moving rider's share was excused if the cell was nearly full when the shortage ended | Only while all 1,000 shares are held |
+| Storms got 3 s more after a restored record store | Only after a late disk. 199 storms with a restore passed without it. |
+| A silent phone's seat could last 71 s, where the test had allowed 23 | 23 s again; it lasts 16.5 |
+| The enforcer's test passed if a phone with 20% got one byte | It must get an eighth of what one with 80% gets |
+| The stand-in's jitter was seeded from the clock | From the seed and the server's name |
+| Simulated power cuts with a cache are judged only in storms, against a generous bound | Unchanged. This check allows 5 s plus the time to prefill the live text. |
