@@ -7,7 +7,7 @@ deleting rows is not enough: the next old disk to catch up would hand them back 
 
 ## Options
 
-These were settled by reasoning, and only the last was built.
+These were settled by reasoning. The last was built, and later joined by a form of the third.
 
 1. **A tombstone for each session.** It cannot name a session that only an old disk holds, such as one that a deposed primary opened
    and never had confirmed. A rider can also have 22,000 sessions.
@@ -34,9 +34,28 @@ here, as the operator asked for just that. The mark is dropped once the cell's o
 
 Each of the four guards in catch-up and moves was removed in turn, and a test in `tests/sim/test_erasure.py` failed for each.
 
+## A restart on old disks alone
+
+With marks only on disks, a cell that was restored from backups served the erased sessions again. Such a restart must read the record,
+so the record is the one place that it cannot miss.
+
+| Option | Verdict |
+| --- | --- |
+| A count of erasures in the record; a copy that has seen fewer waits for a newer one | It needs no names, but stops the whole cell for good if every disk is old |
+| Marks as a field of `Record` | The record is in every write to a standby and every log entry, so 1,000 erasures would add 19 kB to each |
+| A second key | One more read in every takeover, and no atomicity with the claim |
+| Marks as further fields of the stored value only | Used. A claim carries them over, and its winner applies them before it serves. |
+
+The primary erases first, and stores the mark with an ordinary swap that changes no list. So no ack waits for it, and only the command's exit
+code does. A record with no erasure has the same bytes as before.
+
+Two things follow from an old disk's old clock. A mark that is simply dropped once it expires would let the sessions back, as they have
+not expired by that clock. So the swap that drops it stores the expiry watermark. And the rider would be refused until the old clock
+reached the mark, so the winner moves its clock up. I first applied the watermark only to a copy whose clock was behind it. That is wrong: a
+standby in catch-up takes the clock before the watermark.
+
 ## What it does not do
 
-If a power cut brings a cell back on two disks from before the erasure, with the third out of reach, nobody present knows of it. The
-sessions can be resumed by their own phone until the third is merged. Option 3 would close that.
+If the record store and every disk are all put back to before the erasure, nothing is left that knows of it.
 
 Text may stay in memory, in a verifier's cache or a link's table of texts, until it is pushed out. No phone can reach it there.

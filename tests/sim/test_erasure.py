@@ -6,6 +6,7 @@ from simulated import Probe, flowing, running, stored, target
 from draftcell.cell.erasure import Erasing
 from draftcell.protocol import phone as wire
 from draftcell.protocol.admin import Erasure
+from draftcell.replication import marks
 
 FINISHED = wire.Request("private and finished", seed=1, max_tokens=3)
 RUNNING = wire.Request("private and running", seed=2, max_tokens=3000)
@@ -31,9 +32,10 @@ def with_sessions(*groups, **keys):
 def erase(sim, *machines):
     """What the first round of the command does."""
     begun = [Erasing(machine.node, Erasure("probe")) for machine in machines]
-    sim.run_for(0.2)
-    for request in (FINISHED, RUNNING):
-        sim.watch.excuse(wire.session_id("probe", request))
+    for _ in range(200):  # the last acks are still on their way, and the watch looks as soon as the record changes
+        sim.run_for(0.001)
+        for request in (FINISHED, RUNNING):
+            sim.watch.excuse(wire.session_id("probe", request))
     return begun[0]
 
 
@@ -91,6 +93,69 @@ def test_an_old_disk_cannot_bring_the_sessions_back(stale, fault):
     assert holders(sim) == [stale]
     repair()
     assert_erased(sim)
+
+
+def assert_gone_after_a_restart_on(sim, backups):
+    """The rider is not kept out for as long as the disks are old."""
+    sim.watch.short_copies = True
+    repair = sim.faults.inject("power_cut")
+    for name, backup in backups.items():
+        sim.machines[name].folder.contents = backup
+    assert holders(sim) == list(backups)
+    repair()
+    sim.settle()
+    assert stored(sim, FINISHED) is stored(sim, RUNNING) is None
+    sim.run_for(3)
+    assert holders(sim) == []
+    for request in (FINISHED, RUNNING):
+        late = Probe(sim)
+        late.resume(request, 0)
+        assert late.wait_for(wire.Error).code == "unknown_session"
+    Probe(sim).ask(wire.Request("another question", seed=4, max_tokens=3))
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "kill", "store outage", "store rollback", "expiry"])
+def test_a_restart_only_on_old_disks_cannot_bring_the_sessions_back(meanwhile):
+    sim, _ = with_sessions(retention_s=45)
+    backups = {name: machine.folder.copy() for name, machine in sim.machines.items()}
+    sim.run_for(10)
+    snapshot = dict(sim.store.values)
+    heal = sim.store.cut_off(None if meanwhile == "store outage" else "nobody")
+    erasing = erase(sim, sim.primary())
+    assert (erasing.recorded == erasing.before) == (meanwhile != "store outage")
+    assert flowing(sim) == set(range(6))
+    heal()
+    if meanwhile == "kill":
+        sim.faults.inject("kill")()
+    elif meanwhile == "store rollback":
+        sim.store.values, sim.store.tampered = snapshot, True
+    sim.run_for(55 if meanwhile == "expiry" else 6)
+    assert bool(marks.Marks.read(sim.store.values[0]).erasures) == (meanwhile != "expiry")
+    assert_gone_after_a_restart_on(sim, backups)
+
+
+def test_acks_go_on_without_a_standby_while_an_erasure_waits_for_the_record_store():
+    sim, _ = with_sessions(servers=4)
+    heal = sim.store.cut_off(None)
+    erase(sim, sim.primary())
+    repair = sim.faults.inject("kill", sim.machines["s1"])
+    sim.run_for(0.5)
+    assert flowing(sim) == set(range(6))
+    heal()
+    repair()
+    assert_erased(sim)
+
+
+def test_an_erasure_waits_for_room_in_a_full_record(monkeypatch):
+    monkeypatch.setattr(marks, "MOST_ERASURES", 1)
+    sim = running(1, retention_s=15)
+    erasings = []
+    for name in ("first", "second"):
+        erasings.append(Erasing(sim.primary().node, Erasure(name)))
+        sim.run_for(5)
+    assert [each.recorded == each.before for each in erasings] == [True, False]
+    sim.run_for(10)
+    assert erasings[1].recorded == erasings[1].before
 
 
 def test_an_erasure_that_only_one_standby_heard_of_spreads_from_it():

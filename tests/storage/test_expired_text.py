@@ -113,3 +113,24 @@ def test_one_riders_sessions_are_erased_under_load_and_an_old_disk_does_not_brin
         until(lambda: not holding(fleet, "abcd"), within_s=60)
         fleet.settled("a")
         assert not ids & saved(fleet)
+
+
+def test_a_fleet_that_is_restored_from_backups_does_not_bring_an_erased_rider_back(tmp_path):
+    with real_fleet(tmp_path, model=QUICK) as fleet:
+        ids = ask(fleet)
+        for name in "abc":
+            fleet.kill(name)
+            shutil.copytree(tmp_path / name, tmp_path / f"{name}-backup")
+        for name in "abc":
+            fleet.start(name)
+        assert fleet.run("erase", "rider").returncode == 0
+        for name in "abc":
+            fleet.kill(name)
+            shutil.rmtree(tmp_path / name)
+            (tmp_path / f"{name}-backup").rename(tmp_path / name)
+        assert holding(fleet, "abc")
+        for name in "abc":
+            fleet.start(name)
+        fleet.settled("a")
+        assert not ids & saved(fleet)
+        until(lambda: not holding(fleet, "abc"))

@@ -4,10 +4,9 @@ from functools import partial
 
 from draftcell.cell.node import Node
 from draftcell.protocol.admin import Erasure
+from draftcell.replication.marks import AHEAD_S
 from draftcell.replication.primary import Primary
 from draftcell.sessions.table import owner
-
-AHEAD_S = 2  # a deposed primary's disk may hold a session from the next second of the cell's clock
 
 
 class Erasing:
@@ -17,16 +16,24 @@ class Erasing:
         self.before = dict(erasure.before)
         self.sessions = 0  # in the cells that this server leads
         self.unconfirmed: set[int] = set()  # cells whose second may have been named by a deposed primary
-        name = owner(erasure.phone)
+        self._led: dict[int, Primary] = {}
+        self._name = name = owner(erasure.phone)
         for number, copy in node.copies.items():
             cell = node.cells.get(number)
             if cell is not None and isinstance(primary := cell.replica.role, Primary):
                 if number not in self.before and cell.serving:
                     self.before[number] = copy.table.clock + AHEAD_S
                     self.unconfirmed.add(number)
+                self._led[number] = primary
                 self.sessions += primary.erase({name: self.before.get(number, 0)})
                 primary.write([], partial(self.unconfirmed.discard, number))
             elif copy.table:
                 # A cell that has left the fleet file has no primary, and its clock has stopped.
                 copy.erase({name: self.before.get(number, 0) if cell else copy.table.clock + AHEAD_S})
                 copy.save([])
+
+    @property
+    def recorded(self) -> dict[int, int]:
+        """For each cell led here, the second before which its record erases the rider's sessions."""
+        marks = {number: primary.membership.marks for number, primary in self._led.items()}
+        return {number: kept.erasures.get(self._name, kept.expired) for number, kept in marks.items()}

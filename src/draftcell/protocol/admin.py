@@ -67,6 +67,7 @@ class Erasure(Struct, forbid_unknown_fields=True):
 class Erased(Struct):
     before: dict[int, int]  # those that were given, and those that this server named
     sessions: int  # in the cells that it leads
+    recorded: dict[int, int]  # for those cells: the second that the record store has, so far
 
 
 class StoredSession(Struct):

@@ -8,6 +8,7 @@ import msgspec
 
 from draftcell.ports import Clock, Records
 from draftcell.protocol.peer import Condition, Member, PeerMessage, Record
+from draftcell.replication.marks import Marks
 from draftcell.replication.service_time import ServiceTime
 from draftcell.replication.session_log import SessionLog
 
@@ -55,5 +56,5 @@ class Context:
         self.records.read(self.cell, decode, failed)
 
 
-def stored_value(record: Record) -> bytes:
-    return msgspec.json.encode(record)
+def stored_value(record: Record, marks: Marks) -> bytes:
+    return msgspec.json.encode(msgspec.to_builtins(record) | msgspec.to_builtins(marks))

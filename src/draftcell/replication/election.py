@@ -5,6 +5,7 @@ from collections.abc import Callable
 from draftcell.protocol.peer import Member, PreVote, Record, Witness
 from draftcell.replication.claims import YIELD_S, Claim, Poll, decide
 from draftcell.replication.context import Context, stored_value
+from draftcell.replication.marks import Marks
 
 QUICK_POLL_S = 0.06
 POLL_S = 0.25
@@ -20,7 +21,7 @@ class Election:
         self,
         context: Context,
         testify: Callable[[int], Witness],
-        won: Callable[[Claim], object],
+        won: Callable[[Claim, Marks], object],
         handover: str = "",
         unhealthy: bool = False,
     ) -> None:
@@ -115,10 +116,10 @@ class Election:
         def answered(landed: bool) -> None:
             self._busy = self._current = False
             if landed:
-                self._won(claim)
+                self._won(claim, marks)
 
-        self._busy = True
-        self._context.records.swap(self._context.cell, self._value, stored_value(claim.record), answered, self._failed)
+        self._busy, context, marks = True, self._context, Marks.read(self._value)
+        context.records.swap(context.cell, self._value, stored_value(claim.record, marks), answered, self._failed)
 
     def _failed(self, reason: str) -> None:
         now = self._context.clock.time()

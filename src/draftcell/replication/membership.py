@@ -6,6 +6,8 @@ from msgspec.structs import replace
 
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.context import Context, stored_value
+from draftcell.replication.marks import Marks
+from draftcell.sessions.table import Erasures
 
 AUDIT_EVERY_S = 5.0
 RETRY_S = 0.1
@@ -19,9 +21,15 @@ class Membership:
     """
 
     def __init__(
-        self, context: Context, record: Record, changed: Callable[[], object], deposed: Callable[[str], object]
+        self,
+        context: Context,
+        record: Record,
+        marks: Marks,
+        changed: Callable[[], object],
+        deposed: Callable[[str], object],
     ) -> None:
         self.record = record
+        self.marks = marks  # as last seen in the store
         self.trouble = ""  # why the record store cannot be used
         self.damaged_at: float | None = None  # when the stored record was found to be missing or old
         self.possible = [record]  # and any swaps that may yet land
@@ -29,7 +37,10 @@ class Membership:
         self._context = context
         self._changed = changed
         self._deposed = deposed
-        self._stored: bytes | None = stored_value(record)
+        self._stored: bytes | None = stored_value(record, marks)
+        self._stored_record: Record | None = record
+        self._wanted_marks = marks
+        self._erasures: Erasures | None = None  # the table's, when those were worked out
         self._stale = False  # the stored value is unknown, and must be read before the next swap
         self._busy = False
         self._retry_at = 0.0
@@ -49,26 +60,29 @@ class Membership:
         """Work towards `wanted`. None means that nothing may change."""
         if self._busy or now < self._retry_at:
             return
+        if (table := self._context.copy.table).erasures is not self._erasures:
+            self._erasures, self._wanted_marks = table.erasures, self._wanted_marks.updated(table)
         if self._stale or now >= self._audit_at:
             self._busy = True
             self._audit_at = now + AUDIT_EVERY_S
             self._context.read_record(self._read, self._failed)
-        elif wanted is not None and (self.possible != [wanted] or self._stored != stored_value(wanted)):
-            self._swap(replace(wanted, version=self.record.version + 1))
+        elif wanted and (self.possible, self._stored_record, self.marks) != ([wanted], wanted, self._wanted_marks):
+            self._swap(replace(wanted, version=self.record.version + 1), self._wanted_marks)
 
-    def _swap(self, record: Record) -> None:
+    def _swap(self, record: Record, marks: Marks) -> None:
         def answered(landed: bool) -> None:
             self._busy, self._stale, self.trouble = False, not landed, ""
             if landed:
                 self.retired += self.possible
-                self.record, self._stored, self.possible = record, stored_value(record), [record]
+                self.record, self.possible = record, [record]
+                self._stored, self._stored_record, self.marks = value, record, marks
                 self.damaged_at = None
                 self._changed()
 
-        self._busy = True
+        self._busy, value = True, stored_value(record, marks)
         if record not in self.possible:
             self.possible.append(record)
-        self._context.records.swap(self._context.cell, self._stored, stored_value(record), answered, self._failed)
+        self._context.records.swap(self._context.cell, self._stored, value, answered, self._failed)
 
     def _read(self, record: Record | None, value: bytes | None) -> None:
         self._busy, self._stale, self.trouble = False, False, ""
@@ -83,7 +97,7 @@ class Membership:
         elif self.damaged_at is None:
             self.damaged_at = self._context.clock.time()
             self._context.log("the cell record is missing or old, and will be written once every standby confirms")
-        self._stored = value
+        self._stored, self._stored_record, self.marks = value, record, Marks.read(value)
 
     def _failed(self, reason: str) -> None:
         if not self.trouble:

@@ -15,6 +15,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
+from draftcell.replication.marks import Marks
 from draftcell.replication.membership import Membership
 from draftcell.replication.quorum import Quorum
 from draftcell.replication.streams import Streams
@@ -55,10 +56,10 @@ class Owner(Protocol):
 class Primary:
     """Owns the writes that are not yet released, and the cell's clock."""
 
-    def __init__(self, context: Context, claim: Claim, owner: Owner) -> None:
+    def __init__(self, context: Context, claim: Claim, marks: Marks, owner: Owner) -> None:
         now, record = context.clock.time(), claim.record
         self.epoch = record.epoch
-        self.membership = Membership(context, record, self._relisted, self._depose)
+        self.membership = Membership(context, record, marks, self._relisted, self._depose)
         self.in_sync = InSyncSet(context)
         self.survey = Survey(context, record)
         self.fresh_at = -inf  # when the newest released write was sent
@@ -81,6 +82,8 @@ class Primary:
         self.in_sync.muster(now, [record], ())
         for name in claim.absent:
             self.in_sync.followers[name].lost_at = self.in_sync.followers[name].absent_at = now
+        marks.advance(copy.table)
+        copy.erase(marks.erasures)
         copy.record = record
         copy.whole = copy.whole or self._inheritance.complete
         copy.on_synced = self._release

@@ -12,6 +12,7 @@ from draftcell.protocol.peer import Member, Piece, Record, Witness
 from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context
 from draftcell.replication.election import Election
+from draftcell.replication.marks import Marks
 from draftcell.replication.primary import Primary
 from draftcell.replication.standby import Standby
 from draftcell.sessions.table import Erasures
@@ -134,13 +135,13 @@ class Replica:
         holdings = (bool(len(copy.table)), copy.table.clock)
         return Witness(context.cell, poll, copy.record, lost, copy.whole, context.condition(), *holdings)
 
-    def _won(self, claim: Claim) -> None:
+    def _won(self, claim: Claim, marks: Marks) -> None:
         known = self.context.copy.record
         if self._closed or (known is not None and known.epoch >= claim.record.epoch):
             return
         self.deposed("it has won a later epoch")
         self.context.log(f"primary in epoch {claim.record.epoch}: {claim.reason}")
         self.election, self._handover_until = None, 0.0
-        self.role = Primary(self.context, claim, self)
+        self.role = Primary(self.context, claim, marks, self)
         self._service.begin(self.role)
         self.role.tick(self.context.clock.time())
