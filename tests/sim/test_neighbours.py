@@ -2,7 +2,9 @@
 
 import pytest
 from sim import test_prefill as cached
-from simulated import events, running
+from simulated import Probe, events, running
+
+from draftcell.protocol import phone as wire
 
 
 @pytest.mark.parametrize("kind", ["isolate", "power_loss"])
@@ -30,11 +32,16 @@ def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadlin
     sim = cached.running(70, 50, 50, 50, 50, servers=5, lend=True, for_s=40, cache_tokens=32_000)
     since_s, old = sim.now_s, sim.primary()
     old.node.drain(stopping=True)
-    sim.run_until(old.node.drained, 14, "the drain")
+    sim.run_until(lambda: sim.primary() not in (old, None), 14, "the handover")
+    sim.run_for(0.5)
+    newcomer = Probe(sim)
+    newcomer.send(wire.Ask(1, wire.Request("Next train?", 1, 20)))
+    sim.run_until(old.node.drained, since_s + 14 - sim.now_s, "the drain")
     old.kill()
     sim.run_for(2)
     assert cached.longest_wait_s(sim, since_s) < 1.8
     assert not events(sim, "refuse", since_s)
+    assert newcomer.all(wire.Admit) and not newcomer.all(wire.Refuse)
 
 
 def test_an_heir_that_is_kept_busy_by_a_recovery_does_not_count_as_stalling():

@@ -54,6 +54,7 @@ class RecoveryGuard:
         self._others_s = 0.0
         self._room = inf
         self._recovering = False
+        self._relieving = False  # a neighbour is draining, so the cold text will soon shrink, and new sessions can wait
         self._stays_on = False  # after a drain's handover, this verifier may check the text that is still cold
         self._review_at = self._resuming_until = 0.0
         self._move = PlannedMove()
@@ -84,7 +85,8 @@ class RecoveryGuard:
         prefill = self._placement.prefill
         if not prefill.needed or session in self._placement.seats:
             return True
-        if new and (self._placement.homeless or self.recovery_s > MOST_COLD_S or now < self._resuming_until):
+        too_cold = self.recovery_s > MOST_COLD_S and not self._relieving
+        if new and (self._placement.homeless or too_cold or now < self._resuming_until):
             return False
         text = prefill.cache.open(session, request, ())
         fits = prefill.budget.admits(text, new, self._room, now)
@@ -124,6 +126,7 @@ class RecoveryGuard:
         helpers.changed, self._stays_on = False, around.draining and bool(around.lenders)
         sizes = self._sizes = Sizes(placement.texts, placement.unadmitted)
         lenders = [helper for helper in map(helpers.named, around.lenders) if helper.up]
+        self._relieving = any(helper.stock.leaving for helper in lenders)
         scatter = Scatter(placement, sizes, lenders, around.sessions)
         if helpers.heard_all(now) or not around.lenders:
             homeless = placement.homeless
