@@ -9,6 +9,7 @@ from draftcell.client.errors import ContradictionError, DeniedError
 from draftcell.client.phone import Phone
 from draftcell.client.session import Listener
 from draftcell.protocol import phone as wire
+from draftcell.protocol.packed import read_phone
 
 SERVERS = ["ws://a", "ws://b", "ws://c"]
 BINARY_FIELDS = ("session", "padding", "shape")
@@ -77,7 +78,8 @@ class Link:
         self.open, self.muted, self.status, self.reached = True, False, None, True
 
     def send(self, data):
-        self.world.sent.append({"url": self.url, "at": self.world.clock.now} | to_named(wire.from_phone.decode(data)))
+        sent = {"url": self.url, "at": self.world.clock.now, "hex": data.hex()}
+        self.world.sent.append(sent | to_named(read_phone(data)))
 
     def close(self, reason=""):
         self.open = False

@@ -16,7 +16,7 @@ def load(name):
     return json.loads((VECTORS / f"{name}.json").read_text(encoding="utf-8"))
 
 
-SCRIPTS = load("acks") | load("drafts") | load("failover") | load("trees") | load("pacing")
+SCRIPTS = load("acks") | load("drafts") | load("failover") | load("trees") | load("pacing") | load("packed")
 
 
 @pytest.mark.parametrize("vector", load("wire"), ids=lambda vector: vector["message"]["type"])

@@ -147,8 +147,8 @@ def test_lent_sessions_keep_to_one_verifier_if_it_has_a_cache(monkeypatch):
 LIES = {
     "drafts at once": lambda draft: replace(draft, pace_us=0),
     "drafts at once over a crawling link": lambda draft: replace(draft, pace_us=0, held_ms=0),
-    "has no round trip": lambda draft: replace(draft, stamp=draft.stamp + 30),
-    "has a far link": lambda draft: replace(draft, stamp=draft.stamp - 200),
+    "has no round trip": lambda draft: replace(draft, stamp=draft.stamp and draft.stamp + 30),
+    "has a far link": lambda draft: replace(draft, stamp=draft.stamp and draft.stamp - 200),
     "never finishes a token": lambda draft: replace(draft, pace_us=2**31 - 1),
 }
 

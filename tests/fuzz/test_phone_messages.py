@@ -11,6 +11,7 @@ from fuzz.rogues import EFFORT, NUMBERS, TEXTS, Rogue, Wire, crowded_cell, twist
 from draftcell.control.policies import POLICIES
 from draftcell.models.standin.hashed import advance, first_state, next_token
 from draftcell.protocol import limits
+from draftcell.protocol.packed import pack
 from draftcell.protocol.phone import Ack, Alive, Ask, Draft, Error, Hello, Leave, Request, Resume, encode
 
 # A value that turns into NaN or overflows in the controller spoils everyone's plan, though NumPy only warns.
@@ -148,3 +149,23 @@ def honest_goodput(policy, habit, phones=100, rogues=2):
 @pytest.mark.parametrize("habit", HABITS)
 def test_a_rogue_costs_the_others_little_more_than_its_seat(habit):
     assert honest_goodput("flow", HABITS[habit]) > 0.93 * honest_goodput("flow", None)
+
+
+def test_any_packed_drafts_stop_no_server_and_break_no_promise():
+    rng, trial = random.Random(5), crowded_cell("flow", 12)
+    rogues = [Rogue(trial, f"rogue {number}") for number in range(4)]
+
+    def any_packed(rogue):
+        tokens = true_tokens(rogue, rng.choice([1, 3, 64])) or [7]
+        shape = bytes(rng.choice([1, 1, 2, 255]) for _ in tokens * rng.choice([0, 2]))
+        data = pack(max(rogue.position + rng.choice([0, 0, -1, 2]), 0) % 8192, tokens, rng.random() < 0.3, shape)
+        return [data[: rng.choice([4, *[None] * 20])]]
+
+    for _ in range(400):
+        trial.run_for(STEP_S)
+        for rogue in rogues:
+            rogue.listen()
+            for message in drafting(any_packed)(rogue):
+                rogue.say(message)
+    trial.conclude()
+    assert any(isinstance(heard, Ack) and len(heard.tokens) > 1 for rogue in rogues for heard in rogue.heard)

@@ -14,7 +14,8 @@ from draftcell.gateway.pool import Pool
 from draftcell.lab.check.target import target_reply
 from draftcell.models.text import reply_text
 from draftcell.net.websocket import WebSocketNetwork
-from draftcell.protocol.phone import Ask, from_phone
+from draftcell.protocol.packed import read_phone
+from draftcell.protocol.phone import Ask
 
 pytestmark = [pytest.mark.cluster, pytest.mark.filterwarnings("ignore:deprecated")]
 
@@ -50,7 +51,7 @@ def test_only_the_new_question_is_uploaded(take_turn, tmp_path):
         link = WebSocketNetwork(None).dial(url, receiver)
 
         def send(data):
-            if isinstance(from_phone.decode(data), Ask):
+            if isinstance(read_phone(data), Ask):
                 uploads.append(len(data))
             link.send(data)
 

@@ -14,6 +14,7 @@ from draftcell.models.chats import chat_blocks
 from draftcell.models.standin.words import Words
 from draftcell.models.text import ChatMessage, reply_text
 from draftcell.protocol import phone as wire
+from draftcell.protocol.packed import read_phone
 from draftcell.settings import cell_urls
 
 SYSTEM = "You help riders of Harrow Transit. " * 460  # 4,000 tokens
@@ -34,7 +35,7 @@ class App(Listener):
             close, reached = link.close, True
 
             def send(self, data):
-                if isinstance(wire.from_phone.decode(data), wire.Ask):
+                if isinstance(read_phone(data), wire.Ask):
                     app.uploads.append(len(data))
                 link.send(data)
 

@@ -27,6 +27,7 @@ export class Links {
   primary = null;
   /** Bytes to add to a draft for each of its tokens. */
   padding = 0;
+  packedMs = 0;
   /** The last reason that a server gave for closing a link, since the last switch. */
   trouble = null;
   pacer = new Pacer((bytes) => this.primary.socket.send(bytes));
@@ -51,8 +52,7 @@ export class Links {
   }
 
   /** Sends on the primary link, when the share allows, and returns the size in bytes. */
-  send(message) {
-    const bytes = encode(message);
+  send(message, bytes = encode(message)) {
     const { type, follows } = message;
     // Whatever is still waiting for the share is out of date, unless this message continues it.
     if (type !== "Alive" && !follows) this.pacer.clear();
@@ -261,6 +261,7 @@ export class Links {
     if (switched) this.pacer.clear();
     if (link === this.primary) {
       this.padding = status.padding;
+      this.packedMs = status.packed_ms ?? 0;
       this.pacer.follow(status);
     }
 

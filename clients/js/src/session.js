@@ -2,6 +2,7 @@
 import { Chain } from "./chain.js";
 import { PhoneError } from "./error.js";
 import { Tree } from "./tree.js";
+import { pack } from "./wire.js";
 
 const ALIVE_MS = 2000;
 const ANSWER_MS = 3000;
@@ -28,6 +29,8 @@ export class Session extends EventTarget {
   #repeats = 0;
   #refused = false;
   #aliveAt = -Infinity;
+  /** When the last draft with a stamp was sent. */
+  #timedAt = -Infinity;
   #progressAt = performance.now();
 
   constructor(request, ticket, drafting, quoter) {
@@ -138,6 +141,7 @@ export class Session extends EventTarget {
     this.#admitted = { session, cell: this.#cell };
     if (!fromPrimary) return;
     this.#askAt = this.refusal = null;
+    this.#timedAt = -Infinity;
     this.chain.unsend();
   }
 
@@ -178,15 +182,16 @@ export class Session extends EventTarget {
 
   #sendDraft() {
     const draft = this.chain.takeDue();
-    if (draft) {
-      const padding = new Uint8Array(this.#links.padding * draft.tokens.length);
-      this.#send({ type: "Draft", ...draft, pace_us: this.#drafting.paceUs, padding });
-    }
+    if (!draft) return;
+    const packed = performance.now() < this.#timedAt + this.#links.packedMs ? pack(draft) : null;
+    if (!packed) this.#timedAt = performance.now();
+    const padding = new Uint8Array(this.#links.padding * draft.tokens.length);
+    this.#send({ type: "Draft", ...draft, pace_us: this.#drafting.paceUs, padding }, packed ?? undefined);
   }
 
-  #send(message) {
+  #send(message, bytes) {
     if (!this.#links.primary) return 0;
-    return this.#links.send(message);
+    return this.#links.send(message, bytes);
   }
 
   #end({ finish = null, error = null }) {

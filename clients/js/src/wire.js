@@ -57,7 +57,7 @@ const order = record(
 const tokens = listOf(count);
 const texts = checked("a map of str", (value) => Object.values(value).every(str.read));
 
-const SHARE = { share_bytes_s: count, overhead_bytes: count };
+const UPLINK = { share_bytes_s: count, overhead_bytes: count, packed_ms: count };
 
 const MESSAGES = [
   [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }],
@@ -72,7 +72,7 @@ const MESSAGES = [
   [4, "Alive", { stamp: countOrNil, held_ms: count }],
   [5, "Leave", {}],
   [8, "Compose", { ticket: count, request, version: wide, passages: array }],
-  [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }, SHARE],
+  [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }, UPLINK],
   [17, "Admit", { ticket: count, session: bin }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],
@@ -86,6 +86,15 @@ const decoder = new Decoder({ useBigInt64: true });
 export function encode(message) {
   const { tag, write } = MESSAGES.find(({ type }) => type === message.type);
   return encoder.encode([tag, ...write(message)]);
+}
+
+const [FOLLOWS, SHAPED, TOKENS] = [1 << 14, 1 << 13, 1 << 16];
+
+/** A draft in the fewest bytes, with no timing. Null if a number is too large for this form. */
+export function pack({ position, tokens, follows, shape }) {
+  if (position >= SHAPED || Math.max(...tokens) >= TOKENS) return null;
+  const numbers = [(follows ? FOLLOWS : 0) | (shape ? SHAPED : 0) | position, ...tokens];
+  return Uint8Array.from([...numbers.flatMap((number) => [number >> 8, number & 255]), ...(shape ?? [])]);
 }
 
 /** Throws unless the bytes hold a known message with every field, as servers send them. */

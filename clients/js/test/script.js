@@ -79,7 +79,7 @@ export class Script {
 
       send(bytes) {
         assert.ok(!this.closed, `${this.url} is closed`);
-        const message = decode(bytes);
+        const message = bytes[0] < 0x80 ? { type: "Draft", hex: Buffer.from(bytes).toString("hex") } : decode(bytes);
         if (!this.hello) this.hello = message;
         else if (message.type === "Alive") script.alives.push(script.now);
         else script.sent.push({ url: this.url, ...message });

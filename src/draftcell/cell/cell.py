@@ -24,6 +24,8 @@ from draftcell.sessions.table import Erasures
 from draftcell.settings import CellSettings
 from draftcell.uplink.rates import Rates
 
+PACKED_MS = 1000
+
 
 class Cell:
     """Owns this server's replica of one cell, its phones' connections, and the service while it is the primary."""
@@ -279,7 +281,9 @@ class Cell:
         fleet, record = self._resources.fleet, self.replica.record
         names = record.names if record else self.context.candidates[: fleet.standbys + 1]
         servers = [fleet.phone_url(server) for server in map(fleet.server, names) if server is not None]
-        return Status(record.epoch if record else 0, self.serving, servers, self.settings.bytes_per_draft_token)
+        padding = self.settings.bytes_per_draft_token  # the upload of a padded draft is steered by its timing
+        packed_ms = 0 if padding else PACKED_MS
+        return Status(record.epoch if record else 0, self.serving, servers, padding, packed_ms=packed_ms)
 
     def _heartbeat(self, now: float, elapsed_s: float) -> None:
         """Visit every link twice a second, a few at each tick, and speak if it is quiet or its share has changed."""

@@ -3,11 +3,13 @@
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from math import inf
 
 from draftcell.client.links import Links
 from draftcell.models.base import Drafter
 from draftcell.ports import Clock
 from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_DRAFT_TOKENS
+from draftcell.protocol.packed import pack
 from draftcell.protocol.phone import Ack, Alive, Draft, Request, encode, encode_draft
 
 HEAD_START_TOKENS = 8  # drafted while the phone waits to be admitted
@@ -41,6 +43,7 @@ class Drafting(ABC):
         self._grew = grew
         self._stamp = 0
         self._acked_at = self._alive_at = 0.0
+        self._timed_at = -inf  # when the last draft with a stamp was sent
         self._obeying = False  # the stamp is this primary's
         self._token_began_at = 0.0
 
@@ -61,7 +64,7 @@ class Drafting(ABC):
 
     def unsend(self) -> None:
         """The primary holds none of the draft. Send nothing until its next order."""
-        self._obeying = False
+        self._obeying, self._timed_at = False, -inf
 
     def alive(self, now: float) -> Alive:
         return Alive(self._stamp, self._held_ms(now)) if self._obeying else Alive()
@@ -77,12 +80,15 @@ class Drafting(ABC):
         return min(int((now - self._acked_at) * 1000), LARGEST_COUNT)
 
     def _send_draft(self, now: float, position: int, tokens: list[int], follows: bool, shape: bytes = b"") -> None:
-        pace_us = min(round(self._pace.seconds * 1e6), LARGEST_COUNT)
-        padding = bytes(self.links.padding * len(tokens))
-        draft = Draft(position, tokens, follows, self._stamp, self._held_ms(now), pace_us, padding, shape)
+        links = self.links
+        data = pack(position, tokens, follows, shape) if now < self._timed_at + links.packed_ms / 1000 else None
+        if data is None:
+            self._timed_at, pace_us = now, min(round(self._pace.seconds * 1e6), LARGEST_COUNT)
+            timing = self._stamp, self._held_ms(now), pace_us
+            data = encode_draft(Draft(position, tokens, follows, *timing, bytes(links.padding * len(tokens)), shape))
         if not follows:
-            self.links.pacer.clear()  # any draft that is still waiting is out of date
-        self.links.pacer.queue(encode_draft(draft))
+            links.pacer.clear()  # any draft that is still waiting is out of date
+        links.pacer.queue(data)
 
 
 class Chain(Drafting):

@@ -78,7 +78,7 @@ class Links:
         self.primary: Line | None = None
         self.epoch = 0  # the primary's
         self.known_epoch = 0  # the newest on any open link, when one last spoke
-        self.padding = 0
+        self.padding = self.packed_ms = 0
         self.sent_at = 0.0
         self.asking_bytes = 0  # of an ask that the primary has not answered, and that may still be going up
         self.pacer = Pacer(clock, self._transmit)
@@ -200,7 +200,7 @@ class Links:
         if line is self.primary:
             if switch:
                 self.pacer.clear()
-            self.padding = status.padding
+            self.padding, self.packed_ms = status.padding, status.packed_ms
             self.pacer.follow(status)
             self._members = status.servers[:MOST_MEMBERS] or self._members
             if not status.serving:

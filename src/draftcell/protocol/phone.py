@@ -153,7 +153,7 @@ class Draft(Message, tag=3):
     position: Count
     tokens: Annotated[list[Count], Meta(max_length=limits.MAX_DRAFT_TOKENS)]
     follows: bool  # whether it continues the previous draft message, and not the acknowledged text
-    stamp: Count  # of the latest ack
+    stamp: Count | None  # of the latest ack; None if the draft is not timed
     held_ms: Count  # since that ack arrived
     pace_us: Count  # the measured time to draft one token
     padding: bytes = b""
@@ -184,6 +184,7 @@ class Status(Message, tag=16):
     padding: int  # bytes to add for each drafted token
     share_bytes_s: int = 0  # what this phone may send; 0 if a shaper paces it
     overhead_bytes: int = 0  # counted for each packet
+    packed_ms: int = 0  # for this long after a timed draft, drafts may be packed
 
 
 class Admit(Message, tag=17):

@@ -11,7 +11,8 @@ from draftcell.errors import TokenError
 from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
 from draftcell.protocol.access import Grant, Tokens
-from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, FromPhone, Hello, from_phone
+from draftcell.protocol.packed import read_phone
+from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, FromPhone, Hello
 from draftcell.uplink.throttle import MOST_WAITING_BYTES, Account, Throttle
 
 TIMED = Draft, Alive
@@ -178,7 +179,7 @@ class PhoneConnection:
             return
         self.heard_at = now
         try:
-            message = from_phone.decode(data)
+            message = read_phone(data)
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             self.close(f"malformed message: {error}")
             return
