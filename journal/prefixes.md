@@ -45,7 +45,21 @@ length and no longer with its square.
 A verifier that shares equal blocks answers sooner when another rider has sent the same text. Sharing only named prefixes would close
 that, but an app that sends its own system prompt would then prefill it for every phone. So a first block is shared once three other
 phones have sent it, and all later blocks are keyed by their phone. An unnamed system prompt is prefilled four times and not once.
-Someone with three credentials can still test a guess at a whole first block.
+
+What leaks is one bit for a guess at a whole first block. Someone sends the guess under four credentials, and the fourth is quick only if another phone
+has sent it too. Two cases made that worse than it had to be:
+
+- A chat with no system message had the rider's first question as its first block, from the second turn on. The first block is now the template's
+  opening. It is cut there in the first turn too, or the second could not quote it.
+- A sender counted for ever, even after its session had expired or been erased. It now counts only while the session exists.
+
+A system message with a rider's details in it can still be confirmed. No rule closes that while unnamed system prompts are shared:
+
+| Option | Why not |
+| --- | --- |
+| Delay a hit as if it were prefilled | The verifier is visibly not busy, to a second session of the same person |
+| A higher or a secret random threshold | It raises the credentials needed or lowers the odds, and multiplies the prefills. The step is still there to find. |
+| Share only named prefixes | It closes the channel, but an ordinary OpenAI client with its own system prompt or tools is then prefilled for every phone |
 
 ## What went wrong
 

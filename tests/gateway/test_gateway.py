@@ -4,6 +4,7 @@ from contextlib import asynccontextmanager
 import aiohttp
 import openai
 import pytest
+from msgspec.structs import replace
 from client.stub_cell import StubCell, in_loop
 
 from draftcell.client import Client
@@ -51,7 +52,10 @@ async def raw(sdk, path="chat/completions", **options):
 
 
 def asked(cell):
-    return [message.request for message in cell.heard if isinstance(message, wire.Ask)]
+    """Each request with its whole text as the prompt, however it was cut into blocks."""
+    asks = [message for message in cell.heard if isinstance(message, wire.Ask)]
+    starts = ["".join(filter(None, getattr(ask, "passages", ()))) for ask in asks]
+    return [replace(ask.request, prompt=start + ask.request.prompt) for start, ask in zip(starts, asks, strict=True)]
 
 
 @in_loop

@@ -17,11 +17,17 @@ _cuts: OrderedDict[bytes, int] = OrderedDict()
 
 
 def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> tuple[tuple[str, ...], str]:
-    """The prefix and the prompt for the assistant's next turn. Joined, they are `text.chat_prompt(messages, tools)`."""
+    """The prefix and the prompt for the assistant's next turn. Joined, they are `text.chat_prompt(messages, tools)`.
+
+    A cell may share the first block among riders, so it ends before anything that the rider said.
+    """
     whole = text.chat_prompt(messages, tools)
     cuts: set[int] = set()
     if messages and messages[0].role == "system":
         cuts.update(_cut(start, whole) for start in system_blocks(text, messages[0].content, tools))
+    if not any(cuts):
+        openings = (_rendered(text, [ChatMessage("user", word)], tools) for word in "ab")
+        cuts.add(min(common_length(opening, whole) for opening in openings) or min(len(whole), 1))
     so_far = sha256(msgspec.json.encode((text.tokenizer, tools)))
     for place, message in enumerate(messages):
         so_far.update(msgspec.json.encode(message))

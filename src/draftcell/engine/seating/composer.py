@@ -29,7 +29,7 @@ class Composer:
         self._table = table
         self._text = text
         self._named = named
-        self._senders: OrderedDict[bytes, set[str]] = OrderedDict()  # by the hash of a first block
+        self._senders: OrderedDict[bytes, dict[str, bytes]] = OrderedDict()  # of a first block, and their sessions
 
     def session_id(self, phone: str, request: Request) -> bytes:
         return session_id(phone, request, self._generation)
@@ -104,9 +104,12 @@ class Composer:
         if count or not request.prefix:
             return count
         key = sha256(request.prefix[0].encode()).digest()
-        senders = self._senders[key] = self._senders.pop(key, set())
+        senders = self._senders[key] = self._senders.pop(key, {})
         if len(self._senders) > FIRST_BLOCKS_KEPT:
             self._senders.popitem(last=False)
         if len(senders) <= COMMON_AFTER:
-            senders.add(phone)
+            # A session that has expired or been erased must leave no trace in anyone's timing.
+            for name in [name for name, session in senders.items() if self._table.get(session) is None]:
+                del senders[name]
+            senders[phone] = self.session_id(phone, request)
         return int(len(senders) > COMMON_AFTER)
