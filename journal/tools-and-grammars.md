@@ -20,6 +20,14 @@ So the tokens that a grammar allows have to be a pure function of the request an
   template written for the test, since none of the models to hand has such a template.
 - **Fixed spacing in JSON.** A model cannot spend its reply on blanks, and a call's closing tag cannot occur inside it.
 
+## Keywords that a grammar cannot enforce
+
+llguidance cannot enforce `uniqueItems` and a few others. They were skipped in every tool that was not `strict`, which is all that OpenAI promises.
+But vLLM enforces the schema for `tool_choice: "required"` and for a named function, and does not under `auto` without `strict`
+([its pull request 37064](https://github.com/vllm-project/vllm/pull/37064), [issue 49661](https://github.com/vllm-project/vllm/issues/49661)).
+So a required call now refuses such a keyword by name, unless the app says `strict: false`. Refusing under `auto` too would reject tools that
+both accept, such as any with a Pydantic `set`.
+
 ## Forcing
 
 By default llguidance allows only its tokenizer's own split of forced text: 1 token at each step of `{"name": "dep"`, against 2 to 4

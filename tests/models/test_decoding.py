@@ -144,13 +144,20 @@ def test_a_grammar_that_outgrows_its_limits_cuts_the_reply_at_the_same_place_aft
         (json_grammar({"type": "array", "uniqueItems": True}), "uniqueItems"),
         (json_grammar({"$ref": "#/missing"}), "does not exist"),
         (tool_grammar([Tool("a", "", {"properties": {"b": {"uniqueItems": True}}}, strict=True)]), "uniqueItems"),
+        (tool_grammar([Tool("a", "", {"properties": {"b": {"uniqueItems": True}}})], required=True), "uniqueItems"),
         ("start: (", "Expected"),
     ],
-    ids=range(4),
+    ids=range(5),
 )
 def test_a_grammar_that_cannot_be_enforced_is_refused_with_the_reason(tiny, grammar, reason):
     said = tiny.verifier.objection(Request("x", 1, 5, decoding=Decoding(grammar=grammar)))
     assert said.startswith("grammar is not supported") and reason in said
+
+
+@pytest.mark.parametrize(("strict", "required"), [(None, False), (False, False), (False, True)])
+def test_a_tool_that_is_only_best_effort_may_have_any_keyword(tiny, strict, required):
+    grammar = tool_grammar([Tool("a", "", {"properties": {"b": {"uniqueItems": True}}}, strict)], required=required)
+    assert not tiny.verifier.objection(Request("x", 1, 5, decoding=Decoding(grammar=grammar)))
 
 
 def test_a_drafter_guesses_only_what_the_grammar_allows(tiny):

@@ -67,7 +67,7 @@ class FunctionTool(Strict):
 
     def plain(self) -> Tool:
         function = self.function
-        return Tool(function.name, function.description or "", function.parameters or {}, bool(function.strict))
+        return Tool(function.name, function.description or "", function.parameters or {}, function.strict)
 
 
 class NamedSchema(Strict):

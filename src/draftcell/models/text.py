@@ -16,7 +16,7 @@ class Tool(Struct, frozen=True):
     name: str
     description: str = ""
     parameters: dict[str, Any] = {}  # a JSON schema for its arguments
-    strict: bool = False  # whether to refuse the request if some keyword of that schema cannot be enforced
+    strict: bool | None = None  # refuse a schema that cannot be enforced in full; by default, if a call is required
 
 
 class ToolCall(Struct, frozen=True):

@@ -76,7 +76,8 @@ def tool_grammar(
     rules.append(f'calls: call ("\\n{OPEN}" call)*' if parallel else "calls: call")
     choices = " | ".join(f"{_json(_head(tool.name))} tool{number}" for number, tool in enumerate(tools))
     rules.append(f"call: ({choices}) {_json(CLOSE)}")
-    rules += [f"tool{number}: {_json_rule(_arguments(tool), tool.strict)}" for number, tool in enumerate(tools)]
+    for number, tool in enumerate(tools):
+        rules.append(f"tool{number}: {_json_rule(_arguments(tool), required if tool.strict is None else tool.strict)}")
     return "\n".join(rules) + "\n"
 
 
