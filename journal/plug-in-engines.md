@@ -34,7 +34,20 @@ there is to ask `objection` again, and end the reply if there is one now.
 
 A first version noticed a dead child only at the next batch. On an idle standby that is the takeover, the worst time to load weights. It now looks every second.
 
-Not solved: a request that hangs the engine. Killing the child sooner than 60 s would also kill engines that compile kernels on their first long batch.
+## A request that hangs the engine
+
+At first a hang was one more failure, noticed after 60 s. Halving a batch of 64 and three tries alone make nine hangs, on each server that took the cell.
+
+| Option | Verdict |
+| --- | --- |
+| Interrupt the engine with a signal, to save the restart | An exception at an arbitrary point may corrupt other sessions' cache, and so their tokens |
+| Try the suspect in a second process | Two copies of the weights do not fit on one accelerator |
+| A short fixed deadline | It kills slow engines, and those that compile on their first batch |
+| A deadline from `patience_s` and the batches so far, then each job alone | Used: two hangs, whatever the batch's size |
+
+With 20 other phones on three servers and the example engine, the longest wait was 5.1 s, and the request ended after 5.3 s. The cell went round all three
+servers meanwhile, and came back to the first as soon as that had found the culprit. The price is that a batch which is twice honestly slower than
+the deadline ends its reply, so an engine that compiles late must raise `patience_s`. Each new request that hangs the engine costs as much again.
 
 ## The conformance check
 

@@ -1,6 +1,7 @@
 """The example engine with one fault planted in it, which the plug-in's argument names."""
 
 import os
+import time
 from pathlib import Path
 
 from announcer import Announcer, Drafter, Verifier
@@ -122,6 +123,8 @@ class Poisoned(Verifier):
             raise IndexError("a bug")
         if any("crash" in job.request.prompt for job in jobs):
             os._exit(1)
+        if any("hang" in job.request.prompt and job.position >= 5 for job in jobs):
+            time.sleep(1000)
         if Path(self.engine.flag_file).exists() and Path(self.engine.flag_file).read_text() == str(os.getppid()):
             raise EngineError("the accelerator is gone")
         return super().verify(jobs)

@@ -67,7 +67,7 @@ def test_replies_are_exact_through_a_kill_of_the_engine_and_then_of_the_primary(
         until(lambda: not killed[0].is_running() or killed[0].status() == psutil.STATUS_ZOMBIE)
 
 
-@pytest.mark.parametrize("prompt", ["poison", "crash"])
+@pytest.mark.parametrize("prompt", ["poison", "crash", "hang"])
 def test_a_request_that_breaks_the_engine_fails_alone(tmp_path, prompt):
     model = ModelSettings(name=f"plugin:planted:Poisoned:{tmp_path / 'flag'}", fixed_ms=10)
     with real_fleet(tmp_path, model=model) as fleet:
@@ -80,6 +80,7 @@ def test_a_request_that_breaks_the_engine_fails_alone(tmp_path, prompt):
 
         asyncio.run(run())
         assert all(server.running for server in fleet.servers.values())
+        assert all(fleet.log(name).count("did not answer in") <= 2 for name in "abc")
 
 
 def test_a_server_whose_engine_answers_nothing_stops_and_a_standby_carries_on(tmp_path):

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from multiprocessing import Pipe
 
 import msgspec
@@ -13,17 +14,40 @@ from draftcell.protocol.phone import Request, encode
 from draftcell.settings import ModelSettings
 
 PROGRAM = (sys.executable, "-P", "-m", "draftcell.models.plugin.worker")
-STUCK_S = 60.0  # long after the server has handed its cells over
+STUCK_S = 60.0  # for a process's first batch, which may compile kernels
+PATIENCES = 3  # so a server has handed its cells over before it gives a batch up
 MOST_TEXTS = 8192  # of a verifier with no cache, which is not told of every session's end
 
 decode_traits = msgspec.msgpack.Decoder(Traits | str).decode
 decode_tokens = msgspec.msgpack.Decoder(list[list[int]] | str).decode
 
 
+class HungError(EngineError):
+    """The process did not answer in time, and has been killed."""
+
+
+class Deadlines:
+    """Owns the longest and the largest batch so far, from which it judges when one has hung."""
+
+    def __init__(self) -> None:
+        self._longest_s = 0.0
+        self._largest = 0
+
+    def within_s(self, tokens: int, patience_s: float) -> float:
+        if not self._largest:
+            return STUCK_S
+        return PATIENCES * patience_s + min(2 * self._longest_s * max(tokens / self._largest, 1), STUCK_S)
+
+    def took(self, tokens: int, seconds: float) -> None:
+        self._longest_s, self._largest = max(self._longest_s, seconds), max(self._largest, tokens)
+
+
 class VerifierProcess:
     """Owns the process, and knows what it has been sent and what it has cached. Every call blocks."""
 
-    def __init__(self, settings: ModelSettings) -> None:
+    def __init__(self, settings: ModelSettings, deadlines: Deadlines) -> None:
+        self._deadlines = deadlines
+        self._warm = False
         self.held: dict[bytes, int] = {}  # tokens, by key
         self._sent: dict[bytes, tuple[Request, int]] = {}  # and how much of its reply
         self._forgotten: list[bytes] = []
@@ -56,8 +80,10 @@ class VerifierProcess:
         while not self.traits.cache_tokens and len(self._sent) > MOST_TEXTS:
             self.forget(next(iter(self._sent)))
         forgotten, self._forgotten = self._forgotten, []
+        size, began = sum(1 + len(job.draft) + job.prefill for job in jobs), time.monotonic()
+        within_s = self._deadlines.within_s(size, self.traits.patience_s) if self._warm else STUCK_S
         try:
-            answer = decode_tokens(self._call((forgotten, list(map(self._step, jobs))), STUCK_S))
+            answer = decode_tokens(self._call((forgotten, list(map(self._step, jobs))), within_s))
             if isinstance(answer, str):
                 raise EngineError(answer)
             if len(answer) != len(jobs):
@@ -69,6 +95,9 @@ class VerifierProcess:
             for job in jobs:
                 self.forget(job.session)
             raise
+        if self._warm:
+            self._deadlines.took(size, time.monotonic() - began)
+        self._warm = True
         return answer
 
     def _step(self, job: Job) -> Step:
@@ -89,7 +118,7 @@ class VerifierProcess:
             self.close()
             raise EngineError("its process has ended") from None
         self.close()
-        raise EngineError(f"it did not answer in {STUCK_S:g} s")
+        raise HungError(f"it did not answer in {within_s:.1f} s")
 
 
 def _check(job: Job, tokens: list[int], vocabulary: int) -> None:

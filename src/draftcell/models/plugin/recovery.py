@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from draftcell.models.base import Job, Part
 from draftcell.models.plugin.interfaces import EngineError
-from draftcell.models.plugin.process import VerifierProcess
+from draftcell.models.plugin.process import Deadlines, HungError, VerifierProcess
 from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings
 
@@ -23,7 +23,8 @@ class Supervisor:
     """Owns the verifier's process, and starts another when it ends. Every call blocks."""
 
     def __init__(self, settings: ModelSettings, canary: tuple[Part, ...], blame: Callable[[Request], object]) -> None:
-        self.process = VerifierProcess(settings)
+        self._deadlines = Deadlines()
+        self.process = VerifierProcess(settings, self._deadlines)
         self.traits = self.process.traits
         self.detours = 0  # times that it has spent on more than the batch
         self._settings = settings
@@ -44,6 +45,8 @@ class Supervisor:
             except EngineError as error:
                 log.warning("the engine failed a batch of %d: %s", len(batch), error)
                 self.detours += 1
+                if isinstance(error, HungError):
+                    return self._single_out(batch)
             if len(batch) == 1 or not self.process.running:
                 self._mend()
         if half := len(batch) // 2:
@@ -61,6 +64,23 @@ class Supervisor:
     def revive(self) -> None:
         if not self.process.running:
             self._mend()
+
+    def _single_out(self, batch: list[Work]) -> list[list[int]]:
+        """Each hang costs a deadline and a restart, so the jobs run one by one, and one more hang is proof enough."""
+        self._mend()
+        answers = []
+        for work in batch:
+            try:
+                answers += self.attempt([work])
+            except EngineError as error:
+                log.warning("the engine failed a batch of 1: %s", error)
+                self._mend()
+                if isinstance(error, HungError):
+                    self._blame(work[0].request)
+                    answers.append([])
+                else:
+                    answers += self.run([work])
+        return answers
 
     def _lost(self, batch: list[Work]) -> Iterator[Job]:
         """Prefills of the text that the server takes to be cached, and that a failure has lost."""
@@ -85,7 +105,7 @@ class Supervisor:
                 log.warning("the engine failed a harmless request: %s", error)
         self.process.close()
         log.warning("the engine is starting again")
-        self.process = VerifierProcess(self._settings)
+        self.process = VerifierProcess(self._settings, self._deadlines)
         if self.process.traits != self.traits:
             raise EngineError(f"it has started again as another model: {self.process.traits}")
         return self._try_canary()
