@@ -39,6 +39,16 @@ def test_a_flag_beats_the_environment_which_beats_the_file(draftcell, tmp_path):
         assert credentials.subject("admin", result.stdout.strip()) is None
 
 
+@pytest.mark.parametrize("names", [1, 2000])
+def test_a_command_whose_reader_has_gone_ends_in_silence(draftcell, tmp_path, names):
+    reader, writer = os.pipe()
+    os.close(reader)
+    command = [sys.executable, "-m", "draftcell", "token", "phone", *map(str, range(names)), "--fleet", "file.toml"]
+    done = subprocess.run(command, cwd=tmp_path, stdout=writer, stderr=subprocess.PIPE)
+    os.close(writer)
+    assert (done.returncode, done.stderr) == (141, b"")
+
+
 def test_a_secret_is_private_and_never_overwritten(draftcell, tmp_path):
     assert draftcell("secret", "new").returncode == 0
     made = (tmp_path / "new").read_text()

@@ -20,6 +20,13 @@ def state(sim):
     return overview(sim.fleet, answers).cells[0]
 
 
+def test_a_new_primary_shows_its_goodput_from_its_first_acks():
+    sim = running()
+    sim.faults.inject("kill")
+    sim.run_for(0.7)
+    assert sim.primary().name != "s0" and state(sim).goodput_tokens_s > 0
+
+
 def test_a_healthy_fleet_has_no_concern_at_any_time():
     sim = running(12, 3, 3, servers=5, lend=True, for_s=0)
     for _ in range(80):

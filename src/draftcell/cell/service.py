@@ -165,8 +165,8 @@ class Service:
             self._counts.append((now, self.scheduler.meter.tokens))
 
     def goodput_tokens_s(self) -> float:
-        (first_at, first), (last_at, last) = self._counts[0], self._counts[-1]
-        return (last - first) / (last_at - first_at) if last_at > first_at else 0.0
+        (first_at, first), now = self._counts[0], self._context.clock.time()
+        return (self.scheduler.meter.tokens - first) / (now - first_at) if now > first_at else 0.0
 
     def longest_wait_s(self, now: float) -> float:
         """Among the waits that are still going on."""

@@ -1,5 +1,8 @@
 """The subcommands of `draftcell`. Each is imported only when it runs, so a server restarts quickly."""
 
+import os
+import select
+import signal
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -86,8 +89,22 @@ def one_line_errors() -> Iterator[None]:
     """Whatever the user can put right is one line and exit code 2."""
     try:
         with optional_imports("this command"):
-            yield
+            try:
+                yield
+            finally:
+                if sys.stdout:
+                    sys.stdout.flush()
     except (CycloptsError, UserError, OSError) as error:
+        if isinstance(error, BrokenPipeError) and _unread():
+            os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # or Python's last flush would complain
+            sys.exit(128 + signal.SIGPIPE)
         said = f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else str(error)
         print("draftcell:", *said.splitlines(), file=sys.stderr)
         sys.exit(2)
+
+
+def _unread() -> bool:
+    """Whatever was reading the output, such as `head`, has gone."""
+    poll = select.poll()
+    poll.register(sys.stdout, select.POLLERR)
+    return bool(poll.poll(0))
