@@ -4,8 +4,8 @@ from contextlib import asynccontextmanager
 import aiohttp
 import openai
 import pytest
-from msgspec.structs import replace
 from client.stub_cell import StubCell, in_loop
+from msgspec.structs import replace
 
 from draftcell.client import Client
 from draftcell.gateway.access import Access
