@@ -99,8 +99,8 @@ class Watch:
         record, before = msgspec.json.decode(value, type=Record), self._records.get(cell)
         if before is not None and record.epoch < before.epoch and not self._cluster.store.tampered:
             self._fail(f"the record of cell {cell} went from epoch {before.epoch} to {record.epoch}")
-        if before is not None and record.epoch < before.epoch:
-            return
+        if before is not None and before.newer_than(record) and self._cluster.store.tampered:
+            return  # it landed on a rolled-back record, and vouches for no more than that one did
         self._records[cell] = record
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
         disks = cache(partial(lengths_on_disk, cell=cell))
