@@ -218,3 +218,40 @@ def test_a_cell_that_has_used_spare_slots_does_not_pay_for_them_when_its_neighbo
     sim.primary(1).node.cells[1].service.scheduler.turns_due += 20  # as after a long time of that
     sim.run_for(3)
     sim.conclude()
+
+
+def test_a_swap_that_timed_out_is_older_than_the_one_that_took_its_place():
+    """It can still land if the store is rolled back, and its standby must then not pass for a listed one."""
+    sim = running(servers=4, standbys=1)
+    store, swaps = sim.store, []
+    before, mend = store.values[0], sim.faults.etcd_down()
+    records = sim.primary().node.cells[0].context.records
+    records.swap = lambda *swap: (swaps.append(swap[:3]), vars(records).pop("swap"), swap[4]("it timed out"))
+    restart = sim.faults.kill(sim.members()[1])
+    sim.run_until(lambda: swaps, 2, "a swap to time out", step_s=0.002)
+    restart()
+    sim.run_for(3)
+    mend()
+    sim.settle()
+    late = msgspec.json.decode(swaps[0][2], type=peer.Record)
+    assert sim.record(0).names != late.names
+    assert sim.record(0).newer_than(late)
+    store.values[0], store.tampered = before, True
+    assert store.swap(*swaps[0])
+    sim.faults.inject("kill")
+    sim.conclude(waits_from_s=sim.now_s + 3)
+
+
+def test_a_request_to_take_over_is_spent_once_the_cell_has_a_new_primary():
+    """The server was asked twice, and its first read of the record came back after it had won."""
+    sim = running()
+    old, new = sim.members()[:2]
+    context, reads = new.node.cells[0].context, []
+    context.read_record = lambda *callbacks: (reads.append(callbacks), vars(context).pop("read_record"))
+    sim.faults.full_disk(old)
+    sim.run_until(lambda: sim.primary() is new, 4, "a handover")
+    sim.run_for(1)
+    epoch = sim.record(0).epoch
+    context.read_record(*reads[0])
+    sim.run_for(2)
+    assert sim.record(0).epoch == epoch

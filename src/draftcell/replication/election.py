@@ -31,6 +31,7 @@ class Election:
         self.recover = False
         self.handover = handover
         self._unhealthy = unhealthy
+        self._first_known = context.copy.record
         self._context = context
         self._testify = testify
         self._won = won
@@ -67,7 +68,7 @@ class Election:
     def _read(self, record: Record | None, value: bytes | None) -> None:
         context = self._context
         now = context.clock.time()
-        seen = self.stored or context.copy.record
+        seen = self.stored or self._first_known
         if record is not None and (seen is None or record.epoch > seen.epoch):
             # A new primary needs a moment to call, and what was said of the old one no longer counts.
             self._began_at, self.handover = now + YIELD_S, ""

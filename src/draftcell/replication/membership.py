@@ -67,7 +67,13 @@ class Membership:
             self._audit_at = now + AUDIT_EVERY_S
             self._context.read_record(self._read, self._failed)
         elif wanted and (self.possible, self._stored_record, self.marks) != ([wanted], wanted, self._wanted_marks):
-            self._swap(replace(wanted, version=self.record.version + 1), self._wanted_marks)
+            self._swap(self._numbered(wanted), self._wanted_marks)
+
+    def _numbered(self, wanted: Record) -> Record:
+        """Later than any other swap that may yet land, as one can even after this if the store is rolled back."""
+        last = max(self.possible, key=lambda record: record.version)
+        again = last != self.record and last == replace(wanted, version=last.version)
+        return last if again else replace(wanted, version=last.version + 1)
 
     def _swap(self, record: Record, marks: Marks) -> None:
         def answered(landed: bool) -> None:
