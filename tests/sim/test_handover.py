@@ -271,3 +271,13 @@ def test_a_successor_serves_every_session_before_it_waits_for_a_round_of_drafts(
     sim.run_until(lambda: sim.primary() is not old and sim.serving(), 2, "a takeover")
     sim.run_for(0.5)
     assert len({row["phone"] for row in events(sim, "ack", sim.now_s - 0.5) if row["tokens"]}) == 20
+
+
+def test_a_full_cell_with_slow_saves_is_thinned_before_a_planned_handover():
+    riders = {"count": 700, "join_s": [0, 3], "round_trip_ms": [10, 100], "reply_tokens": [10, 150]}
+    hardware = Hardware(jitter_s=0.08, sync_s=0.05, record_s=0.1)
+    sim = running(riders, max_batch=64, fixed_ms=120, station_round_trip_ms=60, hardware=hardware)
+    old = sim.primary()
+    old.node.drain()
+    sim.run_until(lambda: sim.primary() is not old, 12, "a handover")
+    sim.conclude()

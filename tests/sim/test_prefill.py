@@ -5,9 +5,10 @@ from itertools import pairwise
 
 import msgspec
 import pytest
-from simulated import RIDERS, Probe, events
+from simulated import RIDERS, Probe, events, flowing
 
 from draftcell.engine.lending.lender import Lender
+from draftcell.engine.recovery.move import PlannedMove
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
@@ -333,3 +334,69 @@ def test_a_helper_keeps_its_texts_through_a_jump_of_its_clock():
     sim.faults.clock_jump(host)
     host.node.lender.texts.tick(host.process.time())  # before any message has come
     assert cache.held == held
+
+
+def still_cold(**keys):
+    """A cell whose standbys have yet to catch up with a burst of long prompts."""
+    sim = running(14, for_s=0, group={"prompt_bytes": 1200, "join_s": 0, "reply_tokens": 1000}, **keys)
+    wakes = [sim.faults.hang_verifier(sim.machines[name]) for name in ("s1", "s2")]
+    sim.run_for(8)
+    for wake in wakes:
+        wake()
+    sim.run_for(1)
+    assert service(sim).guard.recovery_s > 1.5
+    return sim
+
+
+@pytest.mark.parametrize("lend", [False, True])
+@pytest.mark.parametrize("kind", ["stutter", "slow_disk"])
+def test_an_ailing_primary_with_cold_standbys_keeps_every_wait(kind, lend):
+    sim = still_cold(lend=lend)
+    old = sim.primary()
+    repair = sim.faults.inject(kind)
+    sim.run_until(lambda: sim.primary() is not old, 12, "a handover")
+    repair()
+    sim.conclude()
+
+
+def test_a_primary_that_wakes_during_a_claim_shows_no_token_that_it_cannot_follow():
+    sim = still_cold()
+    old, swaps = sim.primary(), sim.store.swaps
+    sim.store.delay_s = 0.1
+    wake = sim.faults.inject("pause")
+    sim.run_until(lambda: sim.store.swaps > swaps, 2, "a claim", step_s=0.002)
+    wake()
+    sim.run_until(lambda: sim.primary() is not old, 1, "the claim to land")
+    sim.conclude()
+
+
+def test_a_primary_that_keeps_stalling_and_has_no_successor_shows_its_tokens():
+    sim = still_cold()
+    for machine in sim.members()[1:]:
+        sim.faults.hang_verifier(machine)
+    sim.faults.stutter(sim.primary())
+    sim.run_for(3.5)
+    assert len(flowing(sim, 3)) == service(sim).scheduler.running
+
+
+def test_no_session_is_admitted_to_a_verifier_that_has_hung():
+    sim = running(3, for_s=8)
+    sim.faults.hang_verifier(sim.primary())
+    sim.run_for(0.3)
+    probe = Probe(sim)
+    probe.send(wire.Ask(1, wire.Request("Which platform?", seed=2**40, max_tokens=30)))
+    sim.run_for(1)
+    assert not probe.all(wire.Admit)
+
+
+def test_a_move_that_may_be_under_way_admits_no_long_cold_text():
+    """The estimate hovers about its limit, and the successor may have been asked while it was just under."""
+    sim = running(3, for_s=8)
+    move, heirs = PlannedMove(), service(sim).guard._heirs
+    move.want("s1", 0.0)
+    move.assess(heirs, 0.0)
+    assert move.ready(0.0)
+    assert heirs.admit(100, 600, most_s=5)
+    move.assess(heirs, 0.25)
+    assert not move.ready(0.25)
+    assert not move.admits(101, 600, 0.25)

@@ -7,8 +7,8 @@ from functools import partial
 from msgspec.structs import replace
 
 from draftcell.cell.handover import reach
-from draftcell.cell.handover.trouble import Cause
-from draftcell.cell.service import STALLED_DISK_S, Resources, Service
+from draftcell.cell.handover.trouble import STALLED_DISK_S, Cause
+from draftcell.cell.service import Resources, Service
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.seating import migration as migrations
 from draftcell.engine.seating.connections import PhoneConnection

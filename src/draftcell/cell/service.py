@@ -9,7 +9,7 @@ from draftcell.cell.handover.handover import Handover
 from draftcell.cell.handover.lull import Lull
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.successors import Successors
-from draftcell.cell.handover.trouble import Cause, Pace, Trouble
+from draftcell.cell.handover.trouble import Cause, Pace, SlowDisk, Trouble
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.engine.lending.borrower import Borrower
@@ -41,11 +41,12 @@ from draftcell.settings import CellSettings, Fleet
 from draftcell.uplink.shares import ShareTable
 
 GOODPUT_WINDOW_S = 5
-STALLED_DISK_S = 0.7
 STUCK_S = 1.0
 CRAWLING_SHARE = 0.8  # of its time lost to stalls, at which even short waits mean few tokens
 LATE_WAIT_S = 1.5  # longer than any policy plans for
 LONGEST_SWEEP_S = 1.0
+MOVING_ROUND_S, MOVE_SAVES = 1.4, 3  # a round of turns and so many saves, beside the 0.35 s that any move takes
+WARM_S = 0.1  # of prefill, which any failover has time for
 RESUMING_S = 5.0
 ASKING_BYTES_S = 5000  # the most that a phone with no seat is counted on to have
 LEAVING_S = 0.2  # from asking a standby to its takeover
@@ -126,6 +127,7 @@ class Service:
         self.successors = Successors(context, primary)
         self.handover = Handover(primary, self.successors, self.reach, self._sweep_s, self._hurry, self.guard.ready_for)
         self._lull = Lull()
+        self._slow_disk = SlowDisk()
         self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
         resources.loop.schedulers.append(self.scheduler)
@@ -142,7 +144,8 @@ class Service:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         resources = self._resources
-        self.guard.stalled = now < resources.pace.woke_at + STUCK_S
+        self.guard.stalled = now < max(resources.pace.woke_at + STUCK_S, self._slow_disk.until)
+        self.primary.waking.wary = self.guard.recovery_s > WARM_S
         self.session_manager.closing = self._lull.closing(now)
         self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.runner.measured)
         if self.session_manager.open:
@@ -181,7 +184,7 @@ class Service:
         handover = self.handover
         handover.stopping = self._resources.stopping
         linking, outrun = self.scheduler.controller.linking(now), self.guard.outrun(now)
-        self._lull.look(now, linking, outrun, handover.too_slow, own.draining, handover.homeward)
+        self._lull.look(now, linking, outrun, self._too_full(), handover.too_slow, own.draining, handover.homeward)
         self.handover.consider(now, home, own, self.scheduler.running, self._trouble(now), self._lull.obstacle)
 
     def _trouble(self, now: float) -> Trouble | None:
@@ -194,8 +197,9 @@ class Service:
             return None
         if resources.loop.runner.hung(now, pace.woke_at):
             return Trouble(Cause.BROKEN, "its verifier has hung")
-        if self._context.copy.stalled_s(now) > STALLED_DISK_S:
-            return Trouble(Cause.BROKEN, "its disk has stalled")
+        cold = self.primary.waking.wary and not resources.fleet.lend  # with lending, this verifier goes on checking
+        if trouble := self._slow_disk.trouble(now, self._context.copy.stalled_s(now), self.primary.released_at, cold):
+            return trouble
         if self.primary.membership.trouble and self.primary.held_s(now) > STUCK_S:
             return Trouble(Cause.BROKEN, "it cannot reach the record store to replace a standby")
         if resources.loop.runner.slow and self.longest_wait_s(now) > LATE_WAIT_S:
@@ -220,6 +224,13 @@ class Service:
         """When a batch should next be saved, for a cell that is busy enough to be in each."""
         runner = self._resources.loop.runner
         return runner.ends_at if self.scheduler.running > self._resources.verifier.max_batch else 0.0
+
+    def _too_full(self) -> bool:
+        """A planned move adds its gap to a whole round of turns, and fewer sessions would bring that within 2 s."""
+        cost = self._resources.cost
+        round_s = self.scheduler.running / cost.max_batch * cost.predict(cost.max_batch, 0)
+        left_s = MOVING_ROUND_S - MOVE_SAVES * self.scheduler.controller.save_s()
+        return round_s > max(left_s, LONGEST_SWEEP_S / 2)
 
     def _sweep_s(self) -> float:
         scheduler, cost = self.scheduler, self._resources.cost

@@ -84,6 +84,9 @@ class Controller(Protocol):
     def saved(self, seconds: float) -> None:
         """A batch's acks were held for this long after they were stamped."""
 
+    def save_s(self) -> float:
+        """How long they have usually been held of late."""
+
     def shares_take(self, seconds: float) -> None:
         """A change of shares takes effect this long after it is asked for."""
 

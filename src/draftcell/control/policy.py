@@ -89,6 +89,9 @@ class Policy(ABC):
     def saved(self, seconds: float) -> None:
         self.estimates.links.saved(seconds)
 
+    def save_s(self) -> float:
+        return self.estimates.links.save_s
+
     def shares_take(self, seconds: float) -> None:
         self.estimates.links.shaper_s = seconds
 

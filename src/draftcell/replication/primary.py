@@ -20,6 +20,7 @@ from draftcell.replication.membership import Membership
 from draftcell.replication.quorum import Quorum
 from draftcell.replication.streams import Streams
 from draftcell.replication.survey import Survey
+from draftcell.replication.waking import Waking
 from draftcell.sessions.archive import span_s
 from draftcell.sessions.table import Erasures
 
@@ -62,7 +63,9 @@ class Primary:
         self.membership = Membership(context, record, marks, self._relisted, self._depose)
         self.in_sync = InSyncSet(context)
         self.survey = Survey(context, record)
+        self.waking = Waking(now)
         self.fresh_at = -inf  # when the newest released write was sent
+        self.released_at = -inf
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
         self._streams = Streams(context, self.epoch, self.in_sync, self)
         self._quorum = Quorum(lambda name: self.in_sync.followers.get(name))
@@ -198,7 +201,10 @@ class Primary:
         if membership.retired and quorum.confirmed(membership.possible, [], in_sync.late) >= self._relisted_seq:
             membership.retired = []
         confirmed, held = quorum.confirmed(membership.binding, in_sync.joining, in_sync.late), self._held
+        if self.waking.in_doubt(now := self._context.clock.time()):
+            return
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
+            self.released_at = now
             self._released, self.fresh_at, _, release = held.popleft()
             self._context.service_time.note(self._copy.table, self.fresh_at)
             if release is not None:

@@ -75,8 +75,11 @@ class Handover:
         if trouble is None:
             self.asked_for = None
         elif helper := next((s for s in fit if self._helps(s, trouble, sessions, now)), None):
-            self.asked_for = trouble
-            self._ask(helper, trouble.reason, now, trouble.for_s)
+            if trouble.bearable and not self._warm(helper.name, now):
+                self._hurry(now)
+            else:
+                self.asked_for = trouble
+                self._ask(helper, trouble.reason, now, trouble.for_s)
             return
         chosen = self._choose(fit, home, own, now)
         self.homeward = chosen is not None and not own.draining and chosen.linked(own.phones, now)

@@ -11,6 +11,10 @@ LONG_PAUSE_S = 0.5
 SLOW_SHARE = 0.5
 FIRST_REST_S = 10.0
 LONGEST_REST_S = 600.0
+STALLED_DISK_S = 0.7
+STUCK_DISK_S = 1.0  # with no write released at all
+AILING_S = 2.0  # after a disk was last seen stalled
+BORNE_S = 10.0
 
 
 class Cause(Enum):
@@ -23,6 +27,7 @@ class Trouble(NamedTuple):
     cause: Cause
     reason: str
     for_s: float = 0.0  # how long it has lasted, if some phones got tokens meanwhile
+    bearable: bool = False  # phones still get tokens, so a successor can first be warmed
 
 
 class Pace:
@@ -63,3 +68,20 @@ class Pace:
             again = now < self._rest_until + LONGEST_REST_S
             self._rest_s = min(2 * self._rest_s, LONGEST_REST_S) if again else FIRST_REST_S
             self._rest_until = now + self._rest_s
+
+
+class SlowDisk:
+    """Owns the span in which a primary puts up with a disk that still syncs, while its successor prefills."""
+
+    def __init__(self) -> None:
+        self.until = -inf
+        self._since = -inf
+
+    def trouble(self, now: float, stalled_s: float, released_at: float, cold: bool) -> Trouble | None:
+        if stalled_s > STALLED_DISK_S:
+            self._since = self._since if now < self.until else now
+            self.until = now + AILING_S if cold else -inf
+        elif now >= self.until:
+            return None
+        bearable = now < min(self.until, released_at + STUCK_DISK_S, self._since + BORNE_S)
+        return Trouble(Cause.BROKEN, "its disk has stalled", bearable=bearable)

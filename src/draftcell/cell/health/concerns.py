@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 
 from draftcell.cell.cell import Cell
+from draftcell.cell.handover.trouble import STALLED_DISK_S
 from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Peers
-from draftcell.cell.service import STALLED_DISK_S, Resources, Service
+from draftcell.cell.service import Resources, Service
 from draftcell.control.estimates.cost import SLACK_FROM_S
 from draftcell.engine.recovery.guard import MOST_COLD_S
 from draftcell.engine.seating.connections import Denials

@@ -15,7 +15,7 @@ class PlannedMove:
 
     def __init__(self) -> None:
         self._successor = ""
-        self._since = self._until = -inf
+        self._since = self._until = self._ready_at = -inf
         self._heirs: Heirs | None = None
         self._best = inf, 0.0  # the least prefill that it has needed, and when
 
@@ -29,6 +29,8 @@ class PlannedMove:
 
     def assess(self, heirs: Heirs, now: float) -> None:
         self._heirs = heirs
+        if self.ready(now):
+            self._ready_at = now
         if heirs.seconds() < self._best[0] - PROGRESS_S:
             self._best = heirs.seconds(), now
 
@@ -43,5 +45,5 @@ class PlannedMove:
         return self._best[1] + STUCK_S < now < self._until and not self.ready(now)
 
     def admits(self, seat: int, whole: int, now: float) -> bool:
-        """A move that is ready may be made at any moment, so it must still fit with each new session."""
-        return self._heirs is None or not self.ready(now) or self._heirs.admit(seat, whole, MOST_COLD_S)
+        """A move that has just been ready may be under way, so it must still fit with each new session."""
+        return self._heirs is None or now > self._ready_at + KEPT_S or self._heirs.admit(seat, whole, MOST_COLD_S)

@@ -41,6 +41,11 @@ class Capacity:
         return min(by_uplink, self._cost.seats(OVERFULL_ROUND_S) - self._elsewhere())
 
     def in_time(self, now: float) -> bool:
-        """A new session waits for the running batch and then its own. If both are slow, admit it as the first ends."""
+        """A new session waits for the running batch and then its own. If both are slow, admit it as the first ends.
+
+        A batch that is overdue may have hung.
+        """
         left_s = self._runner.due_at - now
+        if self._runner.batches and left_s < -BATCH_ENDING_S:
+            return False
         return left_s < BATCH_ENDING_S or left_s + self._cost.predict(self._cost.max_batch, 0) < FIRST_TOKEN_S
