@@ -109,3 +109,37 @@ AVX-512 machine. It is turned off in the published figures. Each of its slots is
   too, so admission waits until it has been warmed again.
 - A pass waits at each step for its slowest thread, so other work on one core slows all eight. A pool whose threads wait only for tasks already taken
   would suffer less. It was not built.
+
+## Further measurements
+
+The model and the prompts are those of [the manual's figures](../docs/models.md#measurements).
+
+### Drafts and trees
+
+SmolLM2-135M-Instruct drafts. The target's token is among its first 1, 2, 3 and 4 guesses 74%, 86%, 91% and 93% of the time, and at temperature 0.8,
+68%, 82%, 87% and 90% (`python benchmarks/model_agreement.py`).
+
+`python benchmarks/model_trees.py` checks its recorded guesses on the verifier alone, as if drafting took no time. This table is from 8 cores of a
+newer EPYC with AVX-512, beside other work. Each entry is a chain, and then a tree.
+
+| Drafted tokens | Tokens a check | Tokens/s, 1 session | 8 sessions | 64 sessions |
+| --- | --- | --- | --- | --- |
+| 0 | 1 | 87 | 498 | 1,238 |
+| 2 | 2.26, 2.27 | 195, 199 | 744, 739 | 1,059, 1,074 |
+| 4 | 2.87, 2.97 | 250, 250 | 665, 684 | 808, 880 |
+| 8 | 3.42, 3.84 | 214, 242 | 503, 568 | 557, 646 |
+
+A CPU pays for every token that it checks. So the best tree is no better than the best chain, and with 64 sessions no draft pays. In a whole cell, one
+phone that drafts 30 tokens a second gains nothing, since the verifier is quicker. At 200 a second it got 42 tokens/s with chains and 50 with trees.
+
+### One pass
+
+`python benchmarks/model_passes.py`, in ms. SmolLM2 is published in bf16, so half of each fp32 weight is zeros, which are not stored.
+`--full-width` stores them, as a model published in fp32 would need, and gives the same logits.
+
+| Pass | SmolLM2 | `--full-width` | The library's modules |
+| --- | --- | --- | --- |
+| Check 1 session, with no draft or 3 drafted tokens | 18, 23 | 28, 32 | 40, 48 |
+| Check 8 sessions, likewise | 27, 70 | 35, 67 | 52, 110 |
+| Check 64 sessions, likewise | 120, 444 | 130, 483 | 179, 703 |
+| Prefill the system prompt | 2,146 | 2,273 | 2,921 |

@@ -92,3 +92,28 @@ only copy. Segments lose nothing until the log has been copied out, so a rolled-
 
 A cell that loses every standby and its reserve still waits until a new one has all that is retained. Listing a standby that has only
 the running sessions would end that wait, but a listed process would then no longer hold everything, and takeover rests on that.
+
+## Measured
+
+These are from a busy 32-core AMD EPYC virtual machine, with three real servers. Every token was checked. "Data" is a session's
+prompt, 4 bytes a token, and its id, phone name and seed. Times run from the relaunch after a power cut until the last phone has a token.
+
+| Run | Retained | All resumed | Peak memory | Disk over data | Over prompts and tokens alone |
+| --- | --- | --- | --- | --- | --- |
+| `draftcell bench big-store` | 57,000 sessions, 0.94 GB | 2.9 s | 135 + 75 MB | 1.03 | 1.03 |
+| `draftcell bench many-sessions` | 1,089,000 of 173 bytes | 2.6 s | 113 + 47 MB | 1.26 | 1.42 |
+| `python benchmarks/big_store.py 92000 16384 10` | 92,000, 1.5 GB | 1.6 to 2.5 s | 125 MB | 1.01 | 1.01 |
+| `python benchmarks/big_store.py 1000000 200 10` | 1,000,000 of 240 bytes | 1.3 to 1.6 s | 105 MB | 1.18 | 1.32 |
+
+The scenarios have 1,000 shaped phones. Their first tokens come about 1.2 s after the relaunch, and the rest of the time is the
+handshakes of the weakest phones. Their memory is the server's and its front process's. The benchmark has 200 unshaped phones, makes
+three cuts with the page cache emptied, and counts only the server process.
+
+With the home server's disk wiped as well, phones resumed in 1.4 s or less. That server then took 34 s to fetch 1.5 GB, and 65 s to fetch a
+million sessions. A cell that has lost every standby and its reserve waits that long.
+
+`python benchmarks/storage.py` gives what saving costs each copy: 2.4 µs of CPU a token at rush hour, and 7.9 µs with replies of ten tokens.
+
+`draftcell bench soak` kept every promise through 49 faults in 25 minutes. A data folder levelled at 44 MB from the 15th minute, besides
+any files set aside as corrupt, and no server process passed 148 MB. Run for 18 minutes without its faults, the primary stayed at 110 to
+114 MB and a standby at about 92 MB. Each front process grew steadily from 46 to 79 MB, while phones kept vanishing without closing their links.

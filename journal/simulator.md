@@ -119,3 +119,49 @@ Each pair is real / simulated, and rates are in tokens a second.
 
 The simulator is always the optimist, since its computing takes no time. On `fast-verifier` the real processes are short of CPU, so
 take such a figure as what the policy allows, and measure the rest with `bench`.
+
+## What it models
+
+| Part | Model |
+| --- | --- |
+| Processes | Each has its own clock, which may drift and jump. It can be killed or paused, and wakes to its timers and sockets in random order. |
+| Links | Ordered and whole, as TCP's are. A cut path holds messages and retries with doubling waits. A kill closes links; a power loss closes none. |
+| Uplink | The shaper's own model and share table |
+| Disks | A crash loses what was not synced. A folder can also be stuck, slow, wiped or rolled back. |
+| Record store | Linearizable, but it can be down or time out, and a swap that timed out can land up to 8 s later |
+| Verifier | The hash stand-in, with the scenario's costs. It can hang. |
+
+## Faults and checks in full
+
+A seed draws a fleet of 2 to 6 servers and 1 to 3 cells, its settings, the speed of its network and disks, and these faults:
+
+| Kind | Faults |
+| --- | --- |
+| Crashes | Kill, power loss, both for every server at once, the record store's leader with a server, drain |
+| Silence | Pause, partition, a split of the fleet, one-way cuts, reset links |
+| Late messages | A pulled cable, a cut from the phones, or old links that stall beside new ones. TCP's back-off then delivers long after the repair. |
+| Ailments | Full or slow disk, hung verifier, a process that keeps stalling, clock jump, dropped phones, restarted or paused shaper |
+| Records | Store down, down for one server, or timing out at random; down while a standby fails |
+| Lost state | A wiped, corrupt or rolled-back folder, or a lost or rolled-back record; often with a power cut |
+| Old copies | The whole record store is restored; or a power cut rolls back every disk but one, which is late |
+| Changes | A rider moves, often during a split; the fleet file is edited, and reaches one server before the others |
+
+Each seed runs up to three fleets, with a storm of overlapping faults or with two faults in turn. About two thirds of seeds judge every wait, a quarter
+have [a cache](../docs/prefill.md), and 8% seat 200 phones or more. State is lost only while every cell has all its standbys, since
+[the promises](../docs/promises.md) cover one such loss at a time.
+
+**Checked at every step,** from what servers send, what disks hold and what the store records:
+
+- Every token that a phone is shown is on two disks.
+- It is also on every running server that the record lists, apart from one skipped standby, even as the record changes. This check stops after
+  an old-copy fault, which can rightly put a short copy in charge.
+- One process at most serves each epoch, and the record's epoch never falls.
+- The clock by which sessions expire does not run ahead, and the core raises no exception.
+
+**Checked afterwards:** every cell is whole and back home within 30 s, no phone met an error unless it was cut off for about the
+whole retention time, and `bench`'s checker passes the history. With two faults, every wait is judged as in `bench`. After a storm,
+every phone must be advancing within 7 s of the last repair, and keep the 2 s from then on.
+
+A thousand seeds hold about 17,000 faults, and take about 40 minutes of one core.
+
+`python tests/planted.py 200` tests those checks, by [planting bugs](#planted-bugs-counted) in the real core.
