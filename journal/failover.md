@@ -41,3 +41,19 @@ They earn no extra time, and we expected them to be free. They broke the 2 s in 
 Waiting for every spare link cannot be absolute, since a client need not keep any. A fixed patience of 20 s made a drain take 19 s, so the
 primary now goes on when no further phone has linked up for 3 s. A phone with no spare link can still pass 2 s in a planned handover: the
 worst seen was 4.85 s, with TLS. We narrowed the promise there to 5 s, because no server can shorten that phone's handshake.
+
+## The record's rules in full
+
+1. Nothing reaches a phone until the primary and every listed standby have synced it. One late standby may be **skipped**, if the
+   other standby and the reserve have the write. So a standby and any other listed server hold every token between them.
+2. A standby counts as late only if another is ahead of it, so a primary that is cut off removes nobody. A standby is listed only
+   when it has everything. A swap that timed out may still take effect, so acks obey both lists until a later swap succeeds.
+3. Only a listed standby takes over: when another listed server confirms the loss, or the primary asks. First it merges another server's copy.
+   Both sync the new epoch and refuse older ones, so the old primary can acknowledge nothing more.
+4. When every listed process is gone, a restarted server claims the next epoch. It merges all the listed disks, or any two
+   that once completed a catch-up. The record names the disks that remain.
+5. Each server may claim only its own epoch numbers, so no two share an epoch even if the store forgets a claim. A claim builds on the
+   newest record that any answering server has seen.
+6. A new primary asks every [candidate](../docs/architecture.md#the-fleet) for its copy. It calls a session missing only when no disk remains to be merged
+   and all candidates but one have just answered. That is enough, since every token is on two disks.
+7. A missing record is written again only by a primary whose standbys all confirm it, or at an operator's command.
