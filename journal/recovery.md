@@ -83,6 +83,8 @@ and in a steady crowd it is close to the present total. The server can always fo
    counted as done. `assistant` with lending had 3,077 refusals, and has none before a fault now.
 7. **Abandoned replies.** A new primary cannot tell which recent sessions were given up. In a small cache they filled the forecast, and an admitted phone was refused
    for 15 s. The independent check found that.
+8. **A lone phone waited for a prefix that was already warm.** Helpers listed only sessions, and a prefix outlasts them. With 4 s of prefix, each
+   first token took 0.53 s in the simulator, while the standby was asked and answered. Helpers now list their prefixes too, and it takes 0.06 s.
 
 I also expected a power cut to be the place for some cleverness. There is none to be had: `assistant` needs 19 s for 151,000 tokens, and the prefill alone is 15 s.
 

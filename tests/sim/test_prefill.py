@@ -21,7 +21,7 @@ LONG_REPLIES = {"prefix": "trips", "prompt_bytes": [100, 700], "reply_tokens": [
 LONG_TEXT = {"prompt_bytes": 8000, "prefix": None, "reply_tokens": 3000, "join_s": 0}
 
 
-def running(*crowds, servers=3, standbys=2, lend=False, for_s=25, policy="flow", group=None, **verifier):
+def running(*crowds, servers=3, standbys=2, lend=False, for_s=25, policy="flow", group=None, prefix=800, **verifier):
     phones = [RIDERS | LONG_REPLIES | {"cell": n, "count": count} | (group or {}) for n, count in enumerate(crowds)]
     plan = {
         "seed": 1,
@@ -29,7 +29,7 @@ def running(*crowds, servers=3, standbys=2, lend=False, for_s=25, policy="flow",
         "servers": servers,
         "standbys": standbys,
         "lend": lend,
-        "prefix_bytes": {"trips": 800},
+        "prefix_bytes": {"trips": prefix},
     }
     plan |= {"uplink": {"capacity_mbit_s": 40}, "verifier": VERIFIER | verifier, "phones": phones}
     sim = Trial(msgspec.convert(plan, Scenario), ControlSettings(policy=policy), Hardware(), seed=1)
@@ -400,3 +400,15 @@ def test_a_move_that_may_be_under_way_admits_no_long_cold_text():
     move.assess(heirs, 0.25)
     assert not move.ready(0.25)
     assert not move.admits(101, 600, 0.25)
+
+
+@pytest.mark.parametrize(("phones", "servers", "lend"), [(1, 3, False), (2, 3, False), (1, 8, True)])
+def test_a_quiet_cells_prefix_stays_known_to_be_warm_between_its_sessions(phones, servers, lend):
+    short = {"prompt_bytes": 100, "reply_tokens": 30, "join_s": 0}
+    sim = running(phones, servers=servers, lend=lend, for_s=20, group=short, prefix=16_000)
+    admitted = {row["session"]: row["t"] for row in reversed(events(sim, "ack"))}
+    waits_s = [admitted[row["session"]] - row["t"] for row in events(sim, "ask", 12) if row["session"] in admitted]
+    assert len(waits_s) > 5 and max(waits_s) < 0.2
+    sim.faults.inject("kill")
+    sim.run_for(8)
+    sim.conclude()

@@ -270,6 +270,7 @@ class Stock(Message):
     free: int = 0  # in its cache, for more warm text
     idle: bool = False  # it has no riders of its own
     leaving: bool = False
+    prefixes: list[bytes] = []  # the keys of the first parts that it holds whole
 
 
 class Loan(Struct, array_like=True, gc=False):

@@ -67,7 +67,7 @@ class Lender:
         texts = self.texts.warm(warm, now)
         tokens_s = prefill.pace.tokens_s(sessions + self.texts.live(now)) * working
         cache = prefill.queue.tokens(Rank.URGENT), prefill.budget.offered(now), prefill.budget.free
-        return Stock(warm.cell, warm.poll, texts, tokens_s, *cache, idle=not sessions, leaving=leaving)
+        return Stock(warm.cell, warm.poll, texts, tokens_s, *cache, not sessions, leaving, prefill.cache.prefixes())
 
     def offer(self, planned_at: float, own: int) -> None:
         self.offers.offer(planned_at, own, self.due + sum(len(group.loans) for group in self._offered))

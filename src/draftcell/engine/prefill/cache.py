@@ -10,6 +10,7 @@ from draftcell.protocol.phone import Request
 
 WARM_PART = 0.93  # of the cache, that text which is not checked here may fill it to
 EVICT_MORE = 0.01  # of the cache, so that a full one is not searched for every job
+MOST_PREFIXES = 64  # that are reported
 UNUSED_KEPT_S = 300.0  # a shared part waits this long for the next request that begins with it
 
 
@@ -67,6 +68,11 @@ class Cache:
             self._remove(text.entry)
             for part in text.shared:
                 part.used_at = now
+
+    def prefixes(self) -> list[bytes]:
+        """The shared parts that begin a text and are held whole, the most used first. They outlast their sessions."""
+        firsts = [e for e in self._entries.values() if e.parent is None and not e.texts and e.held >= e.tokens]
+        return [entry.key for entry in sorted(firsts, key=lambda entry: -entry.children)[:MOST_PREFIXES]]
 
     def sweep(self, now: float) -> None:
         """Forget the shared parts that nothing uses."""

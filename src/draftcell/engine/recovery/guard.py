@@ -107,7 +107,9 @@ class RecoveryGuard:
             return False
         text = placement.texts[seat]
         whole = text.entry.tokens + self._sizes.private(text.shared)
-        if not (self._move.admits(seat, whole, now) and self._heirs.admit(seat, whole, MOST_COLD_S - self._others_s)):
+        held = [part for part in text.shared[:1] if any(part.key in h.stock.prefixes for h in self._heirs.helpers)]
+        cold = whole - self._sizes.private(held)
+        if not (self._move.admits(seat, whole, now) and self._heirs.admit(seat, cold, MOST_COLD_S - self._others_s)):
             return False
         placement.recovery_s = self._heirs.seconds()
         placement.unadmitted.remove(seat)

@@ -15,7 +15,7 @@ class Heirs:
         cold = np.array([sizes.cold(helper) for helper in helpers] or [sizes.whole])
         least = cold.min(axis=0)  # of each text, on the heir that has most of it
         self.rates: Floats = np.array([helper.stock.tokens_s for helper in helpers] or [own_tokens_s])
-        self._start_s: Floats = sizes.prefixes_missing(cold) / self.rates
+        self._start_s: Floats = sizes.prefixes_missing([h.stock.prefixes for h in helpers] or [[]]) / self.rates
         self._tokens, self._longest = least[sizes.admitted].sum(), least[sizes.admitted].max(initial=0)
         self._waiting = dict(zip(sizes.seats[~sizes.admitted].tolist(), least[~sizes.admitted].tolist(), strict=True))
         # The rest of a text is quick to prefill only on the heir that has its beginning.

@@ -144,7 +144,7 @@ class Scatter:
         prefill, helpers = placement.prefill, self._helpers
         queued = np.array([prefill.queue.tokens(Rank.URGENT), *(h.stock.urgent_tokens for h in helpers)], dtype=float)
         room = self._room()
-        queued += sizes.prefixes_missing(self._cold)
+        queued += sizes.prefixes_missing([prefill.cache.prefixes(), *(helper.stock.prefixes for helper in helpers)])
         turns = TURNS * prefill.pace.slot_tokens
         rows = np.zeros_like(columns)
         for at in np.lexsort((-cold[0], cold.min(axis=0) > sizes.whole[columns] // 2)).tolist():
