@@ -25,6 +25,7 @@ COLD_S = 1.0  # of prefill that a recovery is kept to, which leaves time for a n
 MOST_COLD_S = 2.5  # no session is admitted past this
 MOVE_COLD_S = 0.25  # that it is brought down to for a planned move
 MUCH_QUICKER_S = 0.5
+REWARMING_S = 10.0  # after a drained neighbour has stopped, while the other heirs take on its part
 
 
 @dataclass
@@ -54,7 +55,7 @@ class RecoveryGuard:
         self._others_s = 0.0
         self._room = inf
         self._recovering = False
-        self._relieving = False  # a neighbour is draining, so the cold text will soon shrink, and new sessions can wait
+        self._relieving_until = 0.0  # a neighbour's drain has left text cold for a while, so new sessions can wait
         self._stays_on = False  # after a drain's handover, this verifier may check the text that is still cold
         self._review_at = self._resuming_until = 0.0
         self._move = PlannedMove()
@@ -85,7 +86,7 @@ class RecoveryGuard:
         prefill = self._placement.prefill
         if not prefill.needed or session in self._placement.seats:
             return True
-        too_cold = self.recovery_s > MOST_COLD_S and not self._relieving
+        too_cold = self.recovery_s > MOST_COLD_S and now >= self._relieving_until
         if new and (self._placement.homeless or too_cold or now < self._resuming_until):
             return False
         text = prefill.cache.open(session, request, ())
@@ -128,7 +129,8 @@ class RecoveryGuard:
         helpers.changed, self._stays_on = False, around.draining and bool(around.lenders)
         sizes = self._sizes = Sizes(placement.texts, placement.unadmitted)
         lenders = [helper for helper in map(helpers.named, around.lenders) if helper.up]
-        self._relieving = any(helper.stock.leaving for helper in lenders)
+        if any(helper.stock.leaving for helper in lenders):
+            self._relieving_until = now + REWARMING_S
         scatter = Scatter(placement, sizes, lenders, around.sessions)
         if helpers.heard_all(now) or not around.lenders:
             homeless = placement.homeless
