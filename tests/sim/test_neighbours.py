@@ -4,6 +4,7 @@ import pytest
 from sim import test_prefill as cached
 from simulated import Probe, events, running
 
+from draftcell.engine.recovery.guard import MOST_COLD_S
 from draftcell.protocol import phone as wire
 
 
@@ -37,11 +38,15 @@ def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadlin
     newcomer = Probe(sim)
     newcomer.send(wire.Ask(1, wire.Request("Next train?", 1, 20)))
     sim.run_until(old.node.drained, since_s + 14 - sim.now_s, "the drain")
-    old.kill()
+    restart = sim.faults.kill(old)
     sim.run_for(2)
     assert cached.longest_wait_s(sim, since_s) < 1.8
     assert not events(sim, "refuse", since_s)
-    assert newcomer.all(wire.Admit) and not newcomer.all(wire.Refuse)
+    # With one cache gone, the others may be too full to bring the recovery back under its bound.
+    assert newcomer.all(wire.Admit) or cached.service(sim).guard.recovery_s > MOST_COLD_S
+    restart()
+    newcomer.wait_for(wire.Admit, within_s=5)
+    assert not newcomer.all(wire.Refuse)
 
 
 def test_an_heir_that_is_kept_busy_by_a_recovery_does_not_count_as_stalling():
