@@ -104,9 +104,7 @@ AVX-512 machine. It is turned off in the published figures. Each of its slots is
 
 ## Still open
 
-- A lone phone on a slow verifier waits about 0.4 s for each first token, while the verifier is idle. That leaves it only level with llama.cpp, where its
-  pass of 18 ms would allow about 50 tokens/s. The likely cause is that a standby with none of the cell's sessions is taken to lack the system prompt
-  too, so admission waits until it has been warmed again.
+- The figure for one phone is from before [helpers reported their prefixes](recovery.md), when each first token waited 0.4 s for nothing.
 - A pass waits at each step for its slowest thread, so other work on one core slows all eight. A pool whose threads wait only for tasks already taken
   would suffer less. It was not built.
 

@@ -88,6 +88,19 @@ and in a steady crowd it is close to the present total. The server can always fo
 
 I also expected a power cut to be the place for some cleverness. There is none to be had: `assistant` needs 19 s for 151,000 tokens, and the prefill alone is 15 s.
 
+## The order in a batch
+
+One planner (`engine/planner.py`) serves the stand-in and real models alike. It fills each batch in this order:
+
+1. Turns that are due for other cells, if only this verifier has their text.
+2. Prefill, in a chunk of 0.12 to 0.4 s. The chunk shrinks so that every session still has a turn every 1.35 s.
+3. The turns that the [policy](../docs/policies.md) picks. A short prompt is prefilled with its first check.
+4. Turns that packed neighbours send for spare slots.
+
+While phones wait for a long prefill, other sessions get only the turns that are due, with no drafts. The server learns the costs of
+prefill and of checks separately.
+When room is needed, the cache drops unused prefixes first, then text that it was keeping warm.
+
 ## Not tried
 
 - Sending a cache to another server. At 128 KiB a token it is more than the stations' links carry.
