@@ -5,6 +5,7 @@ import msgspec
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.scenario.spec import Scenario, draw_phones
 from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.radio import Station
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
@@ -35,6 +36,35 @@ def running(*groups, control=None, hardware=None, for_s=6, **keys):
     sim = Trial(scenario(*groups, **keys), control or ControlSettings(), hardware or Hardware(), seed=1)
     sim.run_for(for_s)
     return sim
+
+
+def without_relays(monkeypatch):
+    """Phones never ask for a relay, and do not say that they would, like those of 0.1.0."""
+    monkeypatch.setattr("draftcell.client.phone.Hello", lambda *fields: wire.Hello(*fields[:-1]))
+    monkeypatch.setattr("draftcell.client.links.Links._ask_for_relay", lambda links, now: None)
+
+
+def by_two_ways(monkeypatch, elsewhere):
+    """The phones that pass that test are on the air as "another way", and the rest as "phones0"."""
+    dial = Station.dial
+
+    def dial_by_two_ways(station, spec, url, receiver):
+        station._air.name = "another way" if elsewhere(spec.phone) else "phones0"
+        return dial(station, spec, url, receiver)
+
+    monkeypatch.setattr(Station, "dial", dial_by_two_ways)
+
+
+def longest_gap_s(sim, since_s):
+    last, longest = {}, 0.0
+    for row in events(sim, "ack", since_s):
+        longest = max(longest, row["t"] - last.get(row["phone"], sim.start_s + since_s))
+        last[row["phone"]] = row["t"]
+    return longest
+
+
+def epochs(sim):
+    return len({row["epoch"] for row in events(sim, "shares")})
 
 
 def events(sim, kind, since_s=0.0):

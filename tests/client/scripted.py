@@ -192,7 +192,7 @@ class World(Listener):
         assert not self.dialled, self.dialled
 
     def check_sent(self, messages):
-        sent = [message for message in self.sent if message["type"] not in ("Hello", "Alive")]
+        sent = [message for message in self.sent if message["type"] not in ("Hello", "Alive") or message.get("lost")]
         self.sent = [message for message in self.sent if message["type"] == "Hello"]
         assert len(sent) == len(messages), sent
         for real, expected in zip(sent, messages, strict=True):

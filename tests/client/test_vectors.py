@@ -16,7 +16,11 @@ def load(name):
     return json.loads((VECTORS / f"{name}.json").read_text(encoding="utf-8"))
 
 
-SCRIPTS = load("acks") | load("drafts") | load("failover") | load("trees") | load("pacing") | load("packed")
+SCRIPTS = {
+    name: steps
+    for file in ("acks", "drafts", "failover", "relays", "trees", "pacing", "packed")
+    for name, steps in load(file).items()
+}
 
 
 @pytest.mark.parametrize("vector", load("wire"), ids=lambda vector: vector["message"]["type"])

@@ -2,12 +2,11 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import events, flowing, running, scenario, tokens_s
+from simulated import by_two_ways, epochs, events, flowing, longest_gap_s, running, scenario, tokens_s, without_relays
 
 from draftcell.cell.cell import Cell
 from draftcell.lab.scenario.spec import fleet_for
 from draftcell.lab.sim.machine import Hardware
-from draftcell.lab.sim.radio import Station
 from draftcell.lab.sim.trial import Trial
 from draftcell.settings import ControlSettings
 
@@ -22,20 +21,14 @@ def without_shaper(*groups):
     return sim
 
 
-def longest_gap_s(sim, since_s):
-    last, longest = {}, 0.0
-    for row in events(sim, "ack", since_s):
-        longest = max(longest, row["t"] - last.get(row["phone"], sim.start_s + since_s))
-        last[row["phone"]] = row["t"]
-    return longest
-
-
-def epochs(sim):
-    return len({row["epoch"] for row in events(sim, "shares")})
+@pytest.fixture(params=["that ask for relays", "that do not"])
+def any_phones(request, monkeypatch):
+    if request.param == "that do not":
+        without_relays(monkeypatch)
 
 
 @pytest.mark.parametrize("phones", [1, 100])
-def test_a_primary_that_phones_cannot_reach_hands_over_and_stays_out_until_they_can(phones):
+def test_a_primary_that_phones_cannot_reach_hands_over_and_stays_out_until_they_can(phones, any_phones):
     sim = without_shaper({"count": phones, "reply_tokens": 3000})
     home, since_s = sim.primary(), sim.now_s
     repair = sim.faults.cut_from_phones(home)
@@ -54,13 +47,8 @@ def test_a_primary_that_phones_cannot_reach_hands_over_and_stays_out_until_they_
 
 
 def test_so_does_one_that_only_a_few_phones_reach(monkeypatch):
-    dial = Station.dial
-
-    def dial_by_two_ways(station, spec, url, receiver):
-        station._air.name = "another way" if str(spec.phone).endswith(("0", "5")) else "phones0"
-        return dial(station, spec, url, receiver)
-
-    monkeypatch.setattr(Station, "dial", dial_by_two_ways)
+    without_relays(monkeypatch)
+    by_two_ways(monkeypatch, lambda phone: phone % 5 == 0)
     sim = without_shaper({"count": 100, "reply_tokens": 3000})
     since_s = sim.now_s
     sim.faults.cut_from_phones(sim.primary())
@@ -71,7 +59,7 @@ def test_so_does_one_that_only_a_few_phones_reach(monkeypatch):
     assert longest_gap_s(sim, since_s) < 5
 
 
-def test_so_does_one_whose_shaper_still_answers():
+def test_so_does_one_whose_shaper_still_answers(any_phones):
     sim = running(20)
     repair = sim.faults.inject("cut_from_phones")
     sim.run_for(8)
@@ -80,13 +68,13 @@ def test_so_does_one_whose_shaper_still_answers():
     sim.conclude()
 
 
-def test_the_first_phone_of_the_day_is_served_although_it_cannot_reach_the_primary():
+def test_the_first_phone_of_the_day_is_served_although_it_cannot_reach_the_primary(any_phones):
     sim = without_shaper({"count": 1, "join_s": 8})
     sim.faults.cut_from_phones(sim.primary())
     sim.run_until(lambda: events(sim, "ack"), 12, "a token")
 
 
-def test_a_phone_that_was_idle_when_the_primary_went_out_of_reach_is_served():
+def test_a_phone_that_was_idle_when_the_primary_went_out_of_reach_is_served(any_phones):
     sim = without_shaper({"count": 1, "reply_tokens": 250, "draft_tokens_s": 5, "think_s": 15})
     sim.run_until(lambda: sim.riders[0].phone.session is None, 10, "the reply to end")
     sim.run_for(1)
@@ -150,7 +138,7 @@ def test_one_short_pause_is_not_slowness():
 
 
 @pytest.mark.parametrize("for_s", [3, 21])
-def test_a_frozen_shaper_starts_no_handover(for_s):
+def test_a_frozen_shaper_starts_no_handover(for_s, any_phones):
     sim = running(30)
     repair = sim.faults.inject("pause_shaper")
     sim.run_for(for_s)
@@ -160,7 +148,7 @@ def test_a_frozen_shaper_starts_no_handover(for_s):
     assert len(flowing(sim)) == 30
 
 
-def test_phones_that_all_vanish_start_no_handover():
+def test_phones_that_all_vanish_start_no_handover(any_phones):
     sim = running(30)
     sim.faults.cut([("phones0", name) for name in sim.machines])
     sim.run_for(20)
@@ -201,6 +189,7 @@ def test_a_primary_whose_verifier_becomes_slow_hands_over_and_takes_no_cell_unti
 
 
 def test_a_cell_goes_home_after_a_cut_from_phones_that_their_links_outlast(monkeypatch):
+    without_relays(monkeypatch)
     monkeypatch.setattr("draftcell.client.links.SILENCE_S", 60)  # so that the cut need not be timed exactly
     sim = running({"count": 6, "reply_tokens": 3000})
     home = sim.primary()

@@ -1,7 +1,8 @@
 """Phones that are busy uploading requests are silent, but they have not been cut off."""
 
 import pytest
-from simulated import events, running
+from msgspec.structs import replace
+from simulated import epochs, events, running, without_relays
 
 
 def uploading(phones, channel=(0.2, 0.6)):
@@ -9,12 +10,25 @@ def uploading(phones, channel=(0.2, 0.6)):
     return running(riders, max_batch=64, for_s=60, uplink={"capacity_mbit_s": 1.6})
 
 
+@pytest.mark.parametrize("relays", [True, False])
 @pytest.mark.parametrize("phones", [1, 5, 40])
-def test_long_uploads_start_no_handover(phones):
+def test_long_uploads_start_no_handover(phones, relays, monkeypatch):
+    if not relays:
+        without_relays(monkeypatch)
     sim = uploading(phones)
     assert len(events(sim, "admit")) > phones
-    assert len({row["epoch"] for row in events(sim, "shares")}) == 1
+    assert epochs(sim) == 1
     sim.conclude()
+
+
+@pytest.mark.parametrize("phones", [1, 12])
+def test_nor_do_prompts_far_longer_than_the_recent_ones(phones):
+    sim = running({"count": phones, "reply_tokens": 150, "think_s": 0, "channel": 0.3}, uplink={"capacity_mbit_s": 1})
+    for rider in sim.riders.values():
+        ask = rider.phone.ask
+        rider.phone.ask = lambda request, to, ask=ask: ask(replace(request, prompt="x" * 100_000), to)
+    sim.run_for(60)
+    assert epochs(sim) == 1
 
 
 def test_a_phone_abandons_a_long_upload_to_a_server_that_has_handed_over():

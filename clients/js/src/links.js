@@ -4,6 +4,11 @@ import { Pacer } from "./pacer.js";
 import { decode, encode } from "./wire.js";
 
 const SILENT_MS = 2500;
+// A link that was heard this lately has missed no heartbeat.
+const LIVE_MS = 1250;
+// Without a word from the primary, before a standby is asked for a relay.
+const LOST_MS = 1500;
+const LONGEST_RELAY_GAP_MS = 5000;
 const ABANDONED_DIAL_MS = 10_000;
 const STUCK_MS = 1000;
 const TAKEOVER_MS = 1500;
@@ -42,6 +47,9 @@ export class Links {
   /** When each server last failed, since any was heard from. */
   #failedAt = new Map();
   #takeoverUntil = 0;
+  /** Since when a primary has been missed. */
+  #lostAt = 0;
+  #relayAt = 0;
   #spareAt = null;
   #epoch = 0;
   #deniedAt = null;
@@ -77,7 +85,7 @@ export class Links {
 
   /** Other servers still put it first. They would have replaced it by now, so only this link was cut. */
   #isVouchedFor(link, now) {
-    const heard = [...this.#links.values()].filter((other) => other !== link && now - other.heardAt < SILENT_MS / 2);
+    const heard = [...this.#links.values()].filter((other) => other !== link && now - other.heardAt < LIVE_MS);
     return Boolean(link.status) && heard.some((other) => other.status?.servers[0] === link.url);
   }
 
@@ -93,6 +101,20 @@ export class Links {
       const url = this.#members.find(due);
       if (url) this.#openSpare(url, now);
     }
+  }
+
+  /** Asks the standbys in turn, and ever less often, since the cell may have no primary at all. */
+  askForRelay() {
+    const now = this.#now();
+    const missedMs = now - (this.primary?.heardAt ?? this.#lostAt);
+    if (missedMs < LOST_MS || now < this.#relayAt) return;
+    const isLive = (link) => link.status?.epoch >= this.#epoch && now - link.heardAt < LIVE_MS;
+    const live = [...this.#links.values()].filter(isLive);
+    if (live.length === 0 || live.some((link) => link.status.servers[0] === link.url)) return;
+    const [link] = live.sort((one, other) => one.relayAskedAt - other.relayAskedAt);
+    link.relayAskedAt = now;
+    this.#relayAt = now + Math.min(missedMs, LONGEST_RELAY_GAP_MS);
+    link.socket.send(encode({ type: "Alive", stamp: null, held_ms: 0, lost: true }));
   }
 
   close() {
@@ -145,7 +167,7 @@ export class Links {
       this.#deny(url, `${url} cannot be dialled: ${error.message}`);
       return;
     }
-    const link = { url, socket, status: null, heardAt: this.#now(), dialledIn: this.#epoch };
+    const link = { url, socket, status: null, heardAt: this.#now(), dialledIn: this.#epoch, relayAskedAt: 0 };
     this.#links.set(url, link);
     socket.binaryType = "arraybuffer";
     this.#greet(link, hello);
@@ -211,7 +233,8 @@ export class Links {
     if (link === this.primary) this.#losePrimary();
   }
 
-  #losePrimary() {
+  #losePrimary(relayed = this.primary.status.relayed) {
+    this.#lostAt = this.primary.heardAt - (relayed ? LOST_MS : 0);
     this.primary = null;
     this.pacer.clear();
     this.#takeoverUntil = this.#now() + TAKEOVER_MS;
@@ -237,10 +260,20 @@ export class Links {
     this.#epoch = epoch;
   }
 
+  /** Within an epoch, a relay is only for as long as the primary itself is not heard. */
+  #isBetterWay(link, status) {
+    const old = this.primary;
+    if (status.epoch !== old.status.epoch) return false;
+    return status.relayed ? link.heardAt > old.heardAt + LOST_MS : Boolean(old.status.relayed);
+  }
+
   #follow(link, status) {
     const old = this.primary;
     const newer = !old || status.epoch > old.status.epoch;
-    const switched = status.serving && newer;
+    const switched = status.serving && (newer || this.#isBetterWay(link, status));
+    const relayEnded = link.status?.relayed && !status.relayed;
+    // The primary has yet to be dialled.
+    if (![...this.#links.values()].some((other) => other.status)) this.#lostAt = link.heardAt;
     // Heartbeats do not count, or a standby that is cut off would keep the phone from the others for ever.
     if (!link.status) this.#takeoverUntil = link.heardAt + TAKEOVER_MS;
     const [first] = status.servers;
@@ -252,7 +285,7 @@ export class Links {
     link.status = status;
 
     if (switched) this.primary = link;
-    else if (link === old && !status.serving) this.#losePrimary();
+    else if (link === old && !status.serving) this.#losePrimary(relayEnded);
 
     const trusted = this.primary
       ? link === this.primary || newer
@@ -265,7 +298,8 @@ export class Links {
       this.pacer.follow(status);
     }
 
-    if (old && old !== this.primary && this.padding > 0) {
+    // A server whose relay has ended may be about to serve, so its link is worth keeping.
+    if (old && old !== this.primary && this.padding > 0 && !(relayEnded && link === old)) {
       const drop = () => {
         if (old !== this.primary && [...this.#links.values()].includes(old)) this.#drop(old, REDIAL_MS.other);
       };
@@ -277,6 +311,7 @@ export class Links {
     // Handshakes would share a thin uplink with the resume, and can be made again once tokens flow.
     for (const other of this.#links.values()) if (!other.status) this.#drop(other, 0);
     this.trouble = this.#deniedAt = null;
+    this.#relayAt = 0;
     this.#options.onSwitch();
   }
 }

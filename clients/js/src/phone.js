@@ -33,7 +33,7 @@ export class Phone {
     checkIdentity(credential, tokenizer);
     checkStation(servers, cell);
     if (!WebSocket) throw new PhoneError("bad_request", "there is no global WebSocket here, so pass one");
-    this.#hello = { type: "Hello", version: 1, credential, tokenizer, prefixes: 0 };
+    this.#hello = { type: "Hello", version: 1, credential, tokenizer, prefixes: 0, relays: true };
     this.#WebSocket = WebSocket;
     this.#drafting = new Drafting(drafter);
     this.#quoter = new Quoter(decode);
@@ -121,6 +121,7 @@ export class Phone {
     if (session || this.#waiting.length > 0) {
       this.#timer ??= setInterval(() => this.#tick(), TICK_MS);
       session?.tick();
+      this.#links.askForRelay();
       this.#links.dial({ spares: session?.wantsSpares });
     } else {
       clearInterval(this.#timer);

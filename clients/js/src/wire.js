@@ -32,16 +32,19 @@ const wide = checked(
 
 const listOf = (kind) => ({ read: (raw) => array.read(raw).map(kind.read), write: same });
 
-/** The fields of `optional` follow the others, and are either all there or all left off. */
-function record(kinds, optional = {}) {
-  const [plain, extra] = [Object.entries(kinds), Object.entries(optional)];
-  const fields = (whole) => (whole ? [...plain, ...extra] : plain);
+/** Each group after the first is either all there, or left off with those that follow it. */
+function record(...groups) {
+  const forms = groups.map((_, last) => groups.slice(0, last + 1).flatMap(Object.entries));
+  const longest = (fits) => forms.findLast(fits) ?? forms[0];
   return {
     read: (raw) => {
-      const whole = array.read(raw).length >= plain.length + extra.length;
-      return Object.fromEntries(fields(whole).map(([name, kind], index) => [name, kind.read(raw[index])]));
+      const fields = longest((form) => form.length <= array.read(raw).length);
+      return Object.fromEntries(fields.map(([name, kind], index) => [name, kind.read(raw[index])]));
     },
-    write: (value) => fields(extra.every(([name]) => name in value)).map(([name, kind]) => kind.write(value[name])),
+    write: (value) => {
+      const fields = longest((form) => form.slice(forms[0].length).every(([name]) => name in value));
+      return fields.map(([name, kind]) => kind.write(value[name]));
+    },
   };
 }
 
@@ -60,7 +63,7 @@ const texts = checked("a map of str", (value) => Object.values(value).every(str.
 const UPLINK = { share_bytes_s: count, overhead_bytes: count, packed_ms: count };
 
 const MESSAGES = [
-  [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }],
+  [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }, { relays: bool }],
   [1, "Ask", { ticket: count, request }],
   [2, "Resume", { ticket: count, session: bin, position: count, waited_ms: count, from_cell: countOrNil }],
   [
@@ -69,10 +72,10 @@ const MESSAGES = [
     { position: count, tokens, follows: bool, stamp: count, held_ms: count, pace_us: count, padding: bin },
     { shape: bin },
   ],
-  [4, "Alive", { stamp: countOrNil, held_ms: count }],
+  [4, "Alive", { stamp: countOrNil, held_ms: count }, { lost: bool }],
   [5, "Leave", {}],
   [8, "Compose", { ticket: count, request, version: wide, passages: array }],
-  [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }, UPLINK],
+  [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }, UPLINK, { relayed: bool }],
   [17, "Admit", { ticket: count, session: bin }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],

@@ -81,7 +81,7 @@ export class Script {
         assert.ok(!this.closed, `${this.url} is closed`);
         const message = bytes[0] < 0x80 ? { type: "Draft", hex: Buffer.from(bytes).toString("hex") } : decode(bytes);
         if (!this.hello) this.hello = message;
-        else if (message.type === "Alive") script.alives.push(script.now);
+        else if (message.type === "Alive" && !message.lost) script.alives.push(script.now);
         else script.sent.push({ url: this.url, ...message });
       }
 
@@ -162,7 +162,7 @@ export class Script {
       const hello = { type: "Hello", version: 1, cell: this.#cell, credential: "ada", tokenizer: 0, prefixes: 0 };
       assert.deepEqual(
         this.dialled.splice(0).map((socket) => [socket.url, socket.hello]),
-        [[url, hello]],
+        [[url, { ...hello, relays: true }]],
       );
     },
     "no dial": async ({ within_ms }) => {

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from draftcell.cell.handover import reach
 from draftcell.cell.handover.trouble import STALLED_DISK_S, Cause
+from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.seating import migration as migrations
@@ -16,7 +17,7 @@ from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role
 from draftcell.protocol.limits import LINKS_PER_PHONE, STATUS_EVERY_S
 from draftcell.protocol.peer import Condition, Member, Piece
-from draftcell.protocol.phone import FromPhone, Status, encode
+from draftcell.protocol.phone import Alive, FromPhone, Status, encode
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
@@ -37,6 +38,9 @@ class Cell:
         self.service: Service | None = None
         self.meter = CellMeter(context.clock)
         self.connections: dict[str, list[PhoneConnection]] = {}
+        self.relay = Relay(context)
+        self._relayed = RelayedPhones(context, resources.listener)
+        self._times_unreached = 0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
         self._failed_at = -math.inf  # when the last primary that asked this server to take over began to fail
         self._resources = resources
@@ -58,12 +62,14 @@ class Cell:
             self.meter.confirmed(service.primary.fresh_at)
             service.tick(now, elapsed_s)
             if service.handover.due(now):
+                service.shunning.look(now, service.relayed() if self._relayed else {}, self._times_unreached)
                 service.consider_handover(now, self.settings.home, self.condition())
         if self.unreached and reach.answering(self.connections, (), now):
             self.unreached = False  # the links have outlasted the cut, so no phone will arrive
         standing = (self.replica.record, self.serving)
         if standing != self._standing:
             self._standing = standing
+            self.relay.follow(self.replica.record)
             self.announce()
         if self.connections:
             self._heartbeat(now, elapsed_s)
@@ -144,6 +150,10 @@ class Cell:
             self._answer(sender, message, final=False)
             if service is not None and self.serving:
                 self._answer_finally(service, sender, message)
+        elif isinstance(message, peer.ToRelay):
+            self.relay.receive(sender, message)
+        elif isinstance(message, peer.FromRelay):
+            self._relayed.receive(sender, message, leading=service is not None)
         elif isinstance(message, peer.Prepare):
             self._prepare(sender, message, now)
         elif service is not None and isinstance(message, peer.Prepared):
@@ -158,6 +168,13 @@ class Cell:
             service.session_manager.fetched(message, now)
         else:
             self.replica.receive(sender, message)
+
+    def peer_lost(self, name: str) -> None:
+        self.replica.peer_lost(name)
+        self.relay.peer_lost(name)
+        self._relayed.peer_lost(name)
+        if self.service is not None:
+            self.service.helpers.lost(name)
 
     def _prepare(self, sender: Member, prepare: peer.Prepare, now: float) -> None:
         role = self.replica.role
@@ -216,8 +233,11 @@ class Cell:
             service.reach.heard_at = now
             service.session_manager.heard(connection, message, size, now)
             self._resources.loop.wake()
+        elif isinstance(message, Alive) and message.lost:
+            self.relay.open(connection)
 
     def departed(self, connection: PhoneConnection) -> None:
+        self.relay.end(connection)
         links = self.connections[connection.phone]
         links.remove(connection)
         if not links:
@@ -237,14 +257,18 @@ class Cell:
 
     def end(self) -> None:
         if self.service is not None:
+            cut_off = self.service.relayed() if self._relayed else {}
             if (trouble := self.service.handover.asked_for) is not None:
                 self.unreached = trouble.cause is Cause.UNREACHED
+                self._times_unreached += self.unreached
                 if trouble.cause is Cause.SLOW:
                     self._resources.pace.rest(self.context.clock.time())
             self.service.close()
             self.meter.deposed()
             self.service = None
             self._rates.follow(self.settings, None, 0)
+            for link in [link for phone in cut_off for link in self.connections.get(phone, ()) if not link.relayed]:
+                link.close("the phone has given this link up")  # or it would count towards a return of the cell
 
     def adopted(self, pieces: list[Piece]) -> None:
         if self.service is not None:
@@ -268,13 +292,17 @@ class Cell:
 
     def _send_status(self, connection: PhoneConnection, now: float, only_news: bool = False) -> None:
         """A phone that no shaper binds is told its share too, and is held to what it is told."""
+        if connection.onward is not None:
+            return  # the primary speaks on it
         account = self._rates.review(connection.phone, now)
         if not connection.hold_to(account) and only_news:
             connection.quiet = True
-        elif account is None:
+        elif account is None and not connection.relayed:
             connection.send(self._status_bytes)
         else:
-            status = replace(self._status, share_bytes_s=account.bytes_s, overhead_bytes=account.overhead_bytes)
+            status = replace(self._status, relayed=bool(connection.relayed))
+            if account is not None:
+                status.share_bytes_s, status.overhead_bytes = account.bytes_s, account.overhead_bytes
             connection.send(encode(status))
 
     def _current_status(self) -> Status:

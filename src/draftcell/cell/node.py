@@ -68,7 +68,7 @@ class Node:
         runner = BatchRunner(verifier, prefill, cost, clock, on_batch)
         loop = BatchLoop(BatchPlanner(verifier, prefill, lender), runner, lender, clock)
         prefixes = NamedPrefixes({}, verifier.text)
-        self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, prefixes)
+        self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, prefixes, self._listener)
         self._probes = Probes(self.cells, network)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
         self.accept_phone = self._listener.accept
@@ -250,6 +250,4 @@ class Node:
         if self._stopped:
             return
         for cell in self.cells.values():
-            cell.replica.peer_lost(name)
-            if cell.service is not None:
-                cell.service.helpers.lost(name)
+            cell.peer_lost(name)

@@ -102,9 +102,9 @@ class Peers:
         self.their_settings.pop(name, None)
 
     def send(self, name: str, message: PeerMessage) -> None:
-        """The message is dropped if the server cannot be reached."""
+        """The message is dropped if the server cannot be reached, or if it is about relays and may go to 0.1.0."""
         outbound = self.outbound.get(name) or self._dial(name)
-        if outbound is not None:
+        if outbound is not None and (outbound.start or not isinstance(message, peer.AboutRelays)):
             outbound.send(outbound.texts.encode(message, peer_unpacks=outbound.start != 0))
 
     def accept(self, link: Link) -> Receiver:

@@ -8,6 +8,7 @@ from statistics import median
 from draftcell.cell.handover.handover import Handover
 from draftcell.cell.handover.lull import Lull
 from draftcell.cell.handover.reach import Reach
+from draftcell.cell.handover.shunning import Shunning
 from draftcell.cell.handover.successors import Successors
 from draftcell.cell.handover.trouble import Cause, Pace, SlowDisk, Trouble
 from draftcell.control.estimates.cost import VerifierCost
@@ -25,7 +26,7 @@ from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer
-from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
 from draftcell.engine.seating.contests import Contests
 from draftcell.engine.seating.migration import Migrations
 from draftcell.engine.seating.prefixes import NamedPrefixes
@@ -65,6 +66,7 @@ class Resources:
     prefill: Prefill
     lender: Lender
     prefixes: NamedPrefixes
+    listener: PhoneListener
     draining: bool = False
     stopping: bool = False  # the drain has a deadline
     generation: int = 0  # of the fleet's model
@@ -125,7 +127,10 @@ class Service:
         )
         self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
         self.successors = Successors(context, primary)
-        self.handover = Handover(primary, self.successors, self.reach, self._sweep_s, self._hurry, self.guard.ready_for)
+        self.shunning = Shunning(lambda: self.scheduler.running)
+        self.handover = Handover(
+            primary, self.successors, self.reach, self.shunning, self._sweep_s, self._hurry, self.guard.ready_for
+        )
         self._lull = Lull()
         self._slow_disk = SlowDisk()
         self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)
@@ -175,6 +180,11 @@ class Service:
         """Among the waits that are still going on."""
         served_at, seats = self.scheduler.meter.served_at, self.scheduler.seats.by_number.values()
         return max(now - min((served_at[seat.number] for seat in seats if seat.running), default=now), 0.0)
+
+    def relayed(self) -> dict[str, str]:
+        """The phones whose replies go through a standby, each with that standby."""
+        links = (seat.connection for seat in self.scheduler.seats.by_number.values() if seat.running)
+        return {link.phone: link.relayed for link in links if link is not None and link.relayed}
 
     def consider_handover(self, now: float, home: str, own: Condition) -> None:
         if self.session_manager.open:

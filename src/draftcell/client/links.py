@@ -2,23 +2,28 @@
 
 A weak phone sends 250 bytes a second over all its links together, so a handshake is the dearest thing that it
 does. Spares pay for it ahead of a failover. With no primary, servers are dialled one at a time, likeliest first.
+A phone that hears a standby and not the primary asks that standby for a relay, and uses it until it hears the primary.
 """
 
 import random
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
+from math import inf
 from typing import Protocol
 
 import msgspec
 
 from draftcell.client.pacer import Pacer
 from draftcell.ports import Clock, Network, Timer
-from draftcell.protocol.phone import DENIED, Ack, Admit, Error, Prefixes, Refuse, Status, to_client
+from draftcell.protocol.phone import DENIED, Ack, Admit, Alive, Error, Prefixes, Refuse, Status, encode, to_client
 
 TICK_S = 0.5
 BLINK_S = 0.25  # a primary that stops serving for less than this is not worth a new handshake
 SILENCE_S = 2.5
+LOST_S = 1.5  # without a word from the primary, before a standby is asked for a relay
+LIVE_S = 1.25  # a link that was heard this lately has missed no heartbeat
+LONGEST_RELAY_GAP_S = 5.0  # between such requests
 STALL_S = 0.25  # a tick this late means that the silence was this process's own
 HANDSHAKE_S = 2.5  # how long an opening link has the uplink to itself
 TLS_HANDSHAKE_S = 4.0
@@ -34,6 +39,7 @@ TLS_SPREAD_S = 3.0  # a cell's TLS handshakes take a server a second, and it mus
 UNLISTED_KEPT_S = 30.0  # a standby that was only slow is soon listed again
 MOST_MEMBERS = 16
 LONG_ASK_BYTES = 1000  # dearer than the handshake that it takes to be rid of it
+LOST = encode(Alive(lost=True))
 
 
 class Owner(Protocol):
@@ -62,9 +68,14 @@ class Line:
         self.heartbeat = b""  # the status as it came, so that its repeats need no decoding
         self.heard_at = now
         self.listed_at = now  # when its server was last known to be a member
+        self.relay_asked_at = -inf
         self._links = links
         self.dialled_in = links.known_epoch
         self.link = network.dial(url, self)
+
+    @property
+    def relayed(self) -> bool:
+        return self.status is not None and self.status.relayed
 
     def received(self, data: bytes) -> None:
         self._links.received(self, data)
@@ -98,6 +109,8 @@ class Links:
         self._unreached: Counter[str] = Counter()  # dials in a row that were not accepted in time
         self._likeliest_failed_at = 0.0
         self._unhurried_at = 0.0  # no spare is opened, and no guess dialled beside an open link, before this
+        self._lost_at = clock.time()  # since when a primary has been missed
+        self._relay_at = 0.0  # no relay is asked for before this
         self._needed = False
         self._stopped = False
         self._jitter = random.Random(seed)
@@ -142,7 +155,7 @@ class Links:
         if self._stopped:
             return
         line.heard_at = self._clock.time()
-        if data == line.heartbeat and self.primary is not None:
+        if data == line.heartbeat and self.primary is not None and not (line.relayed or self.primary.relayed):
             return
         try:
             message = to_client.decode(data)
@@ -178,6 +191,11 @@ class Links:
     def _learn(self, line: Line, status: Status) -> None:
         """Epochs are compared only among open links, so a cell that was set up afresh is followed too."""
         opened = line.status is None
+        relay_ended = line.relayed and not status.relayed
+        if relay_ended and line is self._last_primary:
+            self._last_primary = None  # its server may be about to serve, so the link is worth keeping
+        if opened and self.primary is None and not self.any_open:
+            self._lost_at = line.heard_at  # the primary has yet to be dialled
         line.status = status
         self._unreached.pop(line.url, None)
         if opened and self.primary is None:
@@ -187,11 +205,12 @@ class Links:
         if status.servers and status.epoch > self.known_epoch:
             self._redial_at.pop(status.servers[0], None)  # whatever was wrong with it, it has won an epoch since
         self.known_epoch = self._newest_epoch()
-        switch = status.serving and (self.primary is None or status.epoch > self.epoch)
+        switch = status.serving and self._better(line, status)
         if switch:
             self._drop_backlog(line)
             self._drop_handshakes()
             self.primary, self.epoch, self.flowing = line, status.epoch, False
+            self._relay_at = 0.0
         if self.primary is not None and (switch or opened):
             self._hold_off(SPARE_GAP_S, 0 if self.newcomer else self._spread_s)
             self.newcomer &= len(self._lines) < len(status.servers)
@@ -205,6 +224,7 @@ class Links:
             self._members = status.servers[:MOST_MEMBERS] or self._members
             if not status.serving:
                 self._lose_primary(f"{line.url} has stopped serving")
+                self._lost_at -= LOST_S * relay_ended
                 self._clock.call_at(self._clock.time() + BLINK_S, self._drop_backlog_if_lost)
         elif status.epoch >= self._newest_epoch() and (self.primary is None or status.epoch > self.epoch):
             self._members = status.servers[:MOST_MEMBERS] or self._members
@@ -212,6 +232,26 @@ class Links:
         if switch:
             self._owner.switched()
         self._dial_next()
+
+    def _better(self, line: Line, status: Status) -> bool:
+        """Than the primary link. Within an epoch, a relay is only for as long as the primary itself is not heard."""
+        primary = self.primary
+        if primary is None or status.epoch != self.epoch:
+            return primary is None or status.epoch > self.epoch
+        return line.heard_at > primary.heard_at + LOST_S if status.relayed else primary.relayed
+
+    def _ask_for_relay(self, now: float) -> None:
+        """Ask the standbys in turn, and ever less often, since the cell may have no primary at all."""
+        missed_s = now - (self._lost_at if self.primary is None else self.primary.heard_at)
+        if missed_s < LOST_S or now < self._relay_at:
+            return
+        live = [line for line in self._lines.values() if now - line.heard_at < LIVE_S]
+        epoch = self._newest_epoch()
+        live = [line for line in live if line.status and line.status.epoch == epoch]
+        if live and not any(line.status and line.status.servers[:1] == [line.url] for line in live):
+            line = min(live, key=lambda line: line.relay_asked_at)
+            line.relay_asked_at, self._relay_at = now, now + min(missed_s, LONGEST_RELAY_GAP_S)
+            line.link.send(LOST)
 
     def _drop_backlog_if_lost(self) -> None:
         if self.primary is None:
@@ -237,6 +277,8 @@ class Links:
         return max((line.status.epoch for line in self._lines.values() if line.status), default=0)
 
     def _lose_primary(self, why: str) -> None:
+        if self.primary is not None:
+            self._lost_at = self.primary.heard_at - LOST_S * self.primary.relayed
         self.primary, self.flowing, self.trouble = None, False, why
         self.pacer.clear()
         self._hold_off(TAKEOVER_S)
@@ -270,6 +312,8 @@ class Links:
             elif self.flowing and now - line.listed_at > UNLISTED_KEPT_S:
                 line.link.close()
                 self._forget(line, "it is not a member", 0)
+        if self._needed and late_s <= STALL_S:
+            self._ask_for_relay(now)
         self._dial_next()
         self._owner.tick(now)
 
@@ -281,7 +325,7 @@ class Links:
     def _vouched(self, line: Line) -> bool:
         """Other servers still put it first. They would have replaced it by now, so only this link was cut."""
         now = self._clock.time()
-        others = (other for other in self._lines.values() if other is not line and now - other.heard_at < SILENCE_S / 2)
+        others = (other for other in self._lines.values() if other is not line and now - other.heard_at < LIVE_S)
         return line.status is not None and any(
             other.status and other.status.servers[:1] == [line.url] for other in others
         )

@@ -126,7 +126,7 @@ class Phone:
         cell = self.cell
 
         def greet_with(token: str) -> None:
-            send(encode(Hello(VERSION, cell, token, self._drafter.tokenizer, self.quoter.prefixes.version)))
+            send(encode(Hello(VERSION, cell, token, self._drafter.tokenizer, self.quoter.prefixes.version, True)))
 
         if isinstance(self._credential, str):
             greet_with(self._credential)

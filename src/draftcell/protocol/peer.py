@@ -195,6 +195,16 @@ class Prepared(Step):
     waiting_for: str  # what it lacks for a planned handover, if anything
 
 
+class FromRelay(Message):
+    """What has happened on the phones' links that a standby passes on to its primary."""
+
+    events: list[tuple[int, int, bytes]]  # the link's number, the kind of event, and its data
+
+
+class ToRelay(FromRelay):
+    """What the primary does with those links."""
+
+
 class PreVote(Message, tag="Canvass"):
     poll: int
 
@@ -294,8 +304,11 @@ class Lent(Message):
 FromPrimary = Lead | Compare | Fill | Write | Handover
 FromStandby = Join | Holdings | Filled | Confirm | Decline
 AboutHandover = Prepare | Prepared
+AboutRelays = FromRelay | ToRelay
 AboutLending = Need | Offer | Borrow | Lent | Warm | Stock
-PeerMessage = FromPrimary | FromStandby | AboutHandover | PreVote | Witness | Fetch | Fetched | AboutLending
+PeerMessage = (
+    FromPrimary | FromStandby | AboutHandover | AboutRelays | PreVote | Witness | Fetch | Fetched | AboutLending
+)
 
 encode = msgspec.msgpack.Encoder().encode
 echoes: msgspec.msgpack.Decoder[Echo | None] = msgspec.msgpack.Decoder(Echo | None)

@@ -101,6 +101,7 @@ class Hello(Message, tag=0):
     credential: Annotated[str, Meta(min_length=1, max_length=1024)]  # a signed token, or a name if there are none
     tokenizer: int = 0  # the drafter's tokenizer fingerprint; 0 leaves it unchecked
     prefixes: int | None = None  # the version of the named prefixes that it has; None if it cannot take them
+    relays: bool = False  # it asks for a relay when it loses the primary
 
 
 class Ask(Message, tag=1):
@@ -169,6 +170,7 @@ class Alive(Message, tag=4):
 
     stamp: Count | None = None
     held_ms: Count = 0
+    lost: bool = False  # on a spare link: the phone does not hear the primary, and asks for a relay
 
 
 class Leave(Message, tag=5):
@@ -185,6 +187,7 @@ class Status(Message, tag=16):
     share_bytes_s: int = 0  # what this phone may send; 0 if a shaper paces it
     overhead_bytes: int = 0  # counted for each packet
     packed_ms: int = 0  # for this long after a timed draft, drafts may be packed
+    relayed: bool = False  # the primary says this, through the standby at the other end of the link
 
 
 class Admit(Message, tag=17):

@@ -1,14 +1,15 @@
 """The decision to hand a cell over.
 
-A primary in trouble asks the first standby that would do better, at once. A planned handover, for a drain or for the
-return home, earns no extra time. So it goes in steps: choose a successor, ask it to get ready, wait until it is, give
-every session a turn, and only then ask it to take the cell.
+A primary in trouble asks the first standby that would do better, at once. A planned handover, for a drain, for the
+return home or to be rid of relays, earns no extra time. So it goes in steps: choose a successor, ask it to get ready,
+wait until it is, give every session a turn, and only then ask it to take the cell.
 """
 
 from collections.abc import Callable
 from math import inf
 
-from draftcell.cell.handover.reach import Reach
+from draftcell.cell.handover.reach import UNREACHED, Reach
+from draftcell.cell.handover.shunning import Shunning
 from draftcell.cell.handover.successors import Successor, Successors
 from draftcell.cell.handover.trouble import Cause, Trouble
 from draftcell.protocol.limits import PROMISED_WAIT_S
@@ -35,6 +36,7 @@ class Handover:
         primary: Primary,
         successors: Successors,
         reach: Reach,
+        shunning: Shunning,
         sweep_s: Callable[[], float],
         hurry: Callable[[float], object],
         warm: Callable[[str, float], bool],
@@ -52,6 +54,7 @@ class Handover:
         self._primary = primary
         self._successors = successors
         self._reach = reach
+        self._shunning = shunning
         self._sweep_s = sweep_s
         self._hurry = hurry
         self._warm = warm
@@ -71,7 +74,8 @@ class Handover:
         self._look_at, self.held, self.too_slow = now + LOOK_EVERY_S, "", False
         self._watch(now, own)
         fit = self._successors.fit(now, home, sessions, stalling=trouble is not None and trouble.cause is Cause.SLOW)
-        trouble = trouble or self._reach.trouble(now, max((s.joined_at for s in fit), default=-inf))
+        sought_at = max((s.joined_at for s in fit), default=-inf)
+        trouble = trouble or self._reach.trouble(now, sought_at, max((s.condition.phones for s in fit), default=0))
         if trouble is None:
             self.asked_for = None
         elif helper := next((s for s in fit if self._helps(s, trouble, sessions, now)), None):
@@ -85,7 +89,10 @@ class Handover:
         self.homeward = chosen is not None and not own.draining and chosen.linked(own.phones, now)
         self.held = self.held or (obstacle if chosen else "")
         if chosen is not None and self._cleared(chosen, own, sessions, now):
-            self._sweep_and_ask(chosen, DRAINING if own.draining else HOMEWARD, now)
+            reason = DRAINING if own.draining else HOMEWARD
+            if self._shunning.relays and not own.draining:
+                self.asked_for, reason = UNREACHED, UNREACHED.reason
+            self._sweep_and_ask(chosen, reason, now)
         else:
             self._swept_at = inf
 
@@ -111,6 +118,8 @@ class Handover:
             self.held = "" if staying else "no standby is fit to take the cell"
             linked = (successor for successor in staying if successor.linked(own.phones, now))
             return next(linked, None) or next(iter(staying), None)
+        if relays := self._shunning.relays:
+            return next((successor for name in relays for successor in staying if successor.name == name), None)
         for successor in staying:
             if successor.name == home and now - max(successor.follower.in_step_at, self._crowd[1]) >= SETTLED_S:
                 return successor
@@ -135,7 +144,7 @@ class Handover:
             self._successors.prepare(successor, self._reach.sample, planned=True)
             if not self._warm(successor.name, now):
                 self.held = self.held or f"the sessions are still being prefilled for {successor.name}"
-        self.held = self.held or successor.unready(own.phones, sessions > 0, now)
+        self.held = self.held or successor.unready(own.phones, sessions, now)
         return not self.held or out_of_patience
 
     def _sweep_and_ask(self, successor: Successor, reason: str, now: float) -> None:

@@ -5,6 +5,8 @@ heard lately. Every WebSocket client answers a ping, on a spare link too, so a s
 
 A pong queues behind whatever its phone is uploading, but not on a spare link. So a phone that is owed no tokens, and
 may be sending its next request, is given the time that a request takes.
+
+That is a guess, and is made only for phones that do not ask for relays. The silence of the others means nothing.
 """
 
 import random
@@ -33,7 +35,7 @@ Links = Mapping[str, Sequence[PhoneConnection]]
 
 
 def most_heard(links: Links, phones: Sequence[str], since: float) -> bool:
-    heard = sum(any(link.heard_at > since for link in links.get(phone, ())) for phone in phones)
+    heard = sum(any(link.heard_at > since and not link.relayed for link in links.get(phone, ())) for phone in phones)
     return 2 * heard >= len(phones)
 
 
@@ -94,23 +96,37 @@ class Reach:
             self._quiet_since = self._quiet_since or now
             ping(links, self.sample, now - 2 * QUIET_S)
 
-    def trouble(self, now: float, sought_at: float) -> Trouble | None:
+    def trouble(self, now: float, sought_at: float, phones_there: int) -> Trouble | None:
         """The phones may only have gone, which a standby's pings will show. `sought_at` is its last hello."""
         if self._sought_since < self.heard_at or self._sought_since == inf:
             self._sought_since = sought_at if sought_at > self.heard_at + QUIET_S else inf
         late_s = now - self._sought_since - DIAL_WITHIN_S
         sought = self.idle and late_s > 0 and late_s > self._uploading_s(now, all_phones=True)
-        return UNREACHED if sought or self._silent(now) else None
+        if sought and phones_there > sum(map(self._relays, self._links)):
+            return UNREACHED
+        return UNREACHED if self._silent(now) else None
+
+    def _relays(self, phone: str) -> bool:
+        return any(link.relays for link in self._links.get(phone, ()))
+
+    def _stranded(self, since: float) -> bool:
+        """Some of the sample are silent and cannot ask for a relay. With those that have asked, they are most of it."""
+        silent = [phone for phone in self.sample if not most_heard(self._links, [phone], since)]
+        stranded = sum(not self._relays(phone) for phone in silent)
+        relayed = sum(any(link.relayed for link in self._links.get(phone, ())) for phone in silent)
+        return stranded > 0 and 2 * (stranded + relayed) > len(self.sample)
 
     def _silent(self, now: float) -> bool:
         if self._quiet_since is None or now < self._quiet_since + ANSWER_WITHIN_S:
+            return False
+        since = self._quiet_since - QUIET_S
+        if not self._stranded(since):
             return False
         seated = self._seated()
         excused_s = min(median(seated.get(phone, 0.0) for phone in self.sample), UPLOAD_WITHIN_S)
         # A few phones may all be in the middle of an upload, but a crowd never is.
         all_excused_s = excused_s if len(seated) < SAMPLE_PHONES else 0.0
         most_excused_s = UPLOAD_WITHIN_S + excused_s if excused_s else MOST_WITHIN_S
-        since = self._quiet_since - QUIET_S
         lost = sum(phone in seated and not most_heard(self._links, [phone], since) for phone in self.sample)
         if 2 * lost <= len(self.sample):  # it takes phones that are owed nothing to make a silent majority
             all_excused_s = max(all_excused_s, self._uploading_s(now, all_phones=True))

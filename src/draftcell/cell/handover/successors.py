@@ -45,7 +45,7 @@ class Successor:
         """How long the phones have been answering it. Negative if they are not."""
         return self.reached_to - self.reached_from if now - self.reached_to < ANSWER_KEPT_S else -inf
 
-    def unready(self, phones: int, serving: bool, now: float) -> str:
+    def unready(self, phones: int, sessions: int, now: float) -> str:
         """What it still lacks for a planned handover, if anything. `phones` are linked to the primary."""
         if not self.linked(phones, now):
             return f"phones are still opening spare links to {self.name}"
@@ -53,7 +53,7 @@ class Successor:
             return ""  # it runs a release that cannot be asked, and a rolling upgrade must still drain to it
         if now - self.answered_at > ANSWER_KEPT_S:
             return f"{self.name} has not said that it is ready"
-        if serving and self.reached_s(now) < 0:
+        if sessions and (self.reached_s(now) < 0 or 2 * self.condition.phones < sessions):
             return f"most phones do not reach {self.name}"
         return self.waiting_for and f"{self.name} is not ready: {self.waiting_for}"
 

@@ -85,6 +85,8 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
             yield Concern("cut_off", f"{silent}, and no phone gets through", number)
         else:
             yield Concern("shaper", silent, number)
+    if phones := service.shunning.phones:
+        yield Concern("unreached", f"{phones} phones of cell {number} reach this server only through a standby", number)
     if now - cell.meter.full_at < LASTING_S:
         yield Concern("full", f"cell {number} is full, and is turning phones away", number)
     if handover.held and now - handover.held_since > HELD_S:

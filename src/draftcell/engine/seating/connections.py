@@ -79,7 +79,14 @@ class PhoneListener:
             del self.strangers[connection]
             self.denials.in_a_row = 0
             connection.phone, connection.host = connection.grant.name, host
-            connection.prefixes = hello.prefixes
+            connection.prefixes, connection.relays = hello.prefixes, hello.relays
+            host.arrived(connection)
+
+    def adopt(self, connection: "PhoneConnection", cell: int, grant: Grant, relay: str) -> None:
+        """The phone has said hello to that standby, which also keeps its named prefixes up to date."""
+        if (host := self._find(cell)) is not None:
+            connection.grant, connection.phone, connection.host = grant, grant.name, host
+            connection.relays, connection.relayed = True, relay
             host.arrived(connection)
 
     def confirm(self, connection: "PhoneConnection") -> bool:
@@ -108,10 +115,13 @@ class PhoneConnection:
         "grant",
         "heard_at",
         "host",
+        "onward",
         "phone",
         "pinged_at",
         "prefixes",
         "quiet",
+        "relayed",
+        "relays",
         "throttle",
     )
 
@@ -121,6 +131,9 @@ class PhoneConnection:
         self.host: Host | None = None
         self.prefixes: int | None = None  # the version of the named prefixes that the phone has, if it takes them
         self.quiet = False  # nothing has been sent since the last round of heartbeats
+        self.relays = False  # the phone asks for a relay when it loses the primary
+        self.relayed = ""  # the standby that passes this link on to this server
+        self.onward: Callable[[bytes], object] | None = None  # while this server passes the link on to the primary
         self.throttle: Throttle | None = None  # unless a shaper holds the phone to its share
         self._told_bytes_s = 0
         self._listener = listener
@@ -156,6 +169,10 @@ class PhoneConnection:
             self.pinged_at = self._listener.clock.time()
             self._link.ping(answered)
 
+    def read(self, on: bool) -> None:
+        if self._link is not None:
+            self._link.read(on)
+
     def close(self, reason: str) -> None:
         if self._link is not None:
             self._link.close(reason)
@@ -169,6 +186,9 @@ class PhoneConnection:
         self._allowance, self._counted_at = allowance, now
         if allowance < 0:
             self.close(f"a phone may send {limits.MESSAGES_PER_S} messages a second at most")
+        elif self.onward is not None:
+            self.heard_at = now
+            self.onward(data)
         elif self.throttle is None:
             self._take(data, now)
         elif not self.throttle.received(data, now):

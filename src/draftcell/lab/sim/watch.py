@@ -73,9 +73,9 @@ class Watch:
         for listener in self.listeners:
             listener(machine, message)
         if isinstance(message, Status) and message.serving:
-            leader = self._leaders.setdefault((hello.cell, message.epoch), machine.member)
-            if leader != machine.member:
-                self._fail(f"{leader.name} and {machine} both served cell {hello.cell} in epoch {message.epoch}")
+            speaker = (message.relayed and machine.node.cells[hello.cell].relay.primary) or machine.member
+            if (leader := self._leaders.setdefault((hello.cell, message.epoch), speaker)) != speaker:
+                self._fail(f"{leader.name} and {speaker.name} both served cell {hello.cell} in epoch {message.epoch}")
         elif isinstance(message, Admit):
             self._sessions[hello.credential, message.ticket] = message.session
             self._showing(machine, hello.cell, message.session, 0)

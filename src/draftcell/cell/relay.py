@@ -1,0 +1,175 @@
+"""A way round for a phone that reaches a standby and not the primary.
+
+Only the phone can tell a cut from its own slow upload, since it hears the primary on the downlink. So it says on a
+spare link that it has lost the primary, and the standby then passes that link's messages on, unread, both ways. The
+primary takes them for one more link of that phone. A phone that lies gains only a longer path.
+"""
+
+from collections.abc import Callable
+from enum import IntEnum
+from functools import partial
+from itertools import count
+
+import msgspec
+
+from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
+from draftcell.protocol import peer
+from draftcell.protocol.access import Grant
+from draftcell.protocol.peer import FromRelay, Member, ToRelay
+from draftcell.replication.context import Context
+
+openings = msgspec.msgpack.Decoder(tuple[Grant, str])
+
+
+class Event(IntEnum):
+    OPEN = 0  # with the phone's grant and address
+    MESSAGE = 1
+    PING = 2  # with a serial, which comes back once the phone has answered
+    PAUSE = 3
+    READ = 4
+    CLOSE = 5  # with the reason
+
+
+class Courier:
+    """Owns the events for other servers that this turn of the loop has brought."""
+
+    def __init__(self, context: Context, kind: type[FromRelay | ToRelay]) -> None:
+        self._context = context
+        self._kind = kind
+        self._events: dict[str, list[tuple[int, int, bytes]]] = {}
+
+    def tell(self, name: str, number: int, event: Event, data: bytes = b"") -> None:
+        if not self._events:
+            self._context.clock.call_at(self._context.clock.time(), self._flush)
+        self._events.setdefault(name, []).append((number, event, data))
+
+    def _flush(self) -> None:
+        gathered, self._events = self._events, {}
+        for name, events in gathered.items():
+            self._context.send(name, self._kind(self._context.cell, events))
+
+
+class Relay:
+    """A standby's side. Owns the links that it passes on to the primary of one epoch."""
+
+    def __init__(self, context: Context) -> None:
+        self.primary: Member | None = None
+        self._epoch = 0
+        self._context = context
+        self._courier = Courier(context, FromRelay)
+        self._count = count(1)
+        self._numbers: dict[PhoneConnection, int] = {}
+        self._connections: dict[int, PhoneConnection] = {}
+
+    def follow(self, record: peer.Record | None) -> None:
+        epoch, primary = (record.epoch, record.primary) if record else (0, None)
+        if (epoch, primary) != (self._epoch, self.primary):
+            self.end_all()
+            self._epoch, self.primary = epoch, primary
+
+    def open(self, connection: PhoneConnection) -> None:
+        """The link stays this server's own until the primary answers."""
+        if self.primary is not None and self.primary.name != self._context.me.name and not connection.relayed:
+            number = self._numbers.get(connection) or next(self._count)
+            self._numbers[connection], self._connections[number] = number, connection
+            self._tell(number, Event.OPEN, peer.encode((connection.grant, connection.address)))
+
+    def end(self, connection: PhoneConnection) -> None:
+        if (number := self._numbers.pop(connection, None)) is not None:
+            del self._connections[number]
+            self._tell(number, Event.CLOSE)
+            connection.onward = None
+            connection.read(True)
+
+    def end_all(self) -> None:
+        for connection in list(self._numbers):
+            self.end(connection)
+
+    def peer_lost(self, name: str) -> None:
+        if self.primary is not None and self.primary.name == name:
+            self.end_all()
+
+    def receive(self, sender: Member, message: ToRelay) -> None:
+        for number, event, data in message.events:
+            if sender != self.primary or (connection := self._connections.get(number)) is None:
+                if event != Event.CLOSE:
+                    self._courier.tell(sender.name, number, Event.CLOSE)
+            elif event == Event.MESSAGE:
+                connection.onward = connection.onward or partial(self._tell, number, Event.MESSAGE)
+                connection.send(data)
+            elif event == Event.PING:
+                connection.ping(partial(self._tell, number, Event.PING, data))
+            elif event == Event.CLOSE:
+                connection.close(data.decode())
+            else:
+                connection.read(event == Event.READ)
+
+    def _tell(self, number: int, event: Event, data: bytes = b"") -> None:
+        if self.primary is not None:
+            self._courier.tell(self.primary.name, number, event, data)
+
+
+class RelayedLink:
+    """Fills `Link`, for a socket that a standby holds. Only its latest ping is answered."""
+
+    def __init__(self, address: str, tell: Callable[..., object], forget: Callable[[], object]) -> None:
+        self.address = address
+        self._tell = tell
+        self._forget = forget
+        self._pings = 0
+        self._answered: Callable[[], object] = bool
+
+    def send(self, data: bytes) -> None:
+        self._tell(Event.MESSAGE, data)
+
+    def ping(self, answered: Callable[[], object]) -> None:
+        self._pings, self._answered = self._pings + 1, answered
+        self._tell(Event.PING, peer.encode(self._pings))
+
+    def ponged(self, serial: bytes) -> None:
+        if serial == peer.encode(self._pings):
+            self._answered()
+
+    def read(self, on: bool) -> None:
+        self._tell(Event.READ if on else Event.PAUSE)
+
+    def close(self, reason: str = "") -> None:
+        self._forget()
+        self._tell(Event.CLOSE, reason.encode())
+
+
+class RelayedPhones:
+    """A primary's side. Owns the links that standbys pass on to it."""
+
+    def __init__(self, context: Context, listener: PhoneListener) -> None:
+        self._cell = context.cell
+        self._listener = listener
+        self._courier = Courier(context, ToRelay)
+        self._links: dict[tuple[Member, int], tuple[RelayedLink, PhoneConnection]] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._links)
+
+    def receive(self, sender: Member, message: FromRelay, leading: bool) -> None:
+        for number, event, data in message.events:
+            if (ends := self._links.get((sender, number))) is None:
+                if event == Event.OPEN and leading:
+                    self._open(sender, number, *openings.decode(data))
+            elif event == Event.MESSAGE:
+                ends[1].received(data)
+            elif event == Event.PING:
+                ends[0].ponged(data)
+            elif event == Event.CLOSE:
+                self._links.pop((sender, number))[1].closed("its relay has ended")
+
+    def peer_lost(self, name: str) -> None:
+        for (sender, _), (_, connection) in list(self._links.items()):
+            if sender.name == name:
+                connection.close("the primary has lost this server")
+
+    def _open(self, sender: Member, number: int, grant: Grant, address: str) -> None:
+        tell = partial(self._courier.tell, sender.name, number)
+        link = RelayedLink(address, tell, partial(self._links.pop, (sender, number)))
+        connection = PhoneConnection(self._listener, link)
+        self._links[sender, number] = link, connection
+        self._listener.adopt(connection, self._cell, grant, sender.name)

@@ -1,0 +1,96 @@
+"""A phone that reaches a standby and not the primary is served through that standby."""
+
+import pytest
+from simulated import LONG, Probe, by_two_ways, epochs, flowing, longest_gap_s, running, target
+
+from draftcell.protocol import phone as wire
+
+RIDERS = {"count": 20, "reply_tokens": 3000}
+
+
+def cut_some(monkeypatch, cut_off, riders=RIDERS, **keys):
+    by_two_ways(monkeypatch, lambda phone: phone >= cut_off)
+    sim = running(riders, max_batch=64, **keys)
+    return sim, sim.faults.inject("cut_from_phones")
+
+
+def relayed(sim):
+    return sim.primary().node.cells[0].service.relayed()
+
+
+@pytest.mark.parametrize("padding", [0, 500])
+@pytest.mark.parametrize("cut_off", [1, 9])
+def test_a_minority_is_relayed_for_as_long_as_it_is_cut_off_and_the_cell_stays(monkeypatch, cut_off, padding):
+    sim, repair = cut_some(monkeypatch, cut_off, uplink={"capacity_mbit_s": 40, "bytes_per_draft_token": padding})
+    since_s = sim.now_s
+    sim.run_for(15)
+    assert len(relayed(sim)) == cut_off
+    assert f"{cut_off} phones of cell 0 reach this server only through" in sim.primary().node.concerns()[0].text
+    assert longest_gap_s(sim, since_s) < 3
+    repair()
+    sim.run_until(lambda: not relayed(sim), 20, "the phones to use their own links again")
+    sim.conclude()
+    assert epochs(sim) == 1
+
+
+def test_a_cell_moves_once_if_most_phones_are_relayed_although_the_rest_reach_its_home(monkeypatch):
+    sim, repair = cut_some(monkeypatch, 12)
+    sim.run_for(60)
+    assert epochs(sim) == 2
+    assert not relayed(sim)
+    repair()
+    sim.settle()
+    sim.conclude()
+
+
+@pytest.mark.parametrize("phones", [3, 40])
+def test_a_cut_is_mended_in_time_among_long_prompts_and_padded_drafts(phones):
+    riders = {"count": phones, "prompt_bytes": 16384, "reply_tokens": [30, 60], "think_s": 0, "channel": [0.2, 0.6]}
+    sim = running(riders, max_batch=64, for_s=30, uplink={"capacity_mbit_s": 1.6, "bytes_per_draft_token": 500})
+    sim.faults.inject("cut_from_phones")
+    sim.run_for(10)
+    sim.conclude()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "partition"])
+@pytest.mark.parametrize("victim", ["relay", "primary"])
+def test_a_relayed_phone_rides_out_the_loss_of_either_server(monkeypatch, victim, fault):
+    sim, _ = cut_some(monkeypatch, 1)
+    sim.run_for(8)
+    (relay,), since_s = relayed(sim).values(), sim.now_s
+    getattr(sim.faults, fault)(sim.machines[relay] if victim == "relay" else sim.primary())
+    sim.run_for(5)
+    assert len(flowing(sim)) == 20
+    assert longest_gap_s(sim, since_s) < 3
+
+
+def test_phones_that_lie_about_a_cut_get_their_replies_and_do_not_move_the_cell():
+    sim = running(RIDERS, max_batch=64)
+    liars = [Probe(sim, sim.members()[1], name=f"liar{number}") for number in range(8)]
+    for liar in liars:
+        liar.send(wire.Alive(lost=True))
+    sim.run_for(0.3)
+    for liar in liars:
+        assert liar.all(wire.Status)[-1].relayed
+        liar.ask(LONG)
+    for _ in range(15):
+        for liar in liars:
+            liar.send(wire.Alive(lost=True))
+        sim.run_for(2)
+    assert epochs(sim) == 1
+    assert len(tokens := liars[0].tokens()) > 100
+    assert tokens == target(LONG)[: len(tokens)]
+
+
+def test_a_lying_majority_moves_the_cell_ever_less_often(monkeypatch):
+    def claimed(service):
+        return {"a": "s1", "b": "s1"} if service.primary.membership.record.primary.name == "s0" else {}
+
+    monkeypatch.setattr("draftcell.cell.service.Service.relayed", claimed)
+    monkeypatch.setattr("draftcell.cell.relay.RelayedPhones.__bool__", lambda phones: True)
+    sim = running({"count": 3, "reply_tokens": 8000}, for_s=100)
+    early = epochs(sim)
+    sim.run_for(100)
+    assert early > 2
+    assert epochs(sim) - early <= 2
+    sim.conclude()
