@@ -1,8 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
 export PATH := $(PATH):$(CURDIR)/.venv/tools
+CORES = $(shell $(PYTHON) -c "import os; print(len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)))")
 # Tests that run in real time get a core for each of their processes.
-WORKERS = $(shell $(PYTHON) -c "import os; print(max(1, len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)) // 6))")
+WORKERS = $(shell $(PYTHON) -c "print(max(1, $(CORES) // 6))")
 
 .PHONY: demo test lint install install-models
 
@@ -11,7 +12,7 @@ demo: .venv/run
 
 test: .venv/dev
 	@.ci/get-tools .venv/tools
-	$(BIN)/pytest -q -n auto --maxprocesses 12 -m "not cluster and not models"
+	$(BIN)/pytest -q -n $(CORES) --maxprocesses 12 -m "not cluster and not models"
 	$(BIN)/pytest -q -n $(WORKERS) -m "cluster and not models"
 	$(BIN)/pytest -q -m models
 
