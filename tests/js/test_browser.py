@@ -10,6 +10,7 @@ import random
 import re
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -71,6 +72,13 @@ def page_url(js_client):
         server.shutdown()
 
 
+def fields_of(data):
+    if data[0] >= 0x80:
+        return msgspec.msgpack.decode(data)
+    header, *tokens = struct.unpack(f">{len(data) // 2}H", data)  # a packed chain
+    return [DRAFT, header % 8192, tokens]
+
+
 def watch(browser, on_message=lambda messages: None):
     """One reply's messages as (ms, address, fields), and the tokens that the page shows at its end."""
     messages = []
@@ -79,7 +87,7 @@ def watch(browser, on_message=lambda messages: None):
         if event["event"] == "shown":
             assert event["status"].startswith("Finished (length)"), event["status"]
             return messages, [int(word) for word in event["text"].split()]
-        messages.append((event["ms"], event["url"], msgspec.msgpack.decode(bytes.fromhex(event["hex"]))))
+        messages.append((event["ms"], event["url"], fields_of(bytes.fromhex(event["hex"]))))
         on_message(messages)
     pytest.fail("the browser stopped before the reply ended")
 
