@@ -3,12 +3,12 @@ import random
 
 from client.stub_cell import in_loop
 
-from draftcell.lab.phones.wheel import Wheel
+from draftcell.net.wheel import Wheel
 
 
 @in_loop
 async def test_timers_run_once_and_never_early_whatever_the_others_do():
-    wheel, rng, early_s, errors, done = Wheel(), random.Random(1), [], [], asyncio.Event()
+    wheel, rng, early_s, errors, done = Wheel(0.0003), random.Random(1), [], [], asyncio.Event()
     asyncio.get_running_loop().set_exception_handler(lambda loop, context: errors.append(context["exception"]))
     now = wheel.time()
 

@@ -6,8 +6,7 @@ import operator
 import time
 from collections.abc import Callable
 
-LOOP_STEP_S = 0.001
-LEAST_PUNCTUAL_S = 20 * LOOP_STEP_S  # sleeping in shorter waits would take too much of the loop's time
+from draftcell.ports import Timer
 
 
 class RealClock:
@@ -21,7 +20,7 @@ class RealClock:
     def time(self) -> float:
         return time.monotonic() + self.offset_s
 
-    def call_at(self, when: float, callback: Callable[[], object]) -> "RealTimer":
+    def call_at(self, when: float, callback: Callable[[], object]) -> Timer:
         return RealTimer(self, when, callback)
 
     def stop(self) -> None:
@@ -30,26 +29,6 @@ class RealClock:
 
     def sleep_then(self, delay_s: float, callback: Callable[[], object]) -> asyncio.Handle:
         return self._loop.call_later(math.ceil(delay_s * 1000) / 1000, callback)
-
-
-class PunctualClock:
-    """For the stand-in verifier's wait. An accelerator wakes the loop at once, but a timer is up to a step late."""
-
-    def __init__(self, clock: RealClock) -> None:
-        self._clock = clock
-
-    def time(self) -> float:
-        return self._clock.time()
-
-    def call_at(self, when: float, callback: Callable[[], object]) -> "RealTimer":
-        def sleep_the_rest() -> None:
-            if (left_s := when - self.time()) > 0:
-                time.sleep(left_s)
-            callback()
-
-        if when < self.time() + LEAST_PUNCTUAL_S:
-            return self._clock.call_at(when, callback)
-        return self._clock.call_at(when - LOOP_STEP_S, sleep_the_rest)
 
 
 class RealTimer:

@@ -17,11 +17,12 @@ from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.models.load import load_verifier
-from draftcell.net.clock import PunctualClock, RealClock
+from draftcell.net.clock import RealClock
 from draftcell.net.credentials import is_loopback
 from draftcell.net.process import crash
 from draftcell.net.security import Security
 from draftcell.net.websocket import WebSocketNetwork, listen
+from draftcell.net.wheel import Wheel
 from draftcell.ports import Dialled, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
@@ -40,6 +41,7 @@ from draftcell.storage.lineage import never_stamped
 from draftcell.storage.records import CellRecords, open_store
 from draftcell.storage.store import Store
 
+CLOCK_SLOT_S = 0.00005
 DIAL_WITHIN_S = 2.0
 DRAIN_WITHIN_S = 25.0
 PLACED_WITHIN_S = 3.0
@@ -81,7 +83,7 @@ async def run_server(launch: Launch) -> None:
     asyncio.get_running_loop().set_exception_handler(crash)
     async with contextlib.AsyncExitStack() as stack:
         upgrading = never_stamped(launch.data) and bool(session_files(launch.data))
-        clock = RealClock()
+        clock = Wheel(CLOCK_SLOT_S)
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(fleet)
         phones = PhonePort(clock, partial(_phone_options, host, server.port, most_bytes))
         stack.push_async_callback(phones.close)
@@ -107,7 +109,7 @@ async def run_server(launch: Launch) -> None:
 async def _build_node(
     launch: Launch, fleet: Fleet, security: Security, clock: RealClock, stack: contextlib.AsyncExitStack
 ) -> tuple[Node, Store]:
-    verifier = load_verifier(fleet.model, PunctualClock(clock), launch.name)
+    verifier = load_verifier(fleet.model, clock, launch.name)
     store = open_store(fleet.records)
     binding = Binding(store, fleet, launch.data, verifier.fingerprint)
     records = CellRecords(store, binding)

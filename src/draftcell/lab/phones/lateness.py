@@ -6,6 +6,7 @@ from itertools import accumulate
 from draftcell.ports import Clock
 
 PROBE_EVERY_S = 0.01
+SLOT_S = 0.0005  # of the clocks of phones and shapers; a finer one would wake them for every message
 
 
 class Lateness:

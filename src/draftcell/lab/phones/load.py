@@ -9,14 +9,14 @@ from functools import partial
 
 from draftcell.client.tls import phone_tls
 from draftcell.history import History
-from draftcell.lab.phones.lateness import Lateness
+from draftcell.lab.phones.lateness import SLOT_S, Lateness
 from draftcell.lab.phones.rider import Rider
-from draftcell.lab.phones.wheel import Wheel
 from draftcell.lab.scenario.moves import moves
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario
 from draftcell.lab.shaper.preamble import Address, through_shaper
 from draftcell.net.credentials import Credentials
 from draftcell.net.websocket import WebSocketNetwork
+from draftcell.net.wheel import Wheel
 from draftcell.settings import Fleet, cell_urls
 
 FLUSH_EVERY_S = 0.25
@@ -51,7 +51,7 @@ async def run_phones(
     stop: asyncio.Event,
 ) -> None:
     """Run from `start` until the scenario ends or `stop` is set. Then every phone that is still there leaves."""
-    clock = Wheel()
+    clock = Wheel(SLOT_S)
     credentials, tls = Credentials(fleet.secret_file), phone_tls(fleet.tls.ca) if fleet.tls else None
     urls = {cell: cell_urls(fleet, cell) for cell in shapers}
     riders, cells = [], scenario.cells

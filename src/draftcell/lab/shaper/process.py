@@ -12,11 +12,11 @@ import msgspec
 from draftcell.enforcer.listener import ControlListener
 from draftcell.errors import UserError
 from draftcell.history import History
-from draftcell.lab.phones.lateness import Lateness
+from draftcell.lab.phones.lateness import SLOT_S, Lateness
 from draftcell.lab.shaper.preamble import Address, preamble_decoder
 from draftcell.lab.shaper.proxy import PhoneEnd
 from draftcell.lab.shaper.uplink import Pipe, Uplink
-from draftcell.net.clock import RealClock
+from draftcell.net.wheel import Wheel
 from draftcell.settings import Fleet
 from draftcell.uplink.control_port import ControlPort
 
@@ -31,7 +31,7 @@ class Shaper:
         self._listener = ControlListener(fleet, cell)
         self._cell = cell
         self._credentials = self._listener.security.credentials
-        self._clock = RealClock()
+        self._clock = Wheel(SLOT_S)
         self._uplink = Uplink(self._listener.settings, self._clock)
         self._table = ControlPort(cell, self._uplink, self._record)
         self._phones: set[PhoneEnd] = set()
@@ -59,6 +59,7 @@ class Shaper:
             yield
         figures = lateness.stop()
         self.go_dark()
+        self._clock.close()
         if self._history:
             self._history.add(self._clock.time(), "load", of="shaper", **figures)
             self._history.close()
