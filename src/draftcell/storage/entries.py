@@ -20,6 +20,10 @@ FORMAT = 2
 PLACE = struct.Struct("<qqq")  # of an entry: its cell, its log and its number
 WAL_KEPT_BYTES = 16 << 20
 READERS_WITHIN_S = 0.02  # that emptying SQLite's log waits for a read
+WRITING = (  # for each connection that writes
+    "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;"
+    f"PRAGMA recursive_triggers = ON; PRAGMA journal_size_limit = {WAL_KEPT_BYTES};"
+)
 LOG_NAME = re.compile(r"log_(\d+)_(\d+)")
 CORRUPT_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_READONLY)
 
@@ -42,11 +46,14 @@ def checking() -> Iterator[None]:
 
 
 def connect(path: Path, timeout_s: float = 5.0) -> sqlite3.Connection:
-    """No other process shares the file, so its connections can lock each other out in memory, with no system calls."""
-    uri = f"{path.absolute().as_uri()}?vfs=unix-excl"
-    db = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False, timeout=timeout_s)
+    db = sqlite3.connect(path, isolation_level=None, check_same_thread=False, timeout=timeout_s)
     db.execute("PRAGMA temp_store = MEMORY")
     return db
+
+
+def transaction(statements: list[str]) -> str:
+    """The statements hold only numbers and hex, so no user's text becomes SQL."""
+    return f"BEGIN;{';'.join(statements)};COMMIT"
 
 
 def check_structure(db: sqlite3.Connection) -> None:
@@ -56,7 +63,7 @@ def check_structure(db: sqlite3.Connection) -> None:
 
 
 class EntryFile:
-    """Owns the one connection that writes."""
+    """Owns this process's one connection that writes."""
 
     def __init__(self, path: Path) -> None:
         # SQLite gives its log the mode of the main file.
@@ -77,10 +84,7 @@ class EntryFile:
     def start(self, schema: list[str]) -> None:
         """Make the file ready for writing. It must have these tables, besides the logs."""
         new = not self.format()
-        self.db.executescript(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;"
-            f"PRAGMA recursive_triggers = ON; PRAGMA journal_size_limit = {WAL_KEPT_BYTES};"
-        )
+        self.db.executescript(WRITING)
         if new:
             self.write([*schema, f"PRAGMA user_version = {FORMAT}"])
         self.db.execute("DELETE FROM holes WHERE 0")  # a damaged header can let SQLite read but not write
@@ -92,10 +96,10 @@ class EntryFile:
         """Commit and sync. Call it again after an error: that rewrites the same pages, where a second fsync would not.
 
         A script lets go of the GIL once, and a statement with parameters several times. Each time costs a wait
-        for the busy loop thread. The statements hold only numbers and hex, so no user's text becomes SQL.
+        for the busy loop thread.
         """
         try:
-            self.db.executescript(f"BEGIN;{';'.join(statements)};COMMIT")
+            self.db.executescript(transaction(statements))
         except sqlite3.Error:
             self.db.rollback()
             raise

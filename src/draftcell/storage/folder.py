@@ -1,4 +1,7 @@
-"""A server's data folder. One thread commits whatever is queued, so the loop never waits for a sync."""
+"""A server's data folder. Writes are committed a group at a time, and the loop never waits for a sync.
+
+The writer process takes the usual small appends. A thread takes everything else, and whatever that process failed at.
+"""
 
 import asyncio
 import fcntl
@@ -7,9 +10,11 @@ import os
 import sqlite3
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from queue import Empty, SimpleQueue
 from typing import NamedTuple
@@ -19,12 +24,14 @@ from draftcell.ports import ArchiveReader, Compaction, Stored
 from draftcell.storage import format1
 from draftcell.storage.contents import Change, Contents, session_files
 from draftcell.storage.damaged import delete_set_aside, last_set_aside, set_aside
-from draftcell.storage.entries import CorruptError
+from draftcell.storage.entries import FILE_NAME, CorruptError
+from draftcell.storage.writer import Writer
 
 log = logging.getLogger(__name__)
 
 RETRY_EVERY_S = 0.25
 CLOSE_WITHIN_S = 5.0
+LOCK_TRIES, LOCK_AGAIN_S = 100, 0.005  # for the writer process of a server that has just been killed to end
 SLOW_S, WARN_EVERY_S = 0.3, 10.0
 MOST_QUEUED_BYTES = 256 << 20
 WRITE_OVERHEAD_BYTES = 256
@@ -40,7 +47,7 @@ class Write(NamedTuple):
 
 
 class DataFolder:
-    """Fills `Disk`. It owns the folder's lock, and the threads that write, check and delete its files.
+    """Fills `Disk`. It owns the folder's lock, and the process and threads that write, check and delete files.
 
     Damage that is found after the start leaves a hole in a copy that others count on. The files are then set aside,
     and `restart` is called, which must end this life of the server.
@@ -54,11 +61,19 @@ class DataFolder:
         self._loop = asyncio.get_running_loop()
         self._lock = lock(path)
         try:
-            self._contents, self._loaded = self._open(retention_s)
-        except (OSError, sqlite3.Error, UserError) as error:
-            os.close(self._lock)
-            raise error if isinstance(error, UserError) else _unusable(path, error) from None
-        self._queue: SimpleQueue[Write | None] = SimpleQueue()
+            with ExitStack() as undo:
+                undo.callback(os.close, self._lock)
+                self._writer = Writer(path / FILE_NAME, self._lock)
+                undo.callback(self._writer.close)
+                self._contents, self._loaded = self._open(retention_s)
+                self._writer.start()
+                undo.pop_all()
+        except (OSError, sqlite3.Error) as error:
+            raise _unusable(path, error) from None
+        self._waiting: deque[Write] = deque()
+        self._writing = False  # a group is under way
+        self._in_doubt = False  # it is with the writer process
+        self._queue: SimpleQueue[list[Write] | None] = SimpleQueue()  # for the thread
         self._queued_bytes = 0
         self._warn_at = 0.0
         self._scrubbed = threading.Event()
@@ -66,9 +81,9 @@ class DataFolder:
         self._closing = threading.Event()
         self._sweeper = ThreadPoolExecutor(1, "data folder sweeper")
         self._checker = threading.Thread(target=self._check, name="data folder checker", daemon=True)
-        self._writer = threading.Thread(target=self._write, name="data folder", daemon=True)
+        self._thread = threading.Thread(target=self._write, name="data folder", daemon=True)
         self._checker.start()
-        self._writer.start()
+        self._thread.start()
 
     def load(self) -> dict[int, Stored]:
         """What the logs held when they were opened. It is handed over once, so as not to be kept in memory twice."""
@@ -92,8 +107,11 @@ class DataFolder:
         """Finish the queued writes if the disk allows. No more callbacks are made."""
         self._closing.set()
         self._sweeper.shutdown(wait=False)
+        self._writer.close()
+        while self._waiting and not self._in_doubt:
+            self._queue.put(self._take())
         self._queue.put(None)
-        self._writer.join(CLOSE_WITHIN_S)
+        self._thread.join(CLOSE_WITHIN_S)
 
     def _open(self, retention_s: int) -> tuple[Contents, dict[int, Stored]]:
         contents = Contents(self.path, self._lock)
@@ -135,6 +153,8 @@ class DataFolder:
         if not self._closing.is_set():
             self._set_aside(error)
             self._closing.set()
+            self._writer.close()
+            self._waiting.clear()
             self._queue.put(None)
             self._restart()
 
@@ -143,13 +163,43 @@ class DataFolder:
         self._queued_bytes += size_bytes
         if self._queued_bytes > MOST_QUEUED_BYTES:
             raise BrokenPromiseError(f"{self.path}: over {MOST_QUEUED_BYTES >> 20} MiB are waiting for the disk")
-        self._queue.put(Write(change, size_bytes, done))
+        self._waiting.append(Write(change, size_bytes, done))
+        self._write_next()
+
+    def _write_next(self) -> None:
+        if self._writing or not self._waiting or self._closing.is_set():
+            return
+        self._writing, group = True, self._take()
+        if group[-1].change.compaction is None and self._scrubbed.is_set():
+            statements = [write.change.statement for write in group]
+            self._in_doubt = self._writer.write(statements, partial(self._written, group))
+        if not self._in_doubt:
+            self._queue.put(group)
+
+    def _take(self) -> list[Write]:
+        """What is waiting, as far as the first compaction."""
+        group = [self._waiting.popleft()]
+        while self._waiting and group[-1].change.compaction is None:
+            group.append(self._waiting.popleft())
+        return group
+
+    def _written(self, group: list[Write], took_s: float | None) -> None:
+        self._in_doubt = False
+        if took_s is None:
+            self._queue.put(group)
+        else:
+            self._finish(group, took_s)
 
     def _call_back(self, callback: Callable[..., object], *arguments: object) -> None:
         if not self._closing.is_set():
             self._loop.call_soon_threadsafe(callback, *arguments)
 
-    def _finish(self, group: list[Write]) -> None:
+    def _finish(self, group: list[Write], took_s: float) -> None:
+        if took_s > SLOW_S and time.monotonic() >= self._warn_at:
+            self._warn_at = time.monotonic() + WARN_EVERY_S
+            log.warning("a write to %s took %.2f s", self.path, took_s)
+        self._writing = False
+        self._write_next()
         for write in group:
             self._queued_bytes -= write.size_bytes
             if not self._closing.is_set():
@@ -158,9 +208,12 @@ class DataFolder:
     # The writing thread.
 
     def _write(self) -> None:
-        last = False
-        while not last:
-            group, last = self._take()
+        group: list[Write] | None = []
+        while group is not None:
+            try:
+                group = self._queue.get(timeout=None if self._scrubbed.is_set() else RETRY_EVERY_S)
+            except Empty:
+                group = []
             if group and not self._commit(group):
                 break
             if not self._scrubbed.is_set():
@@ -171,17 +224,6 @@ class DataFolder:
         self._checker.join()
         self._contents.close()
         os.close(self._lock)
-
-    def _take(self) -> tuple[list[Write], bool]:
-        """What is queued, as far as the first compaction, and whether the folder has closed."""
-        group: list[Write] = []
-        with suppress(Empty):
-            while not group or group[-1].change.compaction is None:
-                write = self._queue.get(not group, None if self._scrubbed.is_set() else RETRY_EVERY_S)
-                if write is None:
-                    return group, True
-                group.append(write)
-        return group, False
 
     def _commit(self, group: list[Write]) -> bool:
         while True:
@@ -197,15 +239,12 @@ class DataFolder:
                 self.problem = f"cannot write to the data folder: {error}"
                 if self._closing.wait(RETRY_EVERY_S):
                     return False
-        if (took_s := time.monotonic() - began) > SLOW_S and began >= self._warn_at:
-            self._warn_at = began + WARN_EVERY_S
-            log.warning("a write to %s took %.2f s", self.path, took_s)
         if self.problem:
             log.warning("writing to %s works again", self.path)
             self.problem = ""
         if (compaction := group[-1].change.compaction) is not None and compaction.scrub:
             self._scrubbed.clear()
-        self._call_back(self._finish, group)
+        self._call_back(self._finish, group, time.monotonic() - began)
         return True
 
     # The checking thread, and the sweeping one.
@@ -247,12 +286,13 @@ def lock(path: Path) -> int:
         folder = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     except OSError as error:
         raise _unusable(path, error) from None
-    try:
-        fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except OSError:
-        os.close(folder)
-        raise UserError(f"{path}: another server is using this data folder") from None
-    return folder
+    for _ in range(LOCK_TRIES):
+        with suppress(OSError):
+            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return folder
+        time.sleep(LOCK_AGAIN_S)
+    os.close(folder)
+    raise UserError(f"{path}: another server is using this data folder")
 
 
 def _unusable(path: Path, error: Exception) -> UserError:

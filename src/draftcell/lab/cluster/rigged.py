@@ -16,13 +16,14 @@ from functools import partial
 from draftcell.cli.main import main
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.storage.entries import EntryFile
+from draftcell.storage.writer import Done, Writer
 
 SLOW_WRITE_S = 1.0
 JUMP_S = 3600
 POLL_S = 0.01
 
 _in_force: set[str] = set()
-_write, _time, _time_ns = EntryFile.write, time.time, time.time_ns
+_write, _write_apart, _time, _time_ns = EntryFile.write, Writer.write, time.time, time.time_ns
 
 
 def _failing_write(file: EntryFile, values: list[str]) -> None:
@@ -31,6 +32,17 @@ def _failing_write(file: EntryFile, values: list[str]) -> None:
     if "slow_disk" in _in_force:
         time.sleep(SLOW_WRITE_S)
     _write(file, values)
+
+
+def _failing_write_apart(writer: Writer, statements: list[str], done: Done) -> bool:
+    """On a full disk the writer process fails, and on a slow one it answers late."""
+
+    def late(took_s: float | None) -> None:
+        asyncio.get_running_loop().call_later(SLOW_WRITE_S, done, took_s and took_s + SLOW_WRITE_S)
+
+    if "full_disk" in _in_force:
+        return _write_apart(writer, [*statements, "SELECT a_full_disk"], done)
+    return _write_apart(writer, statements, late if "slow_disk" in _in_force else done)
 
 
 _stuck: list[Callable[[], object]] = []
@@ -68,6 +80,7 @@ def _obey() -> None:
 
 if __name__ == "__main__":
     setattr(EntryFile, "write", _failing_write)  # noqa: B010
+    setattr(Writer, "write", _failing_write_apart)  # noqa: B010
     for name in ("submit", "forget"):
         setattr(HashVerifier, name, _hanging(getattr(HashVerifier, name)))
     time.time = lambda: _time() + _jump_s()

@@ -10,8 +10,10 @@ from msgspec import Struct
 from draftcell.lab.cluster.fleet import Cluster
 from draftcell.lab.report.report import ProcessReport
 from draftcell.server.front import MODULE as FRONT
+from draftcell.storage.writer import PROGRAM as WRITER
 
 MOST_POINTS = 150
+PARTS = {"front": FRONT, "writer": str(WRITER)}  # of a server
 MB = 1e6
 
 
@@ -36,7 +38,7 @@ class Usage:
         self._cluster = cluster
         self._samples: dict[str, list[_Sample]] = {}
         self._last: dict[str, tuple[int, float]] = {}  # the pid and its CPU time
-        self._fronts: dict[str, psutil.Process] = {}
+        self._parts: dict[str, psutil.Process] = {}
 
     def sample(self, t: float) -> None:
         cluster = self._cluster
@@ -47,18 +49,18 @@ class Usage:
             if running.poll() is None:
                 with suppress(psutil.Error):
                     self._add(name, process := psutil.Process(running.pid), t)
-                    if name in cluster.servers:
-                        self._add(f"{name}-front", self._front(name, process), t)
+                    for part, program in PARTS.items() if name in cluster.servers else ():
+                        self._add(f"{name}-{part}", self._part(f"{name}-{part}", program, process), t)
 
-    def _front(self, name: str, server: psutil.Process) -> psutil.Process:
-        """Looking for children reads every process on the machine, so it is done once for each start."""
-        if name not in self._fronts or not self._fronts[name].is_running():
+    def _part(self, name: str, program: str, server: psutil.Process) -> psutil.Process:
+        """Looking for children reads every process on the machine, so it is done only until the child is found."""
+        if name not in self._parts or not self._parts[name].is_running():
             for child in server.children():
-                if FRONT in child.cmdline():
-                    self._fronts[name] = child
-        if name not in self._fronts:
+                if program in child.cmdline():
+                    self._parts[name] = child
+        if name not in self._parts:
             raise psutil.NoSuchProcess(server.pid)
-        return self._fronts[name]
+        return self._parts[name]
 
     def _add(self, name: str, process: psutil.Process, t: float) -> None:
         cpu_s, memory_mb = sum(process.cpu_times()[:2]), process.memory_info().rss / MB
