@@ -27,9 +27,9 @@ class LinkTexts:
 
     def encode(self, message: PeerMessage, peer_unpacks: bool) -> bytes:
         """A request with a prefix is packed for any peer, since one that cannot unpack would drop the prefix."""
-        requests = _requests(message)
-        if requests and (peer_unpacks or any(request.prefix for request in requests)):
-            return PACKED + peer.encode(_map_requests(message, self._pack_request))
+        for request in _requests(message):
+            if request.prefix or (peer_unpacks and len(request.prompt) >= SHORT_PROMPT_CHARS):
+                return PACKED + peer.encode(_map_requests(message, self._pack_request))
         return peer.encode(message)
 
     def decode(self, data: bytes) -> PeerMessage:

@@ -8,7 +8,7 @@ import numpy as np
 
 from draftcell.control.base import Outcome, Room
 from draftcell.control.estimates.cost import VerifierCost
-from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, Uplink, fill_uplink
+from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, Uplink, fill_uplink, one_by_one
 from draftcell.control.estimates.phones import Estimates
 from draftcell.control.estimates.reserves import Reserves
 from draftcell.control.estimates.trust import Trust
@@ -41,6 +41,8 @@ class Policy(ABC):
         self.held = np.zeros(MAX_SEATS, dtype=np.int64)
         self.remaining = np.zeros(MAX_SEATS, dtype=np.int64)
         self.served_at = np.zeros(MAX_SEATS)
+        self._turn_columns = tuple(map(one_by_one, (self.held, self.remaining, self.served_at, self.waiting)))
+        self._held = one_by_one(self.held)
         self.share = np.full(MAX_SEATS, FLOOR)
         self.least_share = np.full(MAX_SEATS, FLOOR)  # what each phone needs in order to be heard
         self._walked_out_after = np.full(MAX_SEATS, np.nan)  # the turn since which it has done so
@@ -76,7 +78,7 @@ class Policy(ABC):
         self.active[seat] = self.waiting[seat] = False
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
-        self.held[seat] = held
+        self._held[seat] = held
         if draft.shape:
             self.trust.ranked[seat] = True
         self.estimates.heard(seat, now, draft, size)
@@ -125,12 +127,13 @@ class Policy(ABC):
         return list(zip(seats.tolist(), counts.tolist(), strict=True))
 
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
+        held, remaining, served_at, waiting = self._turn_columns
         for outcome in outcomes:
             seat = outcome.seat
-            self.held[seat] = outcome.held
-            self.remaining[seat] = outcome.remaining
-            self.served_at[seat] = now
-            self.waiting[seat] = outcome.remaining > 0
+            held[seat] = outcome.held
+            remaining[seat] = outcome.remaining
+            served_at[seat] = now
+            waiting[seat] = outcome.remaining > 0
         self.estimates.checked(outcomes)
         return [self._next_order(now, outcome) if outcome.remaining else NO_DRAFT for outcome in outcomes]
 

@@ -1,5 +1,6 @@
 """The counts that the batch loop keeps. They are plain numbers, since this runs for every ack."""
 
+from array import array
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Sequence
@@ -71,9 +72,9 @@ class CellMeter:
         self.saves = Histogram(STEPS_S)
         self.full_at = -inf  # when a phone was last refused for lack of a seat
         self.longest_wait_s = 0.0  # among those that have ended since the live view last looked
-        self.served_at = [0.0] * MAX_SEATS
-        self.waited_s = [0.0] * MAX_SEATS  # for the last ack
-        self.length = [0.0] * MAX_SEATS
+        self.served_at = array("d", [0.0]) * MAX_SEATS
+        self.waited_s = array("d", [0.0]) * MAX_SEATS  # for the last ack
+        self.length = array("d", [0.0]) * MAX_SEATS
         self._asked_at: list[float | None] = [None] * MAX_SEATS  # None for a session that began elsewhere or earlier
         self._doubtful: list[tuple[float, Times]] = []
         self._clock = clock

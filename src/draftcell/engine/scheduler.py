@@ -111,9 +111,10 @@ class CellScheduler:
 
     def drafted(self, seat: Seat, draft: Draft, size: int, now: float) -> None:
         if seat.running and seat.session is not None:
-            held = self.controller.drafts[seat.number]
+            controller, number = self.controller, seat.number
+            held = controller.drafts[number]
             held.add(draft, seat.session.tokens)
-            self.controller.drafted(seat.number, now, held.steps, draft, size)
+            controller.drafted(number, now, held.steps, draft, size)
 
     def ready(self, now: float) -> int:
         primary = self.primary
@@ -141,8 +142,8 @@ class CellScheduler:
         turns, placement = self.take(space.now, room), self.placement
         if not placement.prefill.needed:
             space.slots -= len(turns)
-            space.tokens -= len(turns) + sum(len(job.draft) for _, job in turns)
-            space.keys.update(job.session for _, job in turns)
+            space.tokens -= len(turns) + sum([len(job.draft) for _, job in turns])
+            space.keys.update([job.session for _, job in turns])
             return turns
         if unfit := [turn for turn in turns if not placement.check(turn[0].number, turn[1], space)]:
             self._give_back(space.now, unfit)
@@ -151,14 +152,14 @@ class CellScheduler:
 
     def take(self, now: float, room: Room) -> list[Turn]:
         turns = []
-        by_number = self.seats.by_number
+        by_number, drafts = self.seats.by_number, self.controller.drafts
         for number, length in self.controller.pick(now, room):
             seat = by_number[number]
             session = seat.session
             if session is None:
                 raise BrokenPromiseError("the controller picked a seat that cannot have a turn")
             request, position = session.head.request, len(session.tokens)
-            draft, parents = self.controller.drafts[number].best(length, request.max_tokens - position - 1)
+            draft, parents = drafts[number].best(length, request.max_tokens - position - 1)
             job = Job(session.id, request, session.tokens, position, draft, parents)
             seat.verify(job)
             turns.append((seat, job))
@@ -171,7 +172,7 @@ class CellScheduler:
     def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict]) -> None:
         """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""
         outcomes, gained, finished, empty = [], [], [], turns[len(verdicts) :]
-        clock, add_piece = self._table.clock, self.outbox.add_piece
+        clock, add_piece, drafts = self._table.clock, self.outbox.add_piece, self.controller.drafts
         for (seat, job), verdict in zip(turns, verdicts, strict=False):
             session, tokens = seat.session, verdict.tokens
             if seat.job is not job or session is None:
@@ -184,7 +185,7 @@ class CellScheduler:
             session.tokens.extend(tokens)
             session.finish, session.touched = verdict.finish, clock
             add_piece(session.piece(job.position))
-            held = self.controller.drafts[seat.number]
+            held = drafts[seat.number]
             held.committed(tokens)
             remaining = 0 if verdict.finish else job.request.max_tokens - len(session.tokens)
             outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), held.steps, remaining))

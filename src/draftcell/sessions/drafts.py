@@ -9,6 +9,8 @@ from draftcell.protocol.trees import CHAIN, CODES, chances
 
 DEAD = -1.0  # the worth of a token on a branch that the committed text has left
 AS_CLAIMED = chances(1.0, 1.0)
+NO_TOKENS: list[int] = []  # these lists are replaced and never changed, so an empty draft makes none
+NO_WORTHS: list[float] = []
 
 
 class HeldDraft:
@@ -36,7 +38,7 @@ class HeldDraft:
 
     def __init__(self) -> None:
         self.steps = 0  # texts that the tree extends; a chain's length
-        self.worths: list[float] = []  # each token's chance of being committed; empty for a plain chain
+        self.worths = NO_WORTHS  # each token's chance of being committed; empty for a plain chain
         self.frontier = 1.0  # the highest worth of a token that has no children
         self.chances = AS_CLAIMED  # the controller sets this, and collects the trials
         self.trials: list[int] = []  # the code of each guess that was put to the test, plus CODES if it was right
@@ -45,40 +47,45 @@ class HeldDraft:
         self.clear()
 
     def clear(self) -> None:
-        self._tokens: list[int] = []
+        self._tokens = NO_TOKENS
         self._backs = self._codes = b""
-        self._ahead: list[int] = []  # committed tokens that the tree has not reached
+        self._ahead = NO_TOKENS  # committed tokens that the tree has not reached
         self._end: int | None = None  # where a following draft must start; None once the tree has gone wrong
-        self.steps, self.worths, self.frontier = 0, [], 1.0
+        self.steps, self.worths, self.frontier = 0, NO_WORTHS, 1.0
 
     def add(self, draft: Draft, committed: Sequence[int]) -> None:
+        position, tokens, shape = draft.position, draft.tokens, draft.shape
         if not draft.follows:
-            if draft.position > len(committed):
+            if (behind := len(committed) - position) < 0:
                 return
-            self.clear()
-            if draft.position < len(committed):
-                if draft.position < len(committed) - MAX_DRAFT_TOKENS:
+            if self._end is not None or self._tokens:
+                self.clear()
+            if behind:
+                if behind > MAX_DRAFT_TOKENS:
                     return
-                self._ahead = list(committed[draft.position :])
-        elif draft.position != self._end or (self._tokens and bool(draft.shape) != bool(self._backs)):
+                self._ahead = list(committed[position:])
+        elif position != self._end or (self._tokens and bool(shape) != bool(self._backs)):
             return
-        self._end = draft.position + len(draft.tokens)
-        self._tokens += draft.tokens
-        if draft.shape:
-            self._backs += draft.shape[::2]
-            self._codes += draft.shape[1::2]
-        self._move_root()
+        self._end = position + len(tokens)
+        self._tokens = self._tokens + tokens if self._tokens else tokens
+        if shape:
+            self._backs += shape[::2]
+            self._codes += shape[1::2]
+        if self._backs or self._ahead or (steps := len(self._tokens)) > MAX_DRAFT_TOKENS:
+            self._move_root()
+        else:
+            self.steps = steps
 
     def committed(self, tokens: list[int]) -> None:
         if self._end is not None or self._tokens:
-            self._ahead += tokens
+            self._ahead = self._ahead + tokens if self._ahead else tokens
             self._move_root()
 
     def best(self, count: int, deepest: int) -> tuple[list[int], Sequence[int]]:
         """Up to `count` tokens of the highest worth, and their parents, with no path longer than `deepest`."""
         tokens, backs, worths = self._tokens, self._backs, self.worths
         if not worths:
-            return tokens[: min(count, deepest, self.steps)], CHAIN
+            return tokens[: count if count < deepest else deepest] if self.steps else [], CHAIN
         if len(worths) <= count and self.steps <= deepest and DEAD not in worths:
             return tokens.copy(), list(map(sub, range(len(backs)), backs))
         places, depths = {-1: -1}, {-1: 0}
@@ -94,24 +101,25 @@ class HeldDraft:
         return draft, parents
 
     def _move_root(self) -> None:
-        tokens, ahead = self._tokens, self._ahead
-        if ahead and tokens and not (self._descend() if self._backs else self._descend_chain()):
+        if self._ahead and self._tokens and not (self._descend() if self._backs else self._descend_chain()):
             self.clear()
             return
+        tokens, ahead = self._tokens, self._ahead
         if len(tokens) > MAX_DRAFT_TOKENS or len(ahead) > MAX_DRAFT_TOKENS:
-            del tokens[MAX_DRAFT_TOKENS:]
+            tokens = self._tokens = tokens[:MAX_DRAFT_TOKENS]
             self._backs, self._codes, self._end = self._backs[: len(tokens)], self._codes[: len(tokens)], None
         if self._backs and not ahead:
             self._weigh()
         else:
-            self.steps, self.worths, self.frontier = 0 if ahead else len(tokens), [], 1.0
+            self.steps, self.worths, self.frontier = 0 if ahead else len(tokens), NO_WORTHS, 1.0
 
     def _descend_chain(self) -> bool:
         tokens, ahead = self._tokens, self._ahead
-        count = min(len(tokens), len(ahead))
-        matched = tokens[:count] == ahead[:count]
-        del tokens[:count], ahead[:count]
-        return matched
+        if len(ahead) < len(tokens):
+            self._tokens, self._ahead = tokens[len(ahead) :], NO_TOKENS
+            return tokens[: len(ahead)] == ahead
+        self._tokens, self._ahead = NO_TOKENS, ahead[len(tokens) :]
+        return ahead[: len(tokens)] == tokens
 
     def _descend(self) -> bool:
         """Follow the committed tokens to a leaf, whose children may be on their way. False if they leave the tree."""
@@ -131,8 +139,8 @@ class HeldDraft:
             if found < 0:
                 return False
             root, depth = found, depth + 1
-        del tokens[: root + 1], self._ahead[:depth]
-        self._backs, self._codes, self.worths = backs[root + 1 :], codes[root + 1 :], []
+        self._tokens, self._ahead = tokens[root + 1 :], self._ahead[depth:]
+        self._backs, self._codes, self.worths = backs[root + 1 :], codes[root + 1 :], NO_WORTHS
         return True
 
     def _weigh(self) -> None:

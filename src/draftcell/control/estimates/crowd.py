@@ -1,8 +1,9 @@
 """The arithmetic of drafting that all planners share. Arrays have a column for each phone."""
 
+from collections.abc import MutableSequence
 from dataclasses import dataclass
 from math import ceil
-from typing import TypeVar
+from typing import Any, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -73,6 +74,11 @@ class Crowd:
 
     def tokens(self, length: Ints) -> Floats:
         return expected_tokens(self.agreement, length)
+
+
+def one_by_one(column: NDArray[Any]) -> MutableSequence[Any]:
+    """The same memory, for reading and writing single items, which NumPy does slowly."""
+    return cast(MutableSequence[Any], column.data)
 
 
 def expected_tokens(agreement: Amount, length: Ints | float) -> Amount:

@@ -1,5 +1,7 @@
 """Each seat's agreement, drafting pace, round trip and channel, from what the server sees of it."""
 
+from array import array
+
 import numpy as np
 
 from draftcell.control.base import Outcome
@@ -35,9 +37,9 @@ class Estimates:
         self._prior = PRIOR_AGREEMENT
         self._matches = np.zeros(MAX_SEATS)
         self._trials = np.zeros(MAX_SEATS)
-        self._heard_at = [0.0] * MAX_SEATS
-        self._sample_at = [-np.inf] * MAX_SEATS
-        self._alive_sample_at = [-np.inf] * MAX_SEATS
+        self._heard_at = array("d", [0.0]) * MAX_SEATS
+        self._sample_at = array("d", [-np.inf]) * MAX_SEATS
+        self._alive_sample_at = array("d", [-np.inf]) * MAX_SEATS
         self._messages: list[float] = []
         self._turns: list[int] = []
         self._refreshed_at = 0.0
@@ -54,8 +56,8 @@ class Estimates:
         self.links.airtime.shared(now, shares)
 
     def heard(self, seat: int, now: float, message: Draft | Alive, size: int) -> None:
-        sample_at = self._sample_at if isinstance(message, Draft) else self._alive_sample_at
-        if now >= sample_at[seat] and message.stamp is not None:
+        sample_at = self._sample_at if type(message) is Draft else self._alive_sample_at
+        if message.stamp is not None and now >= sample_at[seat]:
             sample_at[seat] = now + SAMPLE_EVERY_S
             transit_ms = (now * 1000 - message.stamp - message.held_ms) % STAMP_MS
             pace_us = -1.0
@@ -68,9 +70,11 @@ class Estimates:
 
     def checked(self, outcomes: list[Outcome]) -> None:
         """Only matches and the first mismatch are trials. A reply's last turn may be cut short, so it is left out."""
+        turns, tree_steps = self._turns, self.tree_steps
         for outcome in outcomes:
-            if (outcome.checked or self.tree_steps[outcome.seat]) and outcome.remaining:
-                self._turns += outcome.seat, outcome.checked, outcome.gained, self.tree_steps[outcome.seat]
+            steps = tree_steps[outcome.seat]
+            if (outcome.checked or steps) and outcome.remaining:
+                turns += outcome.seat, outcome.checked, outcome.gained, steps
 
     def refresh(self, now: float, seated: Ints) -> None:
         seats, checked, gained, steps = np.array(self._turns, np.int64).reshape(-1, 4).T

@@ -1,5 +1,6 @@
 """Slow uploads. All that a phone sends queues behind its draft, and a phone that is not heard loses its seat."""
 
+from array import array
 from dataclasses import dataclass
 
 import numpy as np
@@ -39,7 +40,7 @@ class Uploads:
         self._estimates = estimates
         self._reserves = reserves
         self._token_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0])
-        self._heard_at = [0.0] * MAX_SEATS
+        self._heard_at = array("d", [0.0]) * MAX_SEATS
         self._unheard_s = [0.0] * MAX_SEATS  # the airtime of a heavy draft that may be under way, on a perfect channel
         self._given_s = np.zeros(MAX_SEATS)  # the airtime that each has had while silent
         self._probe_at = np.full(MAX_SEATS, -np.inf)

@@ -6,7 +6,7 @@ batch is picked with a few array operations however many phones wait.
 
 import numpy as np
 
-from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.control.estimates.crowd import Flags, Floats, Ints, one_by_one
 from draftcell.protocol.limits import MAX_SEATS
 
 RAMP = 2.0  # tokens a second
@@ -20,12 +20,13 @@ class Auction:
         self._level = np.full(MAX_SEATS, -np.inf)
         self._slope = np.zeros(MAX_SEATS)
         self._ramp = np.full(MAX_SEATS, -np.inf)
+        self._levels, self._slopes, self._ramps = map(one_by_one, (self._level, self._slope, self._ramp))
 
     def bid(self, seat: int, now: float, tokens: float, slope: float, due_at: float) -> None:
         """Bid `tokens` now and `slope` more each second. The bid also climbs through the going price at `due_at`."""
-        self._level[seat] = tokens - slope * now
-        self._slope[seat] = slope
-        self._ramp[seat] = -RAMP * due_at
+        self._levels[seat] = tokens - slope * now
+        self._slopes[seat] = slope
+        self._ramps[seat] = -RAMP * due_at
 
     def set_aside(self, seat: int, until: float) -> None:
         """Make no bid, but be picked by then."""
@@ -45,9 +46,10 @@ class Auction:
         Phones that were served together fall due together, so some of a wave must go early.
         """
         near = (among & (self.latest_at < now + MAX_SEATS / slots_s)).nonzero()[0]
-        if not len(near):
-            return near
-        near = near[self.latest_at[near].argsort(kind="stable")]
+        latest_at = self.latest_at[near]
+        if not len(near) or len(near) <= (float(latest_at.min()) - now) * slots_s:
+            return near[:0]
+        near = near[latest_at.argsort(kind="stable")]
         left_s = self.latest_at[near] - now
         behind = np.arange(1, len(near) + 1) - np.where(left_s > 0, np.maximum(left_s * slots_s, slots), 0)
         return near[: min(max(int(behind.max()), 0), slots)]

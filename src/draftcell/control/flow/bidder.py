@@ -64,7 +64,7 @@ class Bidder:
     def served(self, now: float, batch: float, checked: int, gained: int) -> None:
         """It has had a turn in this batch. One that was served at the first chance, with no draft, is a filler."""
         market, paid_until = self._market, self._paid_until
-        if isinstance(self.order, TreeOrder) and not self.filler:
+        if type(self.order) is TreeOrder and not self.filler:
             self._earned = self._earned * TURN_FADE + gained - market.token_price * checked
             self._turns = self._turns * TURN_FADE + 1
             self._spent_s = self._spent_s * TURN_FADE + now - self.ordered_at
@@ -98,7 +98,7 @@ class Bidder:
         if not may_draft or (in_debt and not (plan.probe and self._market.starved)):
             order = NO_DRAFT
         wanted = plan.length if order.send_at else 0
-        if isinstance(order, TreeOrder):
+        if type(order) is TreeOrder:
             wanted = order.send_at if remaining > 1 else 0
         elif remaining <= order.draft_max:
             most = remaining - 1
@@ -123,22 +123,26 @@ class Bidder:
             # It has no draft to lose. The longer it is left, the more it needs the ack that sets it drafting again.
             self._auction.bid(self._seat, now, 1 - profit * market.turn_s, IDLE_GROWTH * profit + TIE_BREAK, due_at)
             return
-        if isinstance(self.order, TreeOrder) and self._draft.worths:
+        if type(self.order) is TreeOrder and self._draft.worths:
             self._bid_for_tree(now, self.order, due_at)
             return
         if held > plan.useful:
             held = plan.useful
         survives = plan.agreement ** (held + 1)
-        tokens = expected_tokens(plan.agreement, held) - market.token_price * held
+        if held >= wanted and profit:
+            self._auction.bid(self._seat, now, self._whole_bid(now, held, survives), 0.0, due_at)
+            return
+        tokens = expected_tokens(plan.agreement, held) - market.token_price * held if held else 1.0
         if held >= wanted:
-            self._auction.bid(self._seat, now, self._whole_bid(now, held, survives) if profit else tokens, 0.0, due_at)
+            self._auction.bid(self._seat, now, tokens, 0.0, due_at)
             return
         # A turn now throws away the time spent drafting, unless the chain foresees the verifier's own token.
         kept = profit * survives if held + 1 < wanted else 0.0
         spent_s = now - self.ordered_at + market.turn_s
-        tokens -= (profit - kept) * spent_s + kept * min((held + 1) * plan.token_s, spent_s)
+        drafting_s = (held + 1) * plan.token_s
+        tokens -= (profit - kept) * spent_s + kept * (drafting_s if drafting_s < spent_s else spent_s)
         expected_at = self.ordered_at + plan.arrives_s + LATE_S
-        self._auction.bid(self._seat, now, tokens, kept - profit, max(due_at, expected_at))
+        self._auction.bid(self._seat, now, tokens, kept - profit, due_at if due_at > expected_at else expected_at)
 
     def _bid_for_tree(self, now: float, order: TreeOrder, due_at: float) -> None:
         """A tree is whole once its next step would earn less than the phone earns by starting again."""

@@ -65,7 +65,8 @@ class Seats:
 
     def review(self, now: float) -> list[Seat]:
         """Move the spare uplink to the phones that are not back yet. Returns the seats whose time is up."""
-        seats = self.by_phone.values()
+        served_s = self.served_s
+        seats = [seat for seat in self.by_phone.values() if seat.until <= served_s or seat.lost_at is not None]
         lost, self._lost = self._lost, {seat: seat.lost_at for seat in seats if seat.lost_at is not None}
         if sum(seat.lost_at is None for seat in lost) > CROWD:
             self._crowd_back_at = now  # the radio is back, so the others' time starts now

@@ -68,7 +68,7 @@ class SessionManager:
             seat = None
         if seat is not None and seat.running:
             seat.until = self._seats.served_s + SEAT_KEPT_S
-        if isinstance(message, Draft):
+        if type(message) is Draft:
             if seat is not None:
                 self._scheduler.drafted(seat, message, size, now)
         elif isinstance(message, Alive):

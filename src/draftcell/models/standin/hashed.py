@@ -5,9 +5,10 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from hashlib import sha256
 from random import Random
+from struct import Struct
 
 from draftcell.errors import BrokenPromiseError
-from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verified
+from draftcell.models.base import CHAIN, NO_LIMIT, Job, Part, Verdict, Verified
 from draftcell.models.standin import cache as hashed_cache
 from draftcell.models.standin.words import END_TOKEN as END_TOKEN
 from draftcell.models.standin.words import VOCABULARY as VOCABULARY
@@ -19,6 +20,10 @@ from draftcell.settings import ModelSettings
 
 TOKENIZER = Words.tokenizer
 CACHED_SESSIONS = 8192
+NOT_YET = Finish.NOT_YET
+
+_new_hash = sha256().copy  # a third quicker than making one
+_first_bytes, _with_token = Struct("<Q").unpack_from, Struct("<32sI").pack
 
 
 def first_state(model_seed: int, request: Request) -> bytes:
@@ -27,12 +32,18 @@ def first_state(model_seed: int, request: Request) -> bytes:
 
 
 def next_token(state: bytes) -> int:
-    return int.from_bytes(state[:8], "little") % VOCABULARY
+    return _first_bytes(state)[0] % VOCABULARY  # type: ignore[no-any-return]
+
+
+def next_state(state: bytes, token: int) -> bytes:
+    hashing = _new_hash()
+    hashing.update(_with_token(state, token))
+    return hashing.digest()
 
 
 def advance(state: bytes, tokens: Iterable[int]) -> bytes:
     for token in tokens:
-        state = sha256(state + token.to_bytes(4, "little")).digest()
+        state = next_state(state, token)
     return state
 
 
@@ -75,7 +86,7 @@ class HashVerifier:
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         cost = self._settings
-        tokens = len(jobs) + sum(len(job.draft) for job in jobs)
+        tokens = len(jobs) + sum([len(job.draft) for job in jobs])
         prefilled = sum(job.prefill for job in jobs) if self.cache_tokens else 0
         if tokens + prefilled > self.max_batch_tokens:
             raise BrokenPromiseError(f"a batch has {tokens + prefilled} tokens, of {self.max_batch_tokens} at most")
@@ -128,7 +139,7 @@ class HashVerifier:
         return cut_at_stop(job, self._check(job), Words().piece)
 
     def _check(self, job: Job) -> Verdict:
-        position, state = self._states.pop(job.session, (0, b""))
+        position, state = self._states.get(job.session) or (0, b"")
         if not state or position > job.position:
             position, state = 0, first_state(self._settings.seed, job.request)
         if position < job.position:
@@ -136,6 +147,7 @@ class HashVerifier:
         room = job.request.max_tokens - job.position
         tokens: list[int] = []
         node: int | None = -1
+        chain = iter(job.draft) if job.parents is CHAIN else None
         while node is not None:
             token = next_token(state)
             tokens.append(token)
@@ -143,7 +155,10 @@ class HashVerifier:
                 return Verdict(tokens, Finish.END_TOKEN)
             if len(tokens) == room:
                 return Verdict(tokens, Finish.LENGTH)
-            state = sha256(state + token.to_bytes(4, "little")).digest()
-            node = _child(job, node, token)
+            state = next_state(state, token)
+            if chain is None:
+                node = _child(job, node, token)
+            elif next(chain, None) != token:
+                break
         self._states[job.session] = job.position + len(tokens), state
-        return Verdict(tokens, Finish.NOT_YET)
+        return Verdict(tokens, NOT_YET)
