@@ -193,6 +193,18 @@ def test_a_drain_that_was_given_up_kills_nobody_later():
     assert not primary.node.resources.draining
 
 
+def test_when_every_server_drains_every_drain_is_given_up():
+    """The last was killed as the primary, since the others had stopped draining a moment before."""
+    sim = running(3, 3, 3)
+    processes = [machine.process for machine in sim.machines.values()]
+    for machine in sim.machines.values():
+        sim.faults.drain(machine)()
+        sim.run_for(0.01)
+    sim.run_for(30)
+    assert all(process.alive for process in processes)
+    sim.conclude()
+
+
 def test_a_shaper_that_is_killed_while_it_starts_stays_down_until_that_repair():
     sim = running({"count": 6, "reply_tokens": 3000})
     sim.faults.inject("restart_shaper")()

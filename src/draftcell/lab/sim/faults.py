@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
@@ -26,6 +27,7 @@ SLOW_SYNC_S = 0.5
 JUMP_S = 3600.0
 ELECTION_S = 1.5  # how long etcd goes without a leader
 LOOK_EVERY_S = 0.1
+REJOINS_S = 5.0  # from giving up its drain until a server could have taken over another's work
 MOST_SERVERS = 7
 ADDED_PORTS_FROM = 9200
 OF_A_CELL = (
@@ -45,6 +47,7 @@ class Faults:
         self._cluster = cluster
         self._world = cluster.world
         self._backups: deque[dict[str, Contents]] = deque(maxlen=ROLLBACK_S + 1)
+        self._undrained_at: dict[str, float] = {}
 
     def keep_backups(self) -> None:
         """Copy every folder each second from now on, for `rollback`."""
@@ -125,10 +128,11 @@ class Faults:
             if process.alive and not idle and self._world.now < give_up_at:
                 self._world.after(LOOK_EVERY_S, look)
                 return
-            if process.alive and not idle and sum(not each.node.resources.draining for each in self._servers()) < 2:
-                self._cluster.call(
-                    machine, node.undrain
-                )  # no two servers could take the work, so the operator gives up
+            staying = [each for each in self._servers() if not each.node.resources.draining]
+            able = sum(self._world.now > self._undrained_at.get(each.name, -inf) + REJOINS_S for each in staying)
+            if process.alive and not idle and able < 2:  # no two servers could take the work, so the operator gives up
+                self._undrained_at[machine.name] = self._world.now
+                self._cluster.call(machine, node.undrain)
             elif process.alive:
                 machine.kill()
             passed()
