@@ -15,7 +15,8 @@ from draftcell.protocol.packed import read_phone
 from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, FromPhone, Hello
 from draftcell.uplink.throttle import MOST_WAITING_BYTES, Account, Throttle
 
-TIMED = Draft, Alive
+MESSAGE_S = 1 / limits.MESSAGES_PER_S
+BURST_S = (limits.MESSAGE_BURST + 0.5) * MESSAGE_S  # the half is for rounding
 
 
 class Host(Protocol):
@@ -107,10 +108,9 @@ class PhoneConnection:
     """Owns one link from a phone, and its allowance of messages."""
 
     __slots__ = (
-        "_allowance",
-        "_counted_at",
         "_link",
         "_listener",
+        "_paid_at",
         "_told_bytes_s",
         "grant",
         "heard_at",
@@ -138,8 +138,8 @@ class PhoneConnection:
         self._told_bytes_s = 0
         self._listener = listener
         self._link: Link | None = link
-        self._allowance = float(limits.MESSAGE_BURST)
-        self._counted_at = self.heard_at = self.pinged_at = listener.clock.time()
+        self.heard_at = self.pinged_at = listener.clock.time()
+        self._paid_at = self.heard_at  # when its messages so far will be within the allowed rate
 
     @property
     def address(self) -> str:
@@ -181,10 +181,8 @@ class PhoneConnection:
     def received(self, data: bytes, at: float | None = None) -> None:
         """A message that has waited to be read is timed from its arrival, `at`."""
         now = self._listener.clock.time() if at is None else at
-        allowance = self._allowance + (now - self._counted_at) * limits.MESSAGES_PER_S * (now > self._counted_at)
-        allowance = (allowance if allowance < limits.MESSAGE_BURST else limits.MESSAGE_BURST) - 1
-        self._allowance, self._counted_at = allowance, now
-        if allowance < 0:
+        paid_at = self._paid_at = (self._paid_at if self._paid_at > now else now) + MESSAGE_S
+        if paid_at > now + BURST_S:
             self.close(f"a phone may send {limits.MESSAGES_PER_S} messages a second at most")
         elif self.onward is not None:
             self.heard_at = now
@@ -204,7 +202,7 @@ class PhoneConnection:
             self.close(f"malformed message: {error}")
             return
         if self.host is not None:
-            if isinstance(message, TIMED):
+            if type(message) is Draft or type(message) is Alive:
                 self.host.heard(self, message, len(data), now)
             elif not isinstance(message, Ask) or self._listener.confirm(self):
                 self.host.heard(self, message, len(data), self._listener.clock.time())
