@@ -16,6 +16,8 @@ from draftcell.ports import Clock, Timer
 LEAST_LEAD_S = 0.002
 MOST_LEAD_S = 0.015
 LEAD_FADE = 0.98
+LONG_READ_S, READ_SMOOTHING = 0.001, 0.1  # what usually takes longer is read ahead, so that the lead need not cover it
+BORROWING_S = 1.0  # after a loan, a turn may be given at any moment
 
 
 class BatchLoop:
@@ -30,7 +32,8 @@ class BatchLoop:
         self._clock = clock
         self._lead_s = LEAST_LEAD_S  # how long before a batch's end the next must be planned
         self._timer: Timer | None = None
-        self._held_until = 0.0
+        self._held_until = self._timer_at = self._borrowing_until = 0.0
+        self._read_s = 0.0  # how long it takes to read what has gathered during a batch
         self._catching_up = False
 
     def running(self) -> int:
@@ -40,6 +43,10 @@ class BatchLoop:
         """No batch will be planned before a timer fires, and there will be time then to take in what has come."""
         return (self._timer is not None or self.runner.batches > 1) and self.runner.last_s > MOST_LEAD_S
 
+    def next_read_at(self) -> float:
+        """No turn will be given before this. It is 0 if that cannot be said."""
+        return self._timer_at if self._timer is not None and self._timer_at > self._borrowing_until else 0.0
+
     def catch_up(self) -> None:
         """Take in all that phones have said, before any turn is given. The caller wakes the loop if it must."""
         self._catching_up = True
@@ -48,7 +55,7 @@ class BatchLoop:
 
     def wake(self) -> None:
         """There may be work for an idle verifier."""
-        if not self.runner.idle or self._catching_up:
+        if self._catching_up or not self.runner.idle:
             return
         now = self._clock.time()
         if (until := self._lender.offers.hold_until(now)) <= now:
@@ -64,6 +71,7 @@ class BatchLoop:
 
     def lent(self, scheduler: CellScheduler, turns: list[Turn], verdicts: list[Verdict]) -> None:
         """A neighbour's verifier has checked these turns."""
+        self._borrowing_until = self._clock.time() + BORROWING_S
         self._commit([(scheduler, turns)], verdicts)
         scheduler.save(self._clock.time())
 
@@ -99,18 +107,40 @@ class BatchLoop:
         return verdicts
 
     def _step_ahead(self) -> None:
-        def step(planned_at: float) -> None:
-            self._timer = None
+        def read() -> None:
+            began = self._clock.time()
+            self.catch_up()
+            self._read_s += READ_SMOOTHING * (min(self._clock.time() - began, MOST_LEAD_S) - self._read_s)
+
+        def read_ahead(planned_at: float) -> None:
             if self.runner.batches == 1:
-                self.catch_up()
+                read()
+                self._call_at(step_at, partial(step, self.catch_up))
+
+        def step(take_in: Callable[[], None], planned_at: float) -> None:
+            if self.runner.batches == 1:
+                take_in()
                 self._step()
                 took_s = self._clock.time() - planned_at
                 self._lead_s = min(max(LEAST_LEAD_S, self._lead_s * LEAD_FADE, took_s + 0.001), MOST_LEAD_S)
 
+        step_at = self.runner.due_at - self._lead_s
+        if self._read_s > LONG_READ_S:
+            self._call_at(step_at - self._read_s, read_ahead)
+        else:
+            self._call_at(step_at, partial(step, read))
+
+    def _call_at(self, when: float, callback: Callable[[float], None]) -> None:
+        """Replace the timer. The callback is given the time at which it was due, or now if that has passed."""
+
+        def fire() -> None:
+            self._timer = None
+            callback(when)
+
         if self._timer is not None:
             self._timer.cancel()
-        when, now = self.runner.due_at - self._lead_s, self._clock.time()
-        if when <= now:
-            step(now)
+        if when <= (now := self._clock.time()):
+            when = now
+            fire()
         else:
-            self._timer = self._clock.call_at(when, partial(step, when))
+            self._timer, self._timer_at = self._clock.call_at(when, fire), when

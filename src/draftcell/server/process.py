@@ -98,9 +98,8 @@ async def run_server(launch: Launch) -> None:
         except OSError as error:
             raise UserError(f"cannot listen on {host}: {error}") from error
         await _until_placed(node)
-        node.resources.loop.read_phones = phones.read
         stack.push_async_callback(phones.close)  # again, since an open port must close before the folder does
-        await phones.open(node.resources.fleet, node.accept_phone, node.resources.loop.occupied)
+        await phones.open(node.resources.fleet, node.accept_phone, node.resources.loop)
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
         _tune_interpreter()
         await _until_stopped(node, reloader)

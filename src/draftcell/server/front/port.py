@@ -18,6 +18,7 @@ from contextlib import suppress
 
 import msgspec
 
+from draftcell.engine.loop import BatchLoop
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.errors import UserError
 from draftcell.net.clock import RealClock
@@ -25,7 +26,7 @@ from draftcell.net.process import CRASHED
 from draftcell.net.websocket import MOST_PINGS
 from draftcell.ports import Link
 from draftcell.server.front import MODULE, wire
-from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
+from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 from draftcell.settings import Fleet
 
 log = logging.getLogger(__name__)
@@ -33,7 +34,7 @@ log = logging.getLogger(__name__)
 PROGRAM = (sys.executable, "-P", "-m", MODULE)
 SILENT_S = 4 * wire.BEAT_S
 GATHER_S = 0.035  # before a timer, unless a batch is about to be planned
-LONG_READ_S = 0.0005
+BACK_EARLY_S = 0.001  # for the front to pass on what it has held
 READ_BYTES = 1 << 18
 
 decode = msgspec.msgpack.Decoder(list[Up]).decode
@@ -88,7 +89,7 @@ class PhonePort:
         self._up.setblocking(False)
         self._transport: asyncio.WriteTransport | None = None
         self._accept: Callable[[Link], PhoneConnection]
-        self._occupied: Callable[[], bool] = bool
+        self._batches: BatchLoop
         self._events: list[Down] = []
         self._frames = wire.Frames()
         self._answers: deque[asyncio.Future[str]] = deque()
@@ -97,9 +98,8 @@ class PhonePort:
         self._gather_s = 0.0
         self._buffer = memoryview(bytearray(READ_BYTES))
 
-    async def open(self, fleet: Fleet, accept: Callable[[Link], PhoneConnection], occupied: Callable[[], bool]) -> None:
-        """`occupied` says that no batch will be planned before a timer fires."""
-        self._accept, self._occupied = accept, occupied
+    async def open(self, fleet: Fleet, accept: Callable[[Link], PhoneConnection], batches: BatchLoop) -> None:
+        self._accept, self._batches, batches.read_phones = accept, batches, self.read
         async with self._configuring:
             self._transport, _ = await self._loop.create_unix_connection(asyncio.Protocol, sock=self._down)
             self._clock.run_timer = self._run_timer
@@ -125,10 +125,7 @@ class PhonePort:
 
     def read(self) -> None:
         if self._transport is not None and (not self._watching or time.monotonic() > self._heard_at + SILENT_S):
-            began = time.monotonic()
             self._read()
-            if time.monotonic() > began + LONG_READ_S:
-                self._read()  # what came meanwhile
 
     def tell(self, event: Down) -> None:
         if not self._events:
@@ -140,7 +137,7 @@ class PhonePort:
         if time.monotonic() > self._heard_at + self._gather_s:
             self.read()
         callback()
-        self._watch(self._transport is not None and not self._occupied())
+        self._watch(self._transport is not None and not self._batches.occupied())
 
     async def _configure(self, fleet: Fleet) -> None:
         # The uplink is granted to heavy drafts tick by tick, as they are heard.
@@ -154,6 +151,9 @@ class PhonePort:
         events, self._events = self._events, []
         # If the front has ended, the next read says so.
         if events and self._transport is not None and not self._transport.is_closing():
+            if not self._watching:
+                back_at = min(self._batches.next_read_at() - self._clock.offset_s, self._heard_at + self._gather_s)
+                events.append((AWAY, int(max(back_at - BACK_EARLY_S, 0) * 1e6), b""))
             self._transport.write(wire.frame(events))
 
     def _watch(self, on: bool) -> None:

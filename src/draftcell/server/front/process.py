@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import gc
 import os
+import select
 import signal
 import socket
 import sys
@@ -20,21 +21,30 @@ from draftcell.net.tls import renew, server_context
 from draftcell.net.websocket import listen
 from draftcell.ports import Link
 from draftcell.server.front import wire
-from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
+from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 
 PR_SET_PDEATHSIG = 1
+NAP_MS = 4  # an arrival is timed to within half of this
 
 decode = msgspec.msgpack.Decoder(list[Down]).decode
 
 
 class Relay(asyncio.Protocol):
-    """Owns the phones' links, and what they have said in this turn of the loop."""
+    """Owns the phones' links, and what they have said that the server has not been told.
 
-    def __init__(self, up: socket.socket) -> None:
+    Waking costs more than reading a message. So while the server is away, this reads many links at once between naps.
+    """
+
+    def __init__(self, down: socket.socket, up: socket.socket) -> None:
         self.links: dict[int, Link] = {}
         self._up = up
         self._loop = asyncio.get_running_loop()
         self._events: list[Up] = []
+        self._server = select.poll()
+        self._server.register(down, select.POLLIN)
+        self._away_until = 0.0
+        self._waited_s = 0.0  # the mean, for what came during the last nap
+        self._turn: asyncio.Handle | None = None
         self._frames = wire.Frames()
         self._opened = 0
         self._options: Options
@@ -42,9 +52,20 @@ class Relay(asyncio.Protocol):
         self._configuring: asyncio.Task[None] | None = None  # the server waits for each answer
 
     def tell(self, kind: int, number: int, data: bytes = b"") -> None:
-        if not self._events:
-            self._loop.call_soon(self.flush)
-        self._events.append((kind, number, data, monotonic()))
+        if self._turn is None:
+            self._turn = self._loop.call_soon(self._end_turn)
+        self._events.append((kind, number, data, monotonic() - self._waited_s))
+
+    def _end_turn(self) -> None:
+        """After a nap the loop looks at every link, and comes back here."""
+        began = monotonic()
+        if began + NAP_MS / 1000 < self._away_until:
+            self._server.poll(NAP_MS)
+            self._waited_s = (monotonic() - began) / 2
+            self._turn = self._loop.call_soon(self._end_turn)
+        else:
+            self._waited_s, self._turn = 0.0, None
+            self.flush()
 
     def flush(self) -> None:
         """This blocks, so a server that has stopped reading stops its front too."""
@@ -61,6 +82,8 @@ class Relay(asyncio.Protocol):
                 if kind == OPTIONS:
                     options = msgspec.msgpack.decode(content, type=Options)
                     self._configuring = self._loop.create_task(self._configure(options))
+                elif kind == AWAY:
+                    self._away_until = number / 1e6
                 elif (link := links.get(number)) is None:
                     continue
                 elif kind == MESSAGE:
@@ -124,7 +147,7 @@ class Phone:
 async def run(down: socket.socket, up: socket.socket) -> None:
     loop = asyncio.get_running_loop()
     loop.set_exception_handler(crash)
-    relay = Relay(up)
+    relay = Relay(down, up)
     await loop.create_unix_connection(lambda: relay, sock=down)
     while True:
         relay.flush()

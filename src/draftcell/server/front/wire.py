@@ -12,7 +12,8 @@ BEAT_S = 0.05  # the front says something at least this often
 
 # A link's number is never used twice. PING comes back once the phone has answered, and OPTIONS with any error.
 # OPEN carries the phone's address. PAUSE stops the reading of a link, and READ starts it again.
-MESSAGE, OPEN, CLOSE, PING, OPTIONS, PAUSE, READ = range(7)
+# AWAY has, in place of a link, the microsecond by `time.monotonic` until which the server will read nothing.
+MESSAGE, OPEN, CLOSE, PING, OPTIONS, PAUSE, READ, AWAY = range(8)
 
 Up = tuple[int, int, bytes, float]  # the kind, the link, the data, and when it happened by `time.monotonic`
 Down = tuple[int, int, bytes]
