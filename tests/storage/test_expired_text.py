@@ -3,6 +3,8 @@
 import asyncio
 import json
 import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
@@ -123,6 +125,12 @@ def test_a_fleet_that_is_restored_from_backups_does_not_bring_an_erased_rider_ba
             shutil.copytree(tmp_path / name, tmp_path / f"{name}-backup")
         for name in "abc":
             fleet.start(name)
+        fleet.settled("a")
+        with closing(sqlite3.connect(tmp_path / fleet.settings.records.sqlite)) as store:
+            store.execute("BEGIN EXCLUSIVE")
+            partly = fleet.run("erase", "rider", "--timeout-s", 1)
+        assert (partly.returncode, holding(fleet, "abc")) == (1, [])
+        assert partly.stderr.startswith("the record store has not taken cell 0's erasure")
         assert fleet.run("erase", "rider").returncode == 0
         for name in "abc":
             fleet.kill(name)
