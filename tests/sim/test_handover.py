@@ -270,3 +270,13 @@ def test_a_full_cell_with_slow_saves_is_thinned_before_a_planned_handover():
     old.node.drain()
     sim.run_until(lambda: sim.primary() is not old, 12, "a handover")
     sim.conclude()
+
+
+def test_after_a_jump_of_the_clock_the_longest_waits_go_first():
+    """Every phone resumes, and those on slow links do so last."""
+    riders = {"count": 600, "join_s": [0, 3], "channel": [0.1, 1], "draft_tokens_s": [3, 20], "reply_tokens": 3000}
+    uplink = {"capacity_mbit_s": 40, "bytes_per_draft_token": 500}
+    fleet = {"servers": 6, "lend": True, "uplink": uplink, "hardware": Hardware(jitter_s=0.03)}
+    sim = running(riders, max_batch=64, fixed_ms=120, for_s=9, **fleet)
+    sim.faults.inject("clock_jump")
+    sim.conclude()

@@ -160,6 +160,8 @@ class Service:
                 resources.prefill.budget.claim(self._context.cell, 0, now)
             if (open_s := now - self._opened_at) < RESUMING_S and self.scheduler.waits_at_home_s(now).max() > open_s:
                 self.scheduler.hurry(now)  # a session has had no turn since the last primary
+            elif now < resources.pace.woke_at + LATE_WAIT_S:
+                self.scheduler.hurry(now)  # every turn looks overdue, so a policy's own order means little
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
         sessions = resources.loop.running()
