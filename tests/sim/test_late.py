@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, events, running, target
 
+from draftcell.lab.sim.machine import Hardware
 from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
 from draftcell.protocol.shaper import Shares
@@ -68,6 +69,18 @@ def test_a_late_resume_of_the_same_session_does_not_take_its_tokens_away():
     sim.run_for(0.5)
     old.link.close()
     assert still_flows(sim, live)
+
+
+def test_a_link_that_loses_its_seat_before_its_admission_is_saved_hears_the_refusal_last():
+    """An admission that came after it would cancel the phone's retry."""
+    sim = running(1, hardware=Hardware(sync_s=0.2))
+    first, second = Probe(sim), Probe(sim)
+    first.ask(LONG)
+    first.resume(LONG, 0)
+    sim.run_for(0.03)
+    second.resume(LONG, 0)
+    sim.run_for(1.5)
+    assert isinstance(first.all(wire.Admit | wire.Refuse)[-1], wire.Refuse)
 
 
 def test_a_link_whose_session_moves_to_a_newer_link_is_told_to_ask_again():

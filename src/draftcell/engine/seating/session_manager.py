@@ -293,8 +293,8 @@ class SessionManager:
         seat = seats.by_phone.get(connection.phone) or seats.take(connection.phone, now)
         if (holder := self._holder(seat, connection)) is not None and seat.session is not session:
             holder.send(encode(Error(seat.ticket, "replaced", "another session has taken this phone's seat")))
-        elif holder is not None:
-            holder.send(encode(Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK)))  # it may be the live one
+        elif holder is not None:  # it may be the live one, and must hear this after any admission that is being saved
+            self._scheduler.outbox.post(holder, Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK))
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
         waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, now)
         self._vacate(seat, now)
