@@ -280,3 +280,15 @@ def test_after_a_jump_of_the_clock_the_longest_waits_go_first():
     sim = running(riders, max_batch=64, fixed_ms=120, for_s=9, **fleet)
     sim.faults.inject("clock_jump")
     sim.conclude()
+
+
+def test_a_session_that_is_shown_saved_tokens_as_it_resumes_goes_behind_those_that_are_not():
+    sim = running({"count": 70, "reply_tokens": 3000}, max_batch=8, fixed_ms=100)
+    for machine in sim.members()[1:]:
+        sim.faults.cut([(machine.name, sim.primary().name)])  # so the last batches are saved, and never shown
+    sim.run_for(0.3)
+    sim.faults.inject("kill")
+    since_s = sim.now_s
+    sim.run_until(lambda: len({row["phone"] for row in events(sim, "ack", since_s) if row["tokens"]}) == 70, 3, "all")
+    shown = [row["phone"] for row in events(sim, "ack", since_s) if row["tokens"]]
+    assert len(shown) < 70 + 12

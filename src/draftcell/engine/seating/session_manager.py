@@ -296,7 +296,7 @@ class SessionManager:
         elif holder is not None:  # it may be the live one, and must hear this after any admission that is being saved
             self._scheduler.outbox.post(holder, Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK))
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
-        waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, now)
+        waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session, now)
         self._vacate(seat, now)
         self._scheduler.expect(seat, session, now, new)
         self._scheduler.placement.claim(seat.number)
@@ -311,7 +311,9 @@ class SessionManager:
             self._scheduler.touch(session)
             self._starting[seat] = (now - waited_s, now + within_s)
 
-    def _waited_s(self, resume: Resume, now: float) -> float:
+    def _waited_s(self, resume: Resume, session: Session, now: float) -> float:
+        if resume.position < len(session.tokens):
+            return 0.0  # the saved tokens that it lacks will end its wait
         ahead_s = LONGEST_CLAIMED_WAIT_S - PROMISED_WAIT_S if self._served_since_fault(resume, now) else 0.0
         return min(resume.waited_ms / 1000 + ahead_s, LONGEST_CLAIMED_WAIT_S)
 
