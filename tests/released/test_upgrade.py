@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import os
 import shutil
 import tarfile
 import time
@@ -19,6 +18,7 @@ from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.protocol.phone import Request
 from draftcell.settings import CellSettings, Fleet, ModelSettings
+from draftcell.storage.lineage import read_stamp
 
 pytestmark = pytest.mark.cluster
 
@@ -50,7 +50,10 @@ def test_every_session_resumes_where_its_phone_had_got_to(fleet):
     assert fleet.cell("a")["epoch"] > 1
 
 
-def test_a_released_servers_token_is_taken_for_a_week_after_an_upgrade_and_never_otherwise(fleet):
+@pytest.mark.parametrize("upgraded", [True, False])
+def test_a_released_servers_token_is_taken_for_a_week_after_an_upgrade_and_never_otherwise(
+    fleet, upgraded, monkeypatch
+):
     def status(name):
         until(lambda: fleet.cell(name))
         with RawLink(fleet.settings.server(name).peer_port, headers={"Authorization": f"Bearer {token}"}) as link:
@@ -61,15 +64,18 @@ def test_a_released_servers_token_is_taken_for_a_week_after_an_upgrade_and_never
     token = jwt.encode({"aud": "peer", "sub": "b"}, jwt.Key.load(secret.read_bytes(), "HS256"), "HS256")
     fleet.write(msgspec.structs.replace(fleet.settings, secret_file=str(secret)))
     shutil.rmtree(fleet.folder / "c")
-    for name in "ac":
+    if not upgraded:
+        shutil.rmtree(fleet.folder / "a")
+        for file in fleet.folder.glob("records.sqlite*"):
+            file.unlink()
+    for name in "ca":  # the one that has been wiped first
         fleet.start(name)
-    assert (status("a"), status("c")) == (101, 401)
-    assert "refused a caller on the peer port: the token has no exp claim" in fleet.log("c")
-    for days, expected in [(6, 101), (8, 401)]:
-        fleet.kill("a")
-        os.utime(fleet.folder / "a" / "upgraded", (0, time.time() - days * 86_400))
-        fleet.start("a")
-        assert status("a") == expected
+        assert status(name) == (101 if upgraded else 401)
+    assert ("refused a caller on the peer port: the token has no exp claim" in fleet.log("c")) != upgraded
+    now, fleet.credentials.upgraded_at = time.time(), read_stamp(fleet.folder / "c").lineage.upgraded_at
+    for days, taken in [(6, upgraded), (8, False)]:
+        monkeypatch.setattr(time, "time", lambda days=days: now + days * 86_400)
+        assert (fleet.credentials.subject("peer", token) == "b") == taken
 
 
 def test_an_upgrade_with_another_model_is_refused_until_the_model_is_switched(fleet):

@@ -1,4 +1,4 @@
-from draftcell.storage.lineage import FILE_NAME, Lineage, Stamp, never_stamped, read_stamp, write_stamp
+from draftcell.storage.lineage import FILE_NAME, Lineage, Stamp, read_stamp, write_stamp
 
 
 def test_no_flipped_bit_makes_a_stamp_read_as_another(tmp_path):
@@ -9,4 +9,3 @@ def test_no_flipped_bit_makes_a_stamp_read_as_another(tmp_path):
     for at in range(len(good)):
         (tmp_path / FILE_NAME).write_bytes(good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :])
         assert read_stamp(tmp_path) in (None, stamp)
-    assert not never_stamped(tmp_path)

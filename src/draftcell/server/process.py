@@ -35,9 +35,7 @@ from draftcell.server.reload import Reloader, most_padding
 from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.binding import Binding
-from draftcell.storage.contents import session_files
 from draftcell.storage.folder import DataFolder
-from draftcell.storage.lineage import never_stamped
 from draftcell.storage.records import CellRecords, open_store
 from draftcell.storage.store import Store
 
@@ -82,7 +80,6 @@ async def run_server(launch: Launch) -> None:
         raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
     asyncio.get_running_loop().set_exception_handler(crash)
     async with contextlib.AsyncExitStack() as stack:
-        upgrading = never_stamped(launch.data) and bool(session_files(launch.data))
         clock = Wheel(CLOCK_SLOT_S)
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(fleet)
         phones = PhonePort(clock, partial(_phone_options, host, server.port, most_bytes))
@@ -90,7 +87,7 @@ async def run_server(launch: Launch) -> None:
         node, store = await _build_node(launch, fleet, security, clock, stack)
         reloader = Reloader(launch.fleet_file, node, security, store, phones, listens_on_host=launch.listen is None)
         app = admin_app(node, security.credentials, reloader.reload)
-        access = PeerAccess(launch.name, security.credentials, launch.data, upgrading)
+        access = PeerAccess(launch.name, security.credentials)
         peers = partial(listen, tls=security.server_tls, authorized=access.allows)
         try:
             stack.callback(security.add(await peers(host, server.peer_port, node.accept_peer)).close)
@@ -114,6 +111,7 @@ async def _build_node(
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
     await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
+    security.credentials.upgraded_at = binding.lineage.upgraded_at
     disk = DataFolder(launch.data, fleet.retention_s, _start_again)
     stack.callback(disk.close)
     headers = partial(security.credentials.headers, "peer", launch.name)

@@ -28,6 +28,7 @@ class Lineage(Struct, frozen=True, kw_only=True):
     generation: int = 0  # rises with each switch of model, and sessions of an earlier one are void
     revision: int = 0  # rises with each change by an operator, so that a restored store shows as old
     replaces: str = ""  # an id that an empty server drew, after the records were lost
+    upgraded_at: int = 0  # when the first server of a 0.1.0 fleet was upgraded, in seconds since 1970
 
 
 class Stamp(Struct, frozen=True):
@@ -65,10 +66,6 @@ def read_stamp(folder: Path) -> Stamp | None:
         log.warning("%s is damaged, and will be written again", folder / FILE_NAME)
         return None
     return Stamp(sealed.lineage, sealed.place)
-
-
-def never_stamped(folder: Path) -> bool:
-    return not (folder / FILE_NAME).exists()
 
 
 def write_stamp(folder: Path, stamp: Stamp) -> None:

@@ -30,7 +30,7 @@ class Registry:
         stored = decoded(found.lineage, Lineage)
         if stamp is None or (stored is not None and stored.replaces == stamp.lineage.fleet):
             await self._check_servers(found, stored)
-            lineage = stored or Lineage(fleet=secrets.token_hex(8), model=model, cluster=found.cluster)
+            lineage = stored or await self._first(found, model)
         else:
             lineage = await self._newer(found, stored, stamp)
             if lineage is not stored and not most_answer:
@@ -58,7 +58,7 @@ class Registry:
         stored = decoded(found.lineage, Lineage)
         await self._check_servers(found, stored)
         if stored is None or stored.model != model:
-            lineage = stored or Lineage(fleet=secrets.token_hex(8), model=model, cluster=found.cluster)
+            lineage = stored or await self._first(found, model)
             revision = _after(lineage.revision)
             await self._write(found, replace(lineage, model=model, generation=revision, revision=revision))
         return stored
@@ -74,6 +74,14 @@ class Registry:
         lineage = replace(held, cluster=found.cluster, revision=_after(held.revision))
         await self._write(found, lineage)
         return lineage
+
+    async def _first(self, found: Identity, model: str) -> Lineage:
+        """Only 0.1.0 writes cell records without a lineage."""
+        upgraded_at = int(time.time()) if await self._has_cells(found) else 0
+        return Lineage(fleet=secrets.token_hex(8), model=model, cluster=found.cluster, upgraded_at=upgraded_at)
+
+    async def _has_cells(self, found: Identity) -> bool:
+        return any(await asyncio.gather(*(self._store.read(cell, found) for cell in self._cells)))
 
     async def _look(self, patient: bool) -> tuple[Identity, bool]:
         """The identity that the endpoints agree on, and whether most of them answer."""
@@ -103,7 +111,7 @@ class Registry:
 
     async def _displace(self, found: Identity, stored: Lineage, held: Lineage) -> Lineage:
         """A server with an empty folder may be first at an emptied store. Its fleet gives way until it has a cell."""
-        if any(await asyncio.gather(*(self._store.read(cell, found) for cell in self._cells))):
+        if await self._has_cells(found):
             sides = f"the data folder is of fleet {held.fleet}, and the records are of fleet {stored.fleet}"
             raise UserError(f"{sides}. Use an empty folder, or that fleet's own records")
         await self._check_servers(found, stored)
