@@ -1,10 +1,13 @@
 """A stopping server goes on hearing from its peers and phones for a moment, and must not act on it."""
 
 import signal
+import socket
 import sys
 
 import pytest
 from real_fleet import real_fleet, riders, until
+
+from draftcell.server.stopping import ask_for_time
 
 pytestmark = pytest.mark.cluster
 
@@ -40,3 +43,13 @@ def test_a_server_does_not_use_its_folder_after_closing_it(tmp_path, name):
         with riders(fleet, "pq"):
             server.send_signal(signal.SIGINT)
             assert server.wait(30) == 0, fleet.log("lingering")
+
+
+def test_a_stopping_server_asks_systemd_for_more_time(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # a socket's path must be short
+    monkeypatch.setenv("NOTIFY_SOCKET", "notify")
+    ask_for_time()  # nobody listens yet
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind("notify")
+        ask_for_time()
+        assert manager.recv(100) == b"EXTEND_TIMEOUT_USEC=45000000"

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from simulated import running
+from simulated import flowing, running
 
 
 @pytest.mark.parametrize("round_trip_ms", [2, 30, 200])
@@ -50,3 +50,21 @@ def test_a_drain_over_500_ms_lets_the_replies_run_out_and_breaks_no_promise():
     old.node.drain()
     sim.run_until(lambda: sim.primary() is not old, 30, "the drain")
     assert sim.conclude().waits.longest_s[0] < 2
+
+
+def test_so_does_sigterm_however_long_they_take():
+    crowd = {"count": 100, "join_s": [0, 3], "reply_tokens": [600, 900]}
+    sim = running(crowd, max_batch=64, fixed_ms=100, station_round_trip_ms=500, for_s=8)
+    old = sim.primary()
+    sim.faults.inject("drain")
+    assert sim.run_until(lambda: not old.process.alive, 200, "the server to stop") > 30
+    assert sim.conclude().waits.longest_s[0] < 2
+
+
+def test_but_not_for_ever(monkeypatch):
+    monkeypatch.setattr("draftcell.server.stopping.RUN_OUT_WITHIN_S", 30)
+    sim = running({"count": 3, "reply_tokens": 8000}, station_round_trip_ms=500, for_s=8)
+    old = sim.primary()
+    sim.faults.inject("drain")
+    assert sim.run_until(lambda: not old.process.alive, 42, "the server to stop") > 30
+    assert len(flowing(sim)) == 3

@@ -123,6 +123,10 @@ class Node:
         hosting = self.resources.prefill.needed and self.lender.texts.live(self._clock.time())
         return not hosting and all(cell.replica.spare for cell in self.cells.values())
 
+    def running_out(self) -> bool:
+        """A drain is waiting for replies to end, since a handover would keep them waiting for too long."""
+        return any(cell.service is not None and cell.service.handover.too_slow for cell in self.cells.values())
+
     def discard(self) -> None:
         """Delete every session of a drained server."""
         if not (self.resources.draining and self.drained()):

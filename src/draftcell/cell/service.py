@@ -68,7 +68,7 @@ class Resources:
     prefixes: NamedPrefixes
     listener: PhoneListener
     draining: bool = False
-    stopping: bool = False  # the drain has a deadline
+    stopping: bool = False  # the drain's deadline is near
     generation: int = 0  # of the fleet's model
     pace: Pace = field(default_factory=Pace)
 

@@ -32,6 +32,7 @@ from draftcell.server.front.wire import Options
 from draftcell.server.host import HostChecks
 from draftcell.server.peer_access import PeerAccess
 from draftcell.server.reload import Reloader, most_padding
+from draftcell.server.stopping import Stopping, ask_for_time
 from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.binding import Binding
@@ -41,7 +42,6 @@ from draftcell.storage.store import Store
 
 CLOCK_SLOT_S = 0.00005
 DIAL_WITHIN_S = 2.0
-DRAIN_WITHIN_S = 25.0
 PLACED_WITHIN_S = 3.0
 
 
@@ -168,7 +168,7 @@ def _tune_interpreter() -> None:
 async def _until_stopped(node: Node, reloader: Reloader) -> None:
     """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once."""
     loop, stop = asyncio.get_running_loop(), asyncio.Event()
-    deadline = float("inf")
+    stopping: Stopping | None = None
 
     async def reload() -> None:
         try:
@@ -177,15 +177,19 @@ async def _until_stopped(node: Node, reloader: Reloader) -> None:
             logger.error("%s: %s", node.me.name, error)
 
     def drain() -> None:
-        nonlocal deadline
-        if deadline < float("inf"):
+        nonlocal stopping
+        if stopping is not None:
             stop.set()
-        deadline = loop.time() + DRAIN_WITHIN_S
-        node.drain(stopping=True)
+        stopping = Stopping(node, loop.time())
+        node.drain()
 
     loop.add_signal_handler(signal.SIGHUP, lambda: loop.create_task(reload()))
     loop.add_signal_handler(signal.SIGTERM, drain)
     loop.add_signal_handler(signal.SIGINT, stop.set)
-    while not stop.is_set() and loop.time() < deadline and not (deadline < float("inf") and node.drained()):
+    while not stop.is_set():
+        if stopping is not None:
+            if node.drained() or stopping.overdue(loop.time()):
+                break
+            ask_for_time()
         await asyncio.sleep(0.05)
     logger.info("%s: stopped", node.me.name)

@@ -15,7 +15,7 @@ from draftcell.lab.scenario.spec import Fault
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
-from draftcell.server.process import DRAIN_WITHIN_S
+from draftcell.server.stopping import Stopping
 from draftcell.settings import Fleet, ServerSettings
 
 Repair = Callable[[], object]
@@ -112,7 +112,7 @@ class Faults:
 
     def drain(self, machine: Machine) -> Repair:
         """SIGTERM: the process stops once its work has moved, and starts again when that and the repair are done."""
-        process, node, give_up_at = machine.process, machine.node, self._world.now + DRAIN_WITHIN_S
+        process, node, stopping = machine.process, machine.node, Stopping(machine.node, self._world.now)
         waiting = ["to stop", "to be repaired"]
 
         def passed() -> None:
@@ -125,7 +125,7 @@ class Faults:
                 passed()  # an earlier drain of this server was given up, and this one with it
                 return
             idle = not process.paused and node.drained()
-            if process.alive and not idle and self._world.now < give_up_at:
+            if process.alive and not idle and not stopping.overdue(self._world.now):
                 self._world.after(LOOK_EVERY_S, look)
                 return
             staying = [each for each in self._servers() if not each.node.resources.draining]
@@ -137,7 +137,7 @@ class Faults:
                 machine.kill()
             passed()
 
-        self._cluster.call(machine, partial(node.drain, stopping=True))
+        self._cluster.call(machine, node.drain)
         look()
         return passed
 

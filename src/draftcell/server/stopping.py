@@ -1,0 +1,37 @@
+"""How long a server that has had SIGTERM goes on draining."""
+
+import os
+import socket
+from contextlib import suppress
+
+from draftcell.cell.node import Node
+
+DRAIN_WITHIN_S = 25.0
+LAST_CALL_S = 10.0  # before the deadline, when a cell is handed over whatever that costs
+RUN_OUT_WITHIN_S = 900.0  # riders who move in could keep a cell busy for ever
+SERVICE_MANAGER_S = 45.0
+
+
+class Stopping:
+    """Owns the deadline. It recedes while replies are running out, because a handover would break their 2 s."""
+
+    def __init__(self, node: Node, now: float) -> None:
+        self._node = node
+        self._began_at = now
+        self.deadline = now + DRAIN_WITHIN_S
+
+    def overdue(self, now: float) -> bool:
+        node = self._node
+        if node.running_out() and now < self._began_at + RUN_OUT_WITHIN_S:
+            self.deadline = max(self.deadline, now + LAST_CALL_S + 1)
+        if now >= self.deadline - LAST_CALL_S:
+            node.drain(stopping=True)
+        return now >= self.deadline
+
+
+def ask_for_time() -> None:
+    """Tell systemd, if it is listening, that the server is still stopping in good order."""
+    if address := os.environ.get("NOTIFY_SOCKET"):
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as manager, suppress(OSError):
+            notice = f"EXTEND_TIMEOUT_USEC={SERVICE_MANAGER_S * 1e6:.0f}"
+            manager.sendto(notice.encode(), "\0" + address[1:] if address.startswith("@") else address)
