@@ -186,3 +186,23 @@ def test_phones_return_in_time_to_a_primary_whose_short_cut_has_healed(for_s):
     sim.run_for(2.2)
     repair()
     sim.conclude()
+
+
+def test_a_late_resume_and_leave_do_not_free_the_seat_of_a_phone_that_is_on_its_way_back():
+    sim = running(1)
+    old, live = Probe(sim), Probe(sim)
+    live.ask(LONG)
+    live.link.close()
+    sim.run_for(0.1)
+    old.resume(LONG, 0)
+    old.send(wire.Leave())
+    sim.run_for(3)
+    assert sim.stations[0].table.shares.get("probe")
+
+
+def test_a_server_that_is_closing_its_disk_takes_nothing_more_from_its_peers(monkeypatch):
+    sim = running()
+    node = sim.members()[1].node
+    node.stop()
+    monkeypatch.setattr(node.cells[0], "receive", lambda *_: pytest.fail("it acted on a message"))
+    sim.run_for(1)

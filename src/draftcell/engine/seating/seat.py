@@ -6,6 +6,7 @@ another session is detached first, from whatever state.
 """
 
 from enum import IntEnum, auto
+from math import inf
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.errors import BrokenPromiseError
@@ -44,6 +45,7 @@ class Seat:
         "lost_at",
         "number",
         "phone",
+        "retaken_at",
         "running",
         "sent",
         "session",
@@ -61,6 +63,7 @@ class Seat:
         self.session: Session | None = None
         self.connection: PhoneConnection | None = None
         self.lost_at: float | None = None  # since when its phone is expected back
+        self.retaken_at = -inf  # when a link last took it from another, or after a loss
         self.inherited_reply = False  # the last primary had begun a reply to its phone, and not ended it
         self.ticket = 0
         self.sent = 0  # the position up to which acks have been written for this ticket

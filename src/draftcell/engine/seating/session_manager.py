@@ -21,6 +21,7 @@ from draftcell.sessions.table import Erasures, Session, Table, owner
 
 REVIEW_EVERY_S = 0.1
 LINGER_S = 0.3  # after a leave, since the next ask often follows
+BACKLOG_S = 0.3  # between two messages that waited in one link
 SHAPER_WITHIN_S = 1.0  # after that, a session starts although its share is not known to be in force
 KEPT_SHARE_WITHIN_S = 0.3  # for a phone that is expected back, since shares stay in force through a failover
 TOUCHED_WITHIN_S = 2
@@ -81,8 +82,15 @@ class SessionManager:
         elif isinstance(message, Leave):
             self._withdraw(connection)
             if seat is not None:
-                self._vacate(seat, now)
-                seat.until = self._seats.served_s + LINGER_S
+                self._leave(seat, now)
+
+    def _leave(self, seat: Seat, now: float) -> None:
+        """A link that takes a seat over and leaves at once may be an old one, which TCP has delivered late."""
+        if now < seat.retaken_at + BACKLOG_S and seat.session is not None and not seat.session.finish:
+            seat.lost_at = now
+        else:
+            seat.until = self._seats.served_s + LINGER_S
+        self._vacate(seat, now)
 
     def departed(self, connection: PhoneConnection, now: float) -> None:
         self._withdraw(connection)
@@ -291,6 +299,8 @@ class SessionManager:
     def _seat(self, connection: PhoneConnection, resume: Resume, session: Session, now: float, new: bool) -> None:
         seats = self._seats
         seat = seats.by_phone.get(connection.phone) or seats.take(connection.phone, now)
+        if seat.lost_at is not None or seat.connection not in (None, connection):
+            seat.retaken_at = now
         if (holder := self._holder(seat, connection)) is not None and seat.session is not session:
             holder.send(encode(Error(seat.ticket, "replaced", "another session has taken this phone's seat")))
         elif holder is not None:  # it may be the live one, and must hear this after any admission that is being saved
