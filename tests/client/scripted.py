@@ -81,6 +81,9 @@ class Link:
         sent = {"url": self.url, "at": self.world.clock.now, "hex": data.hex()}
         self.world.sent.append(sent | to_named(read_phone(data)))
 
+    def read(self, on):
+        pass
+
     def close(self, reason=""):
         self.open = False
 

@@ -15,7 +15,7 @@ from draftcell.engine.seating import migration as migrations
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role
-from draftcell.protocol.limits import LINKS_PER_PHONE, STATUS_EVERY_S
+from draftcell.protocol.limits import LINKS_PER_PHONE, PRIMARY_PINGS, SPARE_PINGS, STATUS_EVERY_S
 from draftcell.protocol.peer import Condition, Member, Piece
 from draftcell.protocol.phone import Alive, FromPhone, Status, encode
 from draftcell.replication.context import Context
@@ -322,5 +322,7 @@ class Cell:
         part = elapsed_s / max(self._beat_ends_at - now, elapsed_s, 1e-6)
         for _ in range(math.ceil(len(self._beat) * part)):
             connection = self._beat.popleft()
+            if now >= connection.probe_at:
+                connection.probe(now, PRIMARY_PINGS if self.service or connection.onward else SPARE_PINGS)
             if connection.host is not None:
                 self._send_status(connection, now, only_news=not connection.quiet)

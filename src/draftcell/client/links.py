@@ -139,14 +139,19 @@ class Links:
             self.sent_at = self._clock.time()
             self.primary.link.send(data)
 
-    def stop(self) -> None:
-        """Fall silent and hear nothing more, leaving the links as they are."""
+    def vanish(self) -> None:
+        """Fall silent and hear nothing more, not even pings, leaving the links open."""
+        self._stop()
+        for line in self._lines.values():
+            line.link.read(False)
+
+    def _stop(self) -> None:
         self._stopped, self._needed, self.primary = True, False, None
         self._tick_timer.cancel()
         self.pacer.clear()
 
     def close(self) -> None:
-        self.stop()
+        self._stop()
         for line in self._lines.values():
             line.link.close()
         self._lines.clear()

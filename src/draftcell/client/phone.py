@@ -119,7 +119,7 @@ class Phone:
 
     def vanish(self) -> None:
         """Stop as a phone with a flat battery does, without a word."""
-        self.links.stop()
+        self.links.vanish()
         self.cancel()
 
     def greet(self, send: Callable[[bytes], object]) -> None:

@@ -27,7 +27,7 @@ from draftcell.protocol.phone import (
 from draftcell.protocol.requests import objection
 
 ANSWER_WITHIN_S = 3.0
-SLOWEST_UPLINK_BYTES_S = 250
+ANNOUNCED_BYTES = 2000  # a sign of life goes ahead of a longer ask, so that it can be given a share
 MOST_DOUBLINGS = 3
 LEAST_RETRY_S = 0.05
 
@@ -159,7 +159,7 @@ class Session:
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
             data = encode(Resume(self.ticket, self.id, len(self.tokens), waited_ms, self.from_cell))
-        answer_s = (ANSWER_WITHIN_S + len(data) / SLOWEST_UPLINK_BYTES_S) * 2 ** min(repeats, MOST_DOUBLINGS)
+        answer_s = (ANSWER_WITHIN_S + len(data) / limits.SLOWEST_UPLINK_BYTES_S) * 2 ** min(repeats, MOST_DOUBLINGS)
         self._answer_by, self._repeats, pacer = now + answer_s, repeats, self._links.pacer
         pacer.clear()
         if self.id is not None:

@@ -23,6 +23,10 @@ MESSAGES_PER_S = 250
 MESSAGE_BURST = 500
 MAX_STRANGERS = 2048  # connections that have not said hello
 HELLO_WITHIN_S = 10.0
+SLOWEST_UPLINK_BYTES_S = 250
+PING_EVERY_S = 60.0  # on a link whose phone says nothing
+SPARE_PINGS = 2  # unanswered, after which the phone is taken to have vanished
+PRIMARY_PINGS = 10  # an answer may queue behind the longest message, on the slowest uplink
 LINKS_PER_PHONE = 2  # on one server; a third closes the oldest
 
 PROMISED_WAIT_S = 2.0  # between a phone's tokens

@@ -112,6 +112,7 @@ class PhoneConnection:
         "_listener",
         "_paid_at",
         "_told_bytes_s",
+        "_unanswered",
         "grant",
         "heard_at",
         "host",
@@ -119,6 +120,7 @@ class PhoneConnection:
         "phone",
         "pinged_at",
         "prefixes",
+        "probe_at",
         "quiet",
         "relayed",
         "relays",
@@ -140,6 +142,8 @@ class PhoneConnection:
         self._link: Link | None = link
         self.heard_at = self.pinged_at = listener.clock.time()
         self._paid_at = self.heard_at  # when its messages so far will be within the allowed rate
+        self.probe_at = self.heard_at + limits.PING_EVERY_S
+        self._unanswered = 0
 
     @property
     def address(self) -> str:
@@ -168,6 +172,18 @@ class PhoneConnection:
         if self._link is not None:
             self.pinged_at = self._listener.clock.time()
             self._link.ping(answered)
+
+    def probe(self, now: float, most_unanswered: int) -> None:
+        """Close the link of a phone that has vanished. TCP takes a quarter of an hour, and behind a proxy for ever.
+
+        Pings are counted, and not time, so that a pause of this server closes nothing.
+        """
+        heard = self.heard_at >= self.probe_at - limits.PING_EVERY_S
+        self.probe_at, self._unanswered = now + limits.PING_EVERY_S, 0 if heard else self._unanswered + 1
+        if self._unanswered >= most_unanswered:
+            self.close("the phone has not answered for minutes")
+        elif self.heard_at < now - limits.ALIVE_EVERY_S:
+            self.ping()
 
     def read(self, on: bool) -> None:
         if self._link is not None:

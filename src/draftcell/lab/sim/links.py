@@ -55,6 +55,7 @@ class End:
         "_greeting",
         "_on_close",
         "_process",
+        "_reading",
         "_receiver",
         "_tap",
         "far",
@@ -67,7 +68,7 @@ class End:
 
     def __init__(self, host: Host, carry: Carrier, on_close: Callback | None = None) -> None:
         self.open = False
-        self.reached = True
+        self.reached = self._reading = True
         self.host = host
         self._process: Process | None = None
         self._carry = carry
@@ -90,7 +91,7 @@ class End:
 
     def ping(self, answered: Callback) -> None:
         def answer() -> None:
-            if self.far.open:
+            if self.far.open and self.far._reading:
                 self.far._carry(PING_BYTES, partial(self._run, hear))
 
         def hear() -> None:
@@ -101,7 +102,8 @@ class End:
             self._carry(PING_BYTES, partial(self.far._run, answer))
 
     def read(self, on: bool) -> None:
-        """Its buffers have no limit, so the other end is never stopped."""
+        """Its buffers have no limit, so the other end is never stopped. Only its pings go unanswered."""
+        self._reading = on
 
     def close(self, reason: str = "") -> None:
         if self.open:
