@@ -2,7 +2,9 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import epochs, events, running, without_relays
+from simulated import Probe, epochs, events, running, without_relays
+
+from draftcell.protocol import phone as wire
 
 
 def uploading(phones, channel=(0.2, 0.6)):
@@ -45,3 +47,25 @@ def test_a_phone_abandons_a_long_upload_to_a_server_that_has_handed_over():
     switched = [phone for phone in waiting if phone.links.epoch > 1]
     assert len(switched) > 10
     assert not any(sim.fleet.phone_url(sim.fleet.server(old.name)) in phone.links._lines for phone in switched)
+
+
+@pytest.mark.parametrize(("capacity_mbit_s", "within_s"), [(0.04, 45), (0.1, 15), (0.2, 8)])
+@pytest.mark.parametrize("phones", [1, 5])
+def test_a_long_request_gets_a_share_of_a_thin_uplink(phones, capacity_mbit_s, within_s):
+    riders = {"count": phones, "prompt_bytes": 16384, "reply_tokens": [30, 60], "channel": [0.5, 1]}
+    sim = running(riders, for_s=0, uplink={"capacity_mbit_s": capacity_mbit_s})
+    sim.run_until(lambda: events(sim, "admit"), within_s, "the first phone to be admitted")
+    sim.run_for(3 * within_s)
+    assert len({row["phone"] for row in events(sim, "admit")}) == phones
+    sim.conclude()
+
+
+def test_a_seat_is_held_for_two_minutes_at_most_for_a_request_that_never_comes():
+    sim = running(1, uplink={"capacity_mbit_s": 1})
+    probe, shares = Probe(sim), sim.stations[0].table
+    probe.send(wire.Alive())
+    for held in (True, True, False):
+        sim.run_for(45)
+        probe.send(wire.Alive())
+        sim.run_for(0)
+        assert ("probe" in shares.shares) == held

@@ -22,6 +22,9 @@ const BLINK_MS = 250;
 const DENIED_FOR_MS = 30_000;
 // A longer gap between two ticks means that the page was suspended. Hidden tabs still tick once a second.
 const LONGEST_TICK_MS = 1000;
+// A sign of life goes ahead of a longer ask, so that it can be given a share.
+const ANNOUNCED_BYTES = 2000;
+const ALIVE = { type: "Alive", stamp: null, held_ms: 0 };
 const PACED = ["Ask", "Compose", "Draft"];
 
 const isTls = (url) => url.startsWith("wss:");
@@ -50,6 +53,8 @@ export class Links {
   /** Since when a primary has been missed. */
   #lostAt = 0;
   #relayAt = 0;
+  /** With no share yet, it may have too little uplink for two handshakes. So each dial has it all until it ends. */
+  #crawling = false;
   #spareAt = null;
   #epoch = 0;
   #deniedAt = null;
@@ -64,6 +69,7 @@ export class Links {
     const { type, follows } = message;
     // Whatever is still waiting for the share is out of date, unless this message continues it.
     if (type !== "Alive" && !follows) this.pacer.clear();
+    if (message.request && bytes.length > ANNOUNCED_BYTES) this.pacer.send(encode(ALIVE));
     if (PACED.includes(type)) this.pacer.queue(bytes);
     else this.pacer.send(bytes);
     return bytes.length;
@@ -93,7 +99,7 @@ export class Links {
   dial({ spares }) {
     const now = this.#now();
     const due = (url) => !this.#links.has(url) && now >= (this.#redialAt.get(url) ?? 0);
-    const opening = [...this.#links.values()].some((link) => !link.status && !isHung(link, now));
+    const opening = [...this.#links.values()].some((link) => !link.status && (this.#crawling || !isHung(link, now)));
     if (!this.primary) {
       const url = this.#candidates(now, opening).find(due);
       if (url) this.#open(url);
@@ -114,7 +120,7 @@ export class Links {
     const [link] = live.sort((one, other) => one.relayAskedAt - other.relayAskedAt);
     link.relayAskedAt = now;
     this.#relayAt = now + Math.min(missedMs, LONGEST_RELAY_GAP_MS);
-    link.socket.send(encode({ type: "Alive", stamp: null, held_ms: 0, lost: true }));
+    link.socket.send(encode({ ...ALIVE, lost: true }));
   }
 
   close() {
@@ -230,6 +236,7 @@ export class Links {
     this.#links.delete(link.url);
     this.#redialAt.set(link.url, this.#now() + redialMs * (0.75 + Math.random() / 2));
     this.#failedAt.set(link.url, this.#now());
+    this.#crawling ||= isHung(link, this.#now()) && this.#epoch === 0 && !this.#options.begun();
     if (link === this.primary) this.#losePrimary();
   }
 
@@ -312,6 +319,7 @@ export class Links {
     for (const other of this.#links.values()) if (!other.status) this.#drop(other, 0);
     this.trouble = this.#deniedAt = null;
     this.#relayAt = 0;
+    this.#crawling = false;
     this.#options.onSwitch();
   }
 }

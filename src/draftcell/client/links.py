@@ -111,6 +111,7 @@ class Links:
         self._unhurried_at = 0.0  # no spare is opened, and no guess dialled beside an open link, before this
         self._lost_at = clock.time()  # since when a primary has been missed
         self._relay_at = 0.0  # no relay is asked for before this
+        self._crawling = False  # so each dial has the uplink to itself until it ends
         self._needed = False
         self._stopped = False
         self._jitter = random.Random(seed)
@@ -181,6 +182,7 @@ class Links:
     def closed(self, line: Line, reason: str) -> None:
         if self._stopped:
             return
+        self._note_crawl(line)
         likeliest = line.url == self._members[0]
         if likeliest:
             self._likeliest_failed_at = self._clock.time()
@@ -215,7 +217,7 @@ class Links:
             self._drop_backlog(line)
             self._drop_handshakes()
             self.primary, self.epoch, self.flowing = line, status.epoch, False
-            self._relay_at = 0.0
+            self._relay_at, self._crawling = 0.0, False
         if self.primary is not None and (switch or opened):
             self._hold_off(SPARE_GAP_S, 0 if self.newcomer else self._spread_s)
             self.newcomer &= len(self._lines) < len(status.servers)
@@ -305,6 +307,7 @@ class Links:
             if late_s > STALL_S:
                 line.heard_at = min(now, line.heard_at + late_s)
             elif now - line.heard_at > (SILENCE_S if line.status else OPEN_WITHIN_S):
+                self._note_crawl(line)
                 line.link.close()
                 self._forget(line, "it fell silent", 0 if self._outdated(line) or self._vouched(line) else SILENCE_S)
                 if not self._lines:
@@ -321,6 +324,11 @@ class Links:
             self._ask_for_relay(now)
         self._dial_next()
         self._owner.tick(now)
+
+    def _note_crawl(self, line: Line) -> None:
+        """A phone that has no share yet may have too little uplink for two handshakes, and has no promise to keep."""
+        slow = line.status is None and line.link.reached and self._clock.time() > line.heard_at + self._handshake_s
+        self._crawling |= slow and not (self.epoch or self.newcomer)
 
     def _outdated(self, line: Line) -> bool:
         """Its server has won an epoch since. A link that a power cut interrupted is never answered, nor refused."""
@@ -370,7 +378,8 @@ class Links:
         due = {url: self._redial_at.get(url, 0.0) for url in urls if url not in lines}
         if not due:
             return due
-        free_at = max((line.heard_at + self._handshake_s for line in lines.values() if not line.status), default=0.0)
+        alone_s = OPEN_WITHIN_S if self._crawling else self._handshake_s
+        free_at = max((line.heard_at + alone_s for line in lines.values() if not line.status), default=0.0)
         advised = self.any_open
         # When the radio comes back, the first dial takes the uplink. So guesses follow a failure of the likeliest.
         next_try = due.get(self._members[0], 0.0)

@@ -14,6 +14,7 @@ from draftcell.protocol.phone import (
     MISSING_TEXT,
     Ack,
     Admit,
+    Alive,
     Ask,
     Error,
     Finish,
@@ -167,6 +168,8 @@ class Session:
         elif self._links.primary is not None:
             self._answer_by += pacer.wait_s()
             self._links.asking_bytes = len(data)
+            if len(data) > ANNOUNCED_BYTES:
+                pacer.send(encode(Alive()))
             pacer.queue(data)
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:

@@ -54,6 +54,12 @@ class Controller(Protocol):
     def alive(self, seat: int, now: float, alive: Alive, size: int) -> None:
         """A sign of life of `size` bytes arrived."""
 
+    def thin(self) -> bool:
+        """Whether the floor share is too little for a usual phone to reconnect in time."""
+
+    def asking(self, seat: int, asking: bool) -> None:
+        """The phone, which has no session under way, has begun or ended the upload of a long request."""
+
     def most_seats(self) -> int:
         """How many phones the uplink can keep the promises for, given those that are seated."""
 

@@ -97,6 +97,13 @@ class Policy(ABC):
     def shares_take(self, seconds: float) -> None:
         self.estimates.links.shaper_s = seconds
 
+    def thin(self) -> bool:
+        return self.reserves.thin
+
+    def asking(self, seat: int, asking: bool) -> None:
+        self.uploads.asking[seat] = asking
+        self._shares_changed = True
+
     def most_seats(self) -> int:
         return self.reserves.most_seats
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from draftcell.control.estimates.crowd import FLOOR, Flags, Floats, Ints, Uplink
+from draftcell.control.estimates.crowd import FLOOR, MOST_SHARES, Flags, Floats, Ints, Uplink
 from draftcell.control.estimates.phones import Estimates
 from draftcell.control.estimates.reserves import CAUTIOUS_CHANNEL, LARGEST_SHARE, Reserves
 from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_SEATS, SEAT_KEPT_S
@@ -36,6 +36,7 @@ class Uploads:
 
     def __init__(self, uplink: Uplink, estimates: Estimates, reserves: Reserves) -> None:
         self.pending: dict[int, Upload] = {}
+        self.asking = np.zeros(MAX_SEATS, dtype=bool)  # a long request is on its way
         self._uplink = uplink
         self._estimates = estimates
         self._reserves = reserves
@@ -110,6 +111,7 @@ class Uploads:
         for seat in np.flatnonzero(silent_s).tolist():
             if self._given_s[seat] < self._needed_s(seat):
                 rescues[seat] = min(FLOOR * 2 ** min(2 + silent_s[seat] / RESCUE_DOUBLES_S, 10), LARGEST_SHARE)
+        rescues[self.asking] = min(MOST_SHARES / max(len(seats), 1), RESCUES)
         return least + rescues[seats] * min(RESCUES * spare / max(float(rescues.sum()), 1e-12), 1.0)
 
     def _needed_s(self, seat: int) -> float:

@@ -12,6 +12,8 @@ from draftcell.protocol.limits import FLOOR_SHARE, MAX_ADMITTED, MAX_SEATS, SEAT
 from draftcell.uplink.shares import HEADROOM_SEATS, ShareTable, allot
 
 RETURN_WITHIN_S = 5.0  # a phone that has lost its link gets the spare uplink for this long
+UPLOAD_WITHIN_S = 120.0  # for which a seat is held for a long request
+JOINING_SHARE = WHOLE_UPLINK // 10  # left unshared meanwhile, since phones open their links on idle airtime
 CROWD = 3  # phones that come back between two reviews
 
 
@@ -27,6 +29,7 @@ class Seats:
         self._free = list(reversed(range(MAX_SEATS)))
         self._unshared: dict[str, Seat] = {}  # in the order that they came
         self._wishes: Mapping[int, float] = {}
+        self._uploading: set[Seat] = set()
         self._returning: list[str] = []
         self._lost: dict[Seat, float] = {}  # as of the last review
         self._crowd_back_at = -inf
@@ -51,11 +54,23 @@ class Seats:
             seat.share_serial = self.table.serial
         return seat
 
+    def await_request(self, seat: Seat) -> None:
+        seat.until = self.served_s + UPLOAD_WITHIN_S
+        self._uploading.add(seat)
+        self._controller.asking(seat.number, True)
+
+    def end_request(self, seat: Seat) -> None:
+        if seat in self._uploading:
+            seat.until = min(seat.until, self.served_s + SEAT_KEPT_S)
+            self._uploading.remove(seat)
+            self._controller.asking(seat.number, False)
+
     def _give_floor(self, phone: str) -> None:
         if not self.table.add(phone):
             self.share_out(WHOLE_UPLINK - HEADROOM_SEATS * FLOOR_SHARE)
 
     def free(self, seat: Seat, now: float) -> None:
+        self.end_request(seat)
         del self.by_phone[seat.phone], self.by_number[seat.number]
         self._free.append(seat.number)
         self._controller.unseat(seat.number, now)
@@ -101,4 +116,6 @@ class Seats:
         returning = [phone for phone in self._returning if phone in wishes]
         if self.served_s < RETURN_WITHIN_S and self._inherited:
             wishes |= {phone: self._inherited.get(phone, 0) / WHOLE_UPLINK for phone in returning}
+        if self._uploading and 2 * len(self) <= self._controller.most_seats():
+            capacity = min(capacity, WHOLE_UPLINK - JOINING_SHARE)
         self.table.replace(allot(wishes, returning, capacity))

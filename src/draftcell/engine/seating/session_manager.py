@@ -58,6 +58,8 @@ class SessionManager:
         self._guard = guard
         self._capacity = capacity
         self._admission = Admission(capacity)
+        self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
+        self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
         self._starting: dict[Seat, tuple[float, float]] = {}  # since when, and until when the shaper is awaited
         self._inherited = False
@@ -75,6 +77,8 @@ class SessionManager:
         elif isinstance(message, Alive):
             if seat is not None and seat.running:
                 self._scheduler.controller.alive(seat.number, now, message, size)
+            elif message.stamp is None and connection not in self._uploading and self._scheduler.controller.thin():
+                self._announced[connection] = None
         elif isinstance(message, Ask | Resume):
             self._withdraw(connection)
             self._contests.asked(connection)
@@ -118,6 +122,7 @@ class SessionManager:
         if now >= self._review_at:
             self._review_at = now + REVIEW_EVERY_S
             self._admission.forget(now)
+            self._seat_uploads(now)
             for seat in seats.review(now):
                 if seat.running and seat.connection is not None:
                     self._refuse(seat.connection, seat.ticket, (0, "the phone was silent, and its seat was freed"), now)
@@ -203,6 +208,18 @@ class SessionManager:
         self._scheduler.placement.prefill.budget.refresh(now)  # before any new session is measured against it
         seats.review(now)
 
+    def _seat_uploads(self, now: float) -> None:
+        """Without a share a phone gets 1% of the uplink at most. On a thin one, a long request would take minutes."""
+        seats = self._seats
+        for connection in list(self._announced):
+            phone, seat = connection.phone, seats.by_phone.get(connection.phone)
+            if seat is not None and (seat.running or seat.state is STARTING):
+                del self._announced[connection]
+            elif not (self.closing or self._admission.ask(phone, bool(seat), len(seats) - bool(seat), now)):
+                del self._announced[connection]
+                self._uploading[connection] = seat = seat or seats.take(phone, now)
+                seats.await_request(seat)
+
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
         request = message.request if isinstance(message, Ask) else None
         if not self.open or self._admission.early(connection.phone, now):
@@ -237,7 +254,8 @@ class SessionManager:
             return
         seat = self._seats.by_phone.get(connection.phone)
         others = len(self._seats) - (seat is not None)
-        refusal = self._admission.ask(connection.phone, seat is not None, others, now)
+        had_turn = seat is not None and (seat.session is not None or seat.lost_at is not None)
+        refusal = self._admission.ask(connection.phone, had_turn, others, now)
         if not refusal and (self.closing or not self._guard.has_room(name, request, now, new=True)):
             refusal = full(connection.phone, now)
         if refusal:
@@ -314,6 +332,7 @@ class SessionManager:
             self._scheduler.placement.hasten(seat.number, now, resume.waited_ms / 1000)
         within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
         self._admission.seated(connection.phone, session, now)
+        seats.end_request(seat)  # which another link may have announced
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
         if seat.share_serial <= seats.table.applied and self._may_start(seat, now):
             self._scheduler.start(seat, now, waited_s)
@@ -337,6 +356,9 @@ class SessionManager:
         connection.send(encode(Refuse(ticket, int(refusal[0] * 1000), refusal[1])))
 
     def _withdraw(self, connection: PhoneConnection) -> None:
+        self._announced.pop(connection, None)
+        if (seat := self._uploading.pop(connection, None)) is not None:
+            self._seats.end_request(seat)
         self._deferred.pop(connection, None)
         self._migrations.cancel(connection)
 
