@@ -1,7 +1,7 @@
 """A phone that reaches a standby and not the primary is served through that standby."""
 
 import pytest
-from simulated import LONG, Probe, by_two_ways, epochs, flowing, longest_gap_s, running, target
+from simulated import LONG, Probe, by_two_ways, epochs, events, flowing, longest_gap_s, running, target
 
 from draftcell.protocol import phone as wire
 
@@ -94,3 +94,13 @@ def test_a_lying_majority_moves_the_cell_ever_less_often(monkeypatch):
     assert early > 2
     assert epochs(sim) - early <= 2
     sim.conclude()
+
+
+def test_a_phone_that_is_cut_off_before_it_has_a_spare_link_opens_one():
+    sim = running({"count": 6, "reply_tokens": 3000, "channel": 0.1, "join_s": 0}, for_s=0)
+    sim.run_until(lambda: len(events(sim, "admit")) == 6, 3, "the phones to be admitted")
+    since_s = sim.now_s
+    sim.faults.inject("cut_from_phones")
+    sim.run_for(6)
+    assert len(flowing(sim)) == 6
+    assert longest_gap_s(sim, since_s) < 3

@@ -103,6 +103,9 @@ export class Links {
     if (!this.primary) {
       const url = this.#candidates(now, opening).find(due);
       if (url) this.#open(url);
+    } else if (this.#links.size === 1 && now - this.primary.heardAt >= LOST_MS) {
+      const url = this.#members.find(due);
+      if (url) this.#open(url);
     } else if (spares && !opening) {
       const url = this.#members.find(due);
       if (url) this.#openSpare(url, now);
@@ -280,7 +283,8 @@ export class Links {
     const switched = status.serving && (newer || this.#isBetterWay(link, status));
     const relayEnded = link.status?.relayed && !status.relayed;
     // The primary has yet to be dialled.
-    if (![...this.#links.values()].some((other) => other.status)) this.#lostAt = link.heardAt;
+    const alone = ![...this.#links.values()].some((other) => other.status);
+    if (alone && status.epoch !== this.#epoch) this.#lostAt = link.heardAt;
     // Heartbeats do not count, or a standby that is cut off would keep the phone from the others for ever.
     if (!link.status) this.#takeoverUntil = link.heardAt + TAKEOVER_MS;
     const [first] = status.servers;

@@ -201,7 +201,7 @@ class Links:
         relay_ended = line.relayed and not status.relayed
         if relay_ended and line is self._last_primary:
             self._last_primary = None  # its server may be about to serve, so the link is worth keeping
-        if opened and self.primary is None and not self.any_open:
+        if opened and self.primary is None and not (self.any_open or self.epoch == status.epoch):
             self._lost_at = line.heard_at  # the primary has yet to be dialled
         line.status = status
         self._unreached.pop(line.url, None)
@@ -238,6 +238,8 @@ class Links:
             self.trouble = "the cell has no serving primary"
         if switch:
             self._owner.switched()
+        elif opened and self._needed:
+            self._ask_for_relay(line.heard_at)
         self._dial_next()
 
     def _better(self, line: Line, status: Status) -> bool:
@@ -374,7 +376,8 @@ class Links:
         """The servers worth dialling, best first, each with the earliest time to do it."""
         lines = self._lines
         searching = self.primary is None or self._newest_epoch() > self.epoch
-        urls = self._members + self._seeds if searching else self._members if self.flowing else []
+        unheard = self.primary is not None and self._clock.time() > self.primary.heard_at + LOST_S
+        urls = self._members + self._seeds if searching else self._members if self.flowing or unheard else []
         due = {url: self._redial_at.get(url, 0.0) for url in urls if url not in lines}
         if not due:
             return due
@@ -386,7 +389,7 @@ class Links:
         for url, at in due.items():
             if not advised and self._likeliest_failed_at < at < next_try < self._likeliest_failed_at + REDIAL_S:
                 at = next_try
-            urgent = searching and (url == self._members[0] or not advised)
+            urgent = (searching and (url == self._members[0] or not advised)) or (unheard and len(lines) == 1)
             due[url] = max(at, free_at, 0.0 if urgent else self._unhurried_at)
         return due
 
