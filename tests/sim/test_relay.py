@@ -104,3 +104,13 @@ def test_a_phone_that_is_cut_off_before_it_has_a_spare_link_opens_one():
     sim.run_for(6)
     assert len(flowing(sim)) == 6
     assert longest_gap_s(sim, since_s) < 3
+
+
+def test_a_relay_that_drains_costs_its_phones_no_time(monkeypatch):
+    sim, _ = cut_some(monkeypatch, 6)
+    sim.run_for(8)
+    since_s = sim.now_s
+    sim.faults.drain(sim.machines[next(iter(relayed(sim).values()))])
+    sim.run_for(8)
+    assert len(flowing(sim)) == 20
+    assert longest_gap_s(sim, since_s) < 1

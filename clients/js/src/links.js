@@ -261,6 +261,9 @@ export class Links {
     link.heardAt = this.#now();
     if (message.type === "Status") this.#follow(link, message);
     else this.#options.onMessage(message, link === this.primary);
+    // An older request, which came by another way, has taken the seat there.
+    const astray = this.primary && link !== this.primary && link.status?.epoch === this.primary.status.epoch;
+    if (message.type === "Admit" && astray) this.#options.onSwitch();
   }
 
   #learn({ servers, epoch }) {

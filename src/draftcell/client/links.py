@@ -74,6 +74,10 @@ class Line:
         self.link = network.dial(url, self)
 
     @property
+    def epoch(self) -> int:
+        return self.status.epoch if self.status else 0
+
+    @property
     def relayed(self) -> bool:
         return self.status is not None and self.status.relayed
 
@@ -175,6 +179,8 @@ class Links:
             if line is self._last_primary and not isinstance(message, Ack):
                 self.asking_bytes = 0
             self._owner.answered(message, line is self.primary)
+            if isinstance(message, Admit) and self.primary not in (None, line) and line.epoch == self.epoch:
+                self._owner.switched()  # an older request, which came by another way, has taken the seat there
         else:
             line.heartbeat = data
             self._learn(line, message)
@@ -193,6 +199,8 @@ class Links:
         )
         if denied and self.primary is None:
             self._owner.denied(reason.removeprefix(DENIED), line.status is not None)
+        elif line.relayed and self._needed:
+            self._ask_for_relay(self._clock.time())
         self._dial_next()
 
     def _learn(self, line: Line, status: Status) -> None:
@@ -238,7 +246,7 @@ class Links:
             self.trouble = "the cell has no serving primary"
         if switch:
             self._owner.switched()
-        elif opened and self._needed:
+        elif (opened or relay_ended) and self._needed:
             self._ask_for_relay(line.heard_at)
         self._dial_next()
 
@@ -283,7 +291,7 @@ class Links:
             self._forget(line, "another server answered first", 0)
 
     def _newest_epoch(self) -> int:
-        return max((line.status.epoch for line in self._lines.values() if line.status), default=0)
+        return max((line.epoch for line in self._lines.values()), default=0)
 
     def _lose_primary(self, why: str) -> None:
         if self.primary is not None:
