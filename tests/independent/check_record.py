@@ -5,7 +5,21 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
-from .record import ACK, ADMIT, ASK, COMPOSE, DRAFT, ERROR, LEAVE, PREFIXES, REFUSE, RESUME, STATUS, Violation
+from .record import (
+    ACK,
+    ADMIT,
+    ASK,
+    COMPOSE,
+    DRAFT,
+    ERROR,
+    LEAVE,
+    PREFIXES,
+    REFUSE,
+    RESUME,
+    STATUS,
+    Violation,
+    is_relayed,
+)
 from .shares import Shares
 from .target import END, reply
 from .waits import PROGRESS_S, RESUME_S, Wait, judge_waits, outage, primary_fault
@@ -20,6 +34,11 @@ SEAT_KEPT_S = 10
 MOVING = "moving"  # stands among the cells of a wait that began with a move
 FORGETS_SHARES = ("restart_shaper", "two_old_disks")  # an old copy does not know who was admitted
 EMPTY_CACHES = ("power_cut", "two_old_disks")
+
+
+def own(phone):
+    """Stands among the cells of that phone's waits."""
+    return f"phone {phone}"
 
 
 @dataclass
@@ -46,6 +65,7 @@ class Link:
     cell: int
     epoch: int = 0
     serving: bool = False
+    relayed: bool = False
     unanswered: dict = field(default_factory=lambda: defaultdict(deque))
     answering: dict = field(default_factory=dict)
     least_claim: dict = field(default_factory=dict)
@@ -73,6 +93,7 @@ class RecordCheck:
         self._newest_epoch, self._leaders, self._primaries = defaultdict(int), {}, {}
         self._waits, self._allowances, self._stopped_at = [], [], {}
         self._prefixes, self._rotated, self._short_until = [{}], False, float("-inf")
+        self._cut, self._in_use, self._disks_stalled = {}, {}, False
         for event in events:
             self._t = event["t"]
             if handler := getattr(self, f"_on_{event['event']}", None):
@@ -89,7 +110,7 @@ class RecordCheck:
 
     def _on_start(self, event):
         self._model_seed, self._retention_s = event["model_seed"], event.get("retention_s", 900)
-        self._prefill_s = event.get("prefill_s", 0)
+        self._prefill_s, self._urls = event.get("prefill_s", 0), event.get("urls", [])
         self._admission_s = inf if event.get("full") else CACHED_ADMISSION_S if self._prefill_s else ADMISSION_S
 
     def _on_prefixes(self, event):
@@ -121,7 +142,27 @@ class RecordCheck:
     def _on_shares(self, event):
         self.shares.apply(event)
 
+    def _on_disks(self, event):
+        self._disks_stalled = event["stalled"]
+
+    def _on_switch(self, event):
+        self._in_use[event["phone"]] = self._links[event["link"]]
+
+    def _on_cut(self, event):
+        """To a phone, a primary that it cannot reach has failed. One that asks for no relay may wait for the repair."""
+        phone = event["phone"]
+        if event["server"] is not None:
+            self._cut[phone] = self._t
+            if not event["relays"]:  # it falls silent, and may lose its seat
+                self.shares.release(phone, self._t)
+            self._allowances.append(primary_fault(own(phone), self._t))
+        elif not event["relays"]:
+            self._allowances.append(outage(own(phone), self._cut[phone], self._t))
+
     def _on_fault(self, event):
+        for phone, link in self._in_use.items():
+            if link.relayed and link.server in (*event["servers"], event.get("drained")):
+                self._allowances.append(primary_fault(own(phone), self._t))
         if event["stops"]:
             self._stopped_at[event["kind"]] = self._t
         if event.get("short_copies"):
@@ -205,6 +246,7 @@ class RecordCheck:
         if tag == LEAVE:
             self._seated_until[event["phone"]] = self._t
         self.counts["drafts"] += tag == DRAFT
+        self.counts["packed"] += "packed" in event
         self.counts["trees"] += tag == DRAFT and len(fields) > 7
         self.counts["composed"] += tag == COMPOSE
         if tag in (ASK, COMPOSE, RESUME) and (session := self._tickets.get((event["phone"], fields[0]))):
@@ -216,7 +258,8 @@ class RecordCheck:
     def _on_recv(self, event):
         phone, link, (tag, *fields) = event["phone"], self._links[event["link"]], event["message"]
         if tag == STATUS:
-            self._status(link, *fields[:2])
+            relayed = is_relayed(fields)
+            self._status(link, *fields[:2], relayed, self._urls.index(fields[2][0]) if relayed else link.server)
             return
         if tag == PREFIXES:
             if fields[1] not in self._prefixes:
@@ -236,17 +279,18 @@ class RecordCheck:
         elif tag == ACK:
             self._ack(who, link, ticket, session, *fields[1:4])
 
-    def _status(self, link, epoch, serving):
+    def _status(self, link, epoch, serving, relayed, speaker):
+        """A relayed status is the primary's, which names itself first."""
         if (epoch, serving) != (link.epoch, link.serving) and not link.serving:
             # A server that is not serving ignores requests, so these will get no answer.
             link.unanswered.clear()
-        link.epoch, link.serving = epoch, serving
-        if serving and self._leaders.setdefault((link.cell, epoch), link.server) != link.server:
-            self._broken("two_primaries", f"a second server, s{link.server}, serves epoch {epoch} of cell {link.cell}")
+        link.epoch, link.serving, link.relayed = epoch, serving, relayed
+        if serving and self._leaders.setdefault((link.cell, epoch), speaker) != speaker:
+            self._broken("two_primaries", f"a second server, s{speaker}, serves epoch {epoch} of cell {link.cell}")
         if epoch >= self._newest_epoch[link.cell]:
             if serving:
-                self._newest_epoch[link.cell], self._primaries[link.cell] = epoch, link.server
-            elif self._primaries.get(link.cell) == link.server:
+                self._newest_epoch[link.cell], self._primaries[link.cell] = epoch, speaker
+            elif self._primaries.get(link.cell) == speaker:
                 self._primaries[link.cell] = None
 
     @staticmethod
@@ -293,7 +337,10 @@ class RecordCheck:
             self._broken("expiry", f"{who} was resumed {self._t - session.served_at:.0f} s after it was last served")
         if fresh or is_answer:
             session.served_at = self._t
+        if fresh and not is_answer and self._disks_stalled:
+            self._broken("unsaved", f"{who} got new tokens while no disk could be written")
         self.counts["tokens"] += fresh
+        self.counts["relayed_tokens"] += fresh * link.relayed
         self.counts["end_tokens"] += bool(fresh and finish == 1)
         want = self._wants.get(session.phone)
         if want and want.ticket == ticket:
@@ -306,7 +353,7 @@ class RecordCheck:
         if self._t - want.since > PROGRESS_S:
             who = f"phone {phone} ticket {want.ticket} ({want.why}, cells {list(want.cells)})"
             cells = (*want.cells, MOVING) if len(want.cells) > 1 else want.cells
-            self._waits.append(Wait(want.since, self._t, want.limit_s, cells, who))
+            self._waits.append(Wait(want.since, self._t, want.limit_s, (*cells, own(phone)), who))
         want.since, want.limit_s = self._t, PROGRESS_S
         if want.admitted:
             want.cells = (want.cell,)

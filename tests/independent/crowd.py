@@ -13,6 +13,7 @@ import uvloop
 
 from .credentials import trust
 from .phone import Phone
+from .radio import cut_of
 from .record import Recorder
 from .rider import Rider
 from .target import END, reply
@@ -45,8 +46,8 @@ class Crowd:
             if ssl is not True:
                 ssl.load_verify_locations(self._folder / "ca.pem")
 
-    async def run(self, ssl, radio_down, read_back):
-        parent = os.getppid()
+    async def run(self, ssl, radio, read_back):
+        parent, cut = os.getppid(), radio.state()
         connector = aiohttp.TCPConnector(limit=0, ssl=ssl)
         async with aiohttp.ClientSession(connector=connector) as self.http, asyncio.TaskGroup() as self.tasks:
             lives = [self.tasks.create_task(rider.live()) for rider in self.riders]
@@ -58,8 +59,11 @@ class Crowd:
                 self.recent_lag_s = time.monotonic() - due
                 if self.recent_lag_s > TICK_S:
                     self.record("lag", late_s=round(self.recent_lag_s, 3))
-                self.radio_up, self.reading_back = not radio_down.is_set(), read_back.is_set()
+                self.radio_up, self.reading_back = not radio.down.is_set(), read_back.is_set()
                 self._renew(ssl)
+                if cut != (cut := radio.state()):
+                    for rider in self.riders:
+                        rider.phone.set_cut(cut_of(rider.phone.number, cut))
                 for rider in self.riders:
                     rider.phone.tick()
             for rider in self.riders:
@@ -67,13 +71,13 @@ class Crowd:
                 rider.phone.hang_up()
 
 
-def run_crowd(folder, origin, urls, cell_weights, seed, radio_down, read_back):
+def run_crowd(folder, origin, urls, cell_weights, seed, radio, read_back):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     # A full collection would show as a wait that the servers did not cause.
     gc.set_threshold(50_000, 50, 1000)
     record = Recorder(folder / "phones.jsonl", origin)
     try:
-        uvloop.run(Crowd(urls, folder, cell_weights, seed, record).run(trust(folder), radio_down, read_back))
+        uvloop.run(Crowd(urls, folder, cell_weights, seed, record).run(trust(folder), radio, read_back))
     finally:
         record.close()

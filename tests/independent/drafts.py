@@ -1,6 +1,15 @@
 """What a phone drafts: mostly an honest chain, and otherwise every awkward draft that the protocol allows."""
 
+import struct
+
 from .target import END, VOCABULARY
+
+
+def packed(position, tokens, follows, shape=b""):
+    """Return the draft's packed form, or None if a number does not fit."""
+    if position >= 8192 or max(tokens) >= 65536:
+        return None
+    return struct.pack(f">{1 + len(tokens)}H", position + 8192 * bool(shape) + 16384 * follows, *tokens) + shape
 
 
 def tree(rng, answer, held, agreement):

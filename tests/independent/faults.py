@@ -17,8 +17,8 @@ REWRITE_S = 6.5
 
 
 class Faults:
-    def __init__(self, fleet, rng, record, radio_down):
-        self.fleet, self.rng, self.record, self.radio_down = fleet, rng, record, radio_down
+    def __init__(self, fleet, rng, record, radio):
+        self.fleet, self.rng, self.record, self.radio = fleet, rng, record, radio
         self.everyone = list(range(len(fleet.servers)))
         self.primary, self.standbys, self.cell = 0, [], 0
 
@@ -214,9 +214,9 @@ class Faults:
 
     async def drop_phones(self):
         with self.fault("drop_phones", stops=True):
-            self.radio_down.set()
+            self.radio.down.set()
             await self.wait(0.3, 2)
-            self.radio_down.clear()
+            self.radio.down.clear()
 
     async def restart_shaper(self):
         with self.fault("restart_shaper"):

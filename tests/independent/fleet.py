@@ -54,15 +54,25 @@ class Process:
     def children(self):
         return psutil.Process(self._child.pid).children()
 
+    def family(self):
+        return [psutil.Process(self._child.pid), *self.children()]
+
+    def writers(self):
+        """The processes that commit its appends, which stand in for its disk."""
+        return [child for child in self.children() if any("writer" in word for word in child.cmdline()[1:])]
+
     def exit_code(self):
         return self._child.poll() if self._child else None
 
     def copy_data(self, to):
         shutil.rmtree(to, ignore_errors=True)
-        self.signal(signal.SIGSTOP)
+        stopped = [psutil.Process(self._child.pid), *self.writers()]
+        for process in stopped:
+            process.suspend()
         with contextlib.suppress(shutil.Error):  # a file was deleted as the signal arrived
             shutil.copytree(self.data, to)
-        self.signal(signal.SIGCONT)
+        for process in stopped:
+            process.resume()
 
 
 class Fleet:

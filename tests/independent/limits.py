@@ -7,7 +7,8 @@ import aiohttp
 from msgspec import msgpack
 
 from .credentials import trust
-from .record import ALIVE, ASK, DRAFT, ERROR, HELLO
+from .drafts import packed
+from .record import ALIVE, ASK, DRAFT, ERROR, HELLO, LOST, STATUS, is_relayed
 
 CLOSE_WITHIN_S = 5
 
@@ -25,6 +26,10 @@ def misdeeds(cell, name):
         "large message": [DRAFT, 0, [1], False, 0, 0, 0, bytes(139_264)],
         "short shape": [DRAFT, 0, [1, 2], False, 0, 0, 0, b"", b"\1\0"],
         "own parent": [DRAFT, 0, [1], False, 0, 0, 0, b"", b"\0\0"],
+        "long packed draft": packed(0, [1] * 65, False),
+        "empty packed draft": b"\0\0",
+        "half a packed token": b"\0\0\1",
+        "packed own parent": packed(0, [1], False, b"\0\0"),
     }
     return {
         "no Hello": ([[ALIVE]], ""),
@@ -38,10 +43,23 @@ def misdeeds(cell, name):
     } | {what: ([hello, message], "") for what, message in after_hello.items()}
 
 
-async def reason_given(http, url, messages):
+async def start_relay(socket, hello):
+    for message in [*hello, None, True], LOST:
+        await socket.send_bytes(msgpack.encode(message))
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(CLOSE_WITHIN_S):
+            async for frame in socket:
+                if (message := msgpack.decode(frame.data))[0] == STATUS and is_relayed(message[1:]):
+                    return
+
+
+async def reason_given(http, url, messages, relayed):
     """Return the error or close reason that the server gave, or None if it did not object."""
     async with http.ws_connect(url) as socket:
         with contextlib.suppress(ConnectionError):
+            if relayed and len(messages) > 1:
+                await start_relay(socket, messages[0])
+                messages = messages[1:]
             for message in messages:
                 if isinstance(message, str):
                     await socket.send_str(message)
@@ -56,10 +74,10 @@ async def reason_given(http, url, messages):
     return None
 
 
-async def break_limits(fleet, server, cell, record):
+async def break_limits(fleet, server, cell, record, relayed=False):
     cases, url = misdeeds(cell, fleet.names[-1]), fleet.urls[server]
     if fleet.layout.secure:
         cases["unsigned name"] = ([[HELLO, 1, cell, "0", 1]], "denied: ")
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=trust(fleet.folder))) as http:
         for name, (messages, prefix) in cases.items():
-            record("limit", name=name, prefix=prefix, reason=await reason_given(http, url, messages))
+            record("limit", name=name, prefix=prefix, reason=await reason_given(http, url, messages, relayed))

@@ -8,11 +8,14 @@ from dataclasses import dataclass, field
 import aiohttp
 from msgspec import msgpack
 
-from .drafts import drafts, tree_drafts
-from .record import ACK, ADMIT, ALIVE, DRAFT, ERROR, HELLO, LEAVE, PREFIXES, REFUSE, RESUME, STATUS
+from .drafts import drafts, packed, tree_drafts
+from .radio import DOWN, UP
+from .record import ACK, ADMIT, ALIVE, DRAFT, ERROR, HELLO, LEAVE, LOST, PREFIXES, REFUSE, RESUME, STATUS, is_relayed
 from .texts import Text
 
 DEAD_S = 2.5
+LOST_S = 1.5
+HEARD_S = 1.25
 _link_ids = itertools.count()
 
 
@@ -36,6 +39,11 @@ class Link:
     closed: bool = False
     stalled_until: float = 0
     just_admitted: bool = False
+    first: str = ""  # of the servers in its last status
+    relayed: bool = False
+    relay_asked_at: float = 0
+    packed_s: float = 0
+    timed_at: float = 0
 
 
 class Phone:
@@ -45,6 +53,10 @@ class Phone:
         self.agreement = rng.choice([0, 0.4, 0.6, 0.75, 0.9, 1])
         self.pace_s = 1 / rng.uniform(5, 60)
         self.drafts_trees = rng.random() < 0.4
+        self.packs, self.relays = rng.random() < 0.7, rng.random() < 0.85
+        self.lies = self.relays and rng.random() < 0.05  # it takes relays that it does not need
+        self.cut, self.healed = None, asyncio.Event()
+        self.primary_heard_at = self.relay_at = 0.0
         self.version, self.prefixes = 0, {}
         self.online = True
         self.links, self.dialling, self.dial_at = [], set(), {}
@@ -99,9 +111,20 @@ class Phone:
                 if link.server != self.primary.server:
                     self.send(link, message)
 
-    def send(self, link, message):
-        self.note("send", link=link.id, message=message)
-        link.outbox.put_nowait(msgpack.encode(message))
+    def set_cut(self, cut):
+        if cut != self.cut:
+            self.note("cut", server=cut and cut[0], relays=self.relays)
+            self.cut = cut
+            self.healed.set()
+            self.healed = asyncio.Event()
+
+    async def _passable(self, server, ways):
+        while self.cut and self.cut[0] == server and self.cut[1] & ways:
+            await self.healed.wait()
+
+    def send(self, link, message, data=None):
+        self.note("send", link=link.id, message=message, **({"packed": True} if data else {}))
+        link.outbox.put_nowait(data or msgpack.encode(message))
         if link is self.primary:
             self.sent_at = time.monotonic()
 
@@ -110,16 +133,28 @@ class Phone:
         for link in list(self.links):
             if now - link.heard_at > DEAD_S + self.crowd.recent_lag_s or not self.crowd.radio_up:
                 self.close(link, "silent" if self.crowd.radio_up else "no radio")
-        if self.online and self.crowd.radio_up and (self.keeps_spares or not self.primary):
+        if self.online and self.crowd.radio_up and (self.keeps_spares or not self.primary or self.primary.relayed):
             linked = self.dialling | {link.server for link in self.links}
             for server in range(len(self.crowd.urls)):
                 if server not in linked and now >= self.dial_at.get(server, 0):
                     self.dial(server)
+        if self.session and self.relays and now >= self.relay_at:
+            self._ask_for_relay(now)
         if self.session and self.primary:
             if self.retry_at and now >= self.retry_at:
                 self.request()
             elif now - self.sent_at > 2:
                 self.send(self.primary, [ALIVE])
+
+    def _ask_for_relay(self, now):
+        missed_s = now - self.primary_heard_at
+        heard = [link for link in self.links if link.first and now - link.heard_at < HEARD_S]
+        lost = missed_s > LOST_S and not any(link.first == self.crowd.urls[link.server] for link in heard)
+        spares = [link for link in heard if link is not self.primary]
+        if spares and (lost or (self.lies and self.rng.random() < 0.05)):
+            link = min(spares, key=lambda link: link.relay_asked_at)
+            link.relay_asked_at, self.relay_at = now, now + min(missed_s, 5)
+            self.send(link, LOST)
 
     def dial(self, server):
         self.dialling.add(server)
@@ -161,10 +196,12 @@ class Phone:
         self.dial_at[link.server] = time.monotonic() + self.rng.uniform(0.3, 0.5)
         if link is self.primary:
             self.primary = None
+            self.primary_heard_at -= LOST_S * link.relayed
 
     async def _run_link(self, server, cell):
         try:
             async with asyncio.timeout(DEAD_S):
+                await self._passable(server, UP | DOWN)
                 socket = await self.crowd.http.ws_connect(self.crowd.urls[server], autoping=False)
         except (aiohttp.ClientError, OSError):
             self.dial_at[server] = time.monotonic() + self.rng.uniform(0.3, 0.5 if not self.primary else 2)
@@ -178,14 +215,16 @@ class Phone:
         if cell != self.cell or not self.online:
             self.close(link, "hung up")
             return
-        self.send(link, [HELLO, 1, cell, self.crowd.names[self.number], 1, self.version])
+        self.send(link, [HELLO, 1, cell, self.crowd.names[self.number], 1, self.version, self.relays])
         while (frame := await socket.receive()).type in (aiohttp.WSMsgType.BINARY, aiohttp.WSMsgType.PING):
+            await self._passable(server, DOWN)
             if link.closed:
                 continue
             if frame.type is aiohttp.WSMsgType.PING:
                 link.outbox.put_nowait(frame)
             else:
                 self._receive(link, msgpack.decode(frame.data))
+        await self._passable(server, DOWN)
         self.close(link, f"by server: {frame.extra or ''}")
 
     async def _write(self, link):
@@ -193,10 +232,12 @@ class Phone:
             while (data := await link.outbox.get()) is not None:
                 if link.stalled_until:
                     await asyncio.sleep(link.stalled_until - time.monotonic())
+                await self._passable(link.server, UP)
                 await (link.socket.send_bytes(data) if isinstance(data, bytes) else link.socket.pong(data.data))
             await asyncio.sleep(3 if link.stalled_until else 0)
         except (aiohttp.ClientError, OSError):
             self.close(link, "write failed")
+        await self._passable(link.server, UP)
         await link.socket.close()
 
     def _receive(self, link, message):
@@ -204,7 +245,10 @@ class Phone:
         self.note("recv", link=link.id, message=message)
         tag, *fields = message
         if tag == STATUS:
-            self._status(link, *fields[:2])
+            self._status(link, fields)
+        if link is self.primary:
+            self.primary_heard_at = link.heard_at
+        if tag == STATUS:
             return
         if tag == PREFIXES:
             self.version, self.prefixes = fields[:2]
@@ -213,7 +257,7 @@ class Phone:
             return
         if tag == ADMIT:
             self.session.id, self.session.home = fields[1], self.cell
-            link.just_admitted = True
+            link.just_admitted, link.timed_at = True, 0
             if link is self.primary:
                 self.retry_at = None
         elif tag == ACK:
@@ -229,12 +273,24 @@ class Phone:
             self.answered.set()
             self._end()
 
-    def _status(self, link, epoch, serving):
-        if serving and (not self.primary or epoch > self.epoch):
-            self.primary, self.epoch = link, epoch
+    def _is_better(self, link, epoch):
+        if not self.primary or epoch != self.epoch:
+            return not self.primary or epoch > self.epoch
+        if self.lies and self.rng.random() < 0.2:
+            return link.relayed and link is not self.primary
+        return link.heard_at > self.primary.heard_at + LOST_S if link.relayed else self.primary.relayed
+
+    def _status(self, link, fields):
+        epoch, serving, servers = fields[:3]
+        relay_ended = link.relayed and not is_relayed(fields)
+        link.relayed, link.first, link.packed_s = is_relayed(fields), "".join(servers[:1]), sum(fields[6:7]) / 1000
+        if serving and self._is_better(link, epoch):
+            self.primary, self.epoch, self.relay_at = link, epoch, 0
+            self.note("switch", link=link.id)
             self.request()
         elif not serving and link is self.primary:
             self.primary = None
+            self.primary_heard_at -= LOST_S * relay_ended
         elif self.primary and not self.keeps_spares and link is not self.primary and not serving:
             self.close(link, "no spares")
 
@@ -274,7 +330,10 @@ class Phone:
         for position, tokens, follows, *shape in messages:
             timing = stamp, held_ms, int(self.pace_s * 1e6)
             for link in links:
-                self.send(link, [DRAFT, position, tokens, follows, *timing, *([b"", *shape] if shape else [])])
+                packs = self.packs and time.monotonic() < link.timed_at + link.packed_s
+                if not (data := packed(position, tokens, follows, *shape) if packs else None):
+                    link.timed_at = time.monotonic()
+                self.send(link, [DRAFT, position, tokens, follows, *timing, *([b"", *shape] if shape else [])], data)
 
     def _end(self):
         self.session = None

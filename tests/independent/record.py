@@ -8,6 +8,11 @@ import msgspec
 HELLO, ASK, RESUME, DRAFT, ALIVE, LEAVE = range(6)
 STATUS, ADMIT, ACK, REFUSE, ERROR = range(16, 21)
 COMPOSE, PREFIXES = 8, 24
+LOST = [ALIVE, None, 0, True]
+
+
+def is_relayed(status_fields):
+    return status_fields[7:8] == [True]
 
 
 class Violation(NamedTuple):

@@ -7,9 +7,10 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from .combinations import Combinations
+from .ailments import Ailments
 from .crowd import run_crowd
 from .fleet import CACHED_MODEL, Fleet
+from .radio import Radio
 from .record import Recorder, read, write
 
 READ_BACK_S = 90
@@ -38,18 +39,19 @@ async def run(layout, seed, for_s, folder, only=()):
     origin, rng = time.time(), random.Random(seed)
     record = Recorder(folder / "driver.jsonl", origin)
     keys = {"prefill_s": CACHED_MODEL["prefill_token_ms"] / 1000 * bool(layout.cache_tokens)}
-    record("start", model_seed=seed, origin=origin, retention_s=layout.retention_s, full=layout.may_refuse, **keys)
     spawn = multiprocessing.get_context("spawn")
-    radio_down, read_back = spawn.Event(), spawn.Event()
+    radio, read_back = Radio(spawn), spawn.Event()
     fleet = Fleet(layout, seed, folder)
+    keys |= {"urls": fleet.urls, "retention_s": layout.retention_s, "full": layout.may_refuse}
+    record("start", model_seed=seed, origin=origin, **keys)
     crowd = None
     try:
         await fleet.start(rng, record)
-        arguments = (folder, origin, fleet.urls, layout.phones, seed, radio_down, read_back)
+        arguments = (folder, origin, fleet.urls, layout.phones, seed, radio, read_back)
         crowd = spawn.Process(target=run_crowd, args=arguments, daemon=True)
         crowd.start()
         await asyncio.sleep(5)
-        await _play(Combinations(fleet, rng, record, radio_down), for_s, only)
+        await _play(Ailments(fleet, rng, record, radio), for_s, only)
         read_back.set()
         await asyncio.to_thread(crowd.join, READ_BACK_S)
         if crowd.exitcode != 0:

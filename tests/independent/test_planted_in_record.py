@@ -40,7 +40,7 @@ def shares(t, epoch, table):
 def good():
     """One reply through a failover, then read back, then a resume that must fail."""
     return {
-        "start": event(0, "start", model_seed=1),
+        "start": event(0, "start", model_seed=1, urls=["a", "b"]),
         "open": event(0, "open", link=0, server=0, cell=0),
         "spare": event(0, "open", link=1, server=1, cell=0),
         "status": recv(0, 0, STATUS, 1, True, [], 0),
@@ -126,6 +126,13 @@ PLANTED = {
         "lost",
         {"fault": fault(3, [0]) | {"short_copies": True}, "saved": ack(4.2, 1, 0, 0)},
     ),
+    "a relay that speaks for another": ("two_primaries", {"a": recv(9, 0, STATUS, 1, True, ["b"], 0, 0, 0, 0, True)}),
+    "a token that is on no disk": (
+        "unsaved",
+        {"a": event(2, "disks", stalled=True), "b": event(3, "disks", stalled=False)},
+    ),
+    "another phone's cut earns nothing": ("progress", {"fault": event(3, "cut", server=0, relays=True, phone=1)}),
+    "a slow relay": ("resume", {"fault": event(3, "cut", server=0, relays=True), "last": ack(8.1, 1, 3, 5, 2)}),
     "a server that exits": ("recovery", {"a": event(9, "trouble", what="s0 exited by itself")}),
 }
 
