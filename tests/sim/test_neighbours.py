@@ -29,6 +29,24 @@ def test_two_busy_neighbours_are_cut_off_together():
     sim.conclude()
 
 
+def test_the_verifiers_that_share_two_recoveries_finish_together():
+    sim = cached.running(80, 70, 30, *[15] * 7, servers=10, lend=True)
+    lost_s = sim.now_s
+    for cell in (0, 1):
+        sim.faults.inject("isolate", cell=cell)
+    waiting = {session.hex() for cell in (0, 1) for session in cached.service(sim, cell).scheduler.placement.seats}
+    waiting &= {row["session"] for row in events(sim, "admit")}
+    sim.run_for(5)
+    done_s = {}  # by server, when it last gave one of those sessions its first turn
+    for batch in events(sim, "batch", lost_s):
+        checked = {job[0] for job in batch["jobs"] if job[2] is not None}
+        if batch["server"] > 1 and checked & waiting:
+            waiting -= checked
+            done_s[batch["server"]] = batch["end"]
+    assert len(done_s) == 8
+    assert max(done_s.values()) - min(done_s.values()) < 0.8
+
+
 def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadline():
     sim = cached.running(70, 50, 50, 50, 50, servers=5, lend=True, for_s=40, cache_tokens=32_000)
     since_s, old = sim.now_s, sim.primary()

@@ -42,7 +42,7 @@ class Placement:
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
         self._queued: dict[int, Text] = {}
-        self._ready = np.ones(MAX_SEATS, dtype=bool)  # can be checked at home
+        self.ready = np.ones(MAX_SEATS, dtype=bool)  # can be checked at home
 
     @property
     def away(self) -> int:
@@ -94,7 +94,7 @@ class Placement:
     def remove(self, seat: int, now: float) -> None:
         if (text := self.texts.pop(seat, None)) is not None:
             self._leave_home(seat)
-            self._ready[seat], self.host[seat] = True, HOME
+            self.ready[seat], self.host[seat] = True, HOME
             self.unadmitted.discard(seat)
             self._unclaimed_until.pop(seat, None)
             del self.seats[text.entry.key]
@@ -107,13 +107,13 @@ class Placement:
         """Whether its host could check it now."""
         if seat in self._queued:
             self.bring_home(seat)
-        return bool(self._ready[seat]) or any(seats[seat] for seats in self.hosts.values())
+        return bool(self.ready[seat]) or any(seats[seat] for seats in self.hosts.values())
 
     def ready_at_home(self) -> Flags | None:
         """None if all are."""
         for seat in list(self._queued):
             self.bring_home(seat)
-        return None if self._ready.all() else self._ready.copy()
+        return None if self.ready.all() else self.ready.copy()
 
     def may_grow(self) -> Flags | None:
         """None unless the cache is so full that only the replies that are near their end may run ahead."""
@@ -130,7 +130,7 @@ class Placement:
         fits = self.prefill.cache.check(self.texts[seat], job, lacking, space)
         if not fits:
             self.bring_home(seat)
-            if not self._ready[seat] and seat not in self.unadmitted:
+            if not self.ready[seat] and seat not in self.unadmitted:
                 self._use_warm_copy(seat)
         return fits
 
@@ -168,13 +168,13 @@ class Placement:
         elif text.rank != rank or not queue.holds(text):
             queue.add(text, rank, self.deadline[seat])
             self._queued[seat] = text
-        self._ready[seat], self.host[seat], text.live_until = ready, HOME, self._unclaimed_until.get(seat, inf)
+        self.ready[seat], self.host[seat], text.live_until = ready, HOME, self._unclaimed_until.get(seat, inf)
 
     def send_away(self, seat: int, host: int) -> None:
         if self.host[seat] == HOME:
             self._leave_home(seat)
             self.texts[seat].rank, self.texts[seat].live_until = Rank.NEEDED, 0.0
-        self._ready[seat], self.host[seat] = False, host
+        self.ready[seat], self.host[seat] = False, host
 
     def cached_on(self, helper: Helper) -> Flags | None:
         """None if a verifier can check any session."""
@@ -184,6 +184,12 @@ class Placement:
         for masks in (self.hosts, self.lendable):
             if helper in masks:
                 masks[helper][seat] = False
+
+    def withdraw(self, helper: Helper, seat: int) -> None:
+        """The helper is to forget the text."""
+        helper.unwanted.append(self.texts[seat].entry.key)
+        helper.clear(seat)
+        self.lacking(helper, seat)
 
     def checked_on(self, helper: Helper, seats: list[int]) -> None:
         """The helper made these seats' newest tokens, so no other cache has them."""

@@ -16,6 +16,7 @@ from draftcell.protocol.limits import MAX_SEATS
 AT_HOME_S = 0.3  # less cold text than this is not worth a loan
 WORK_WEIGHT = 3  # a text goes where more of it is warm, unless that verifier's queue is much the longest
 TURNS = 4  # that a session takes from its host's prefill during a recovery
+UNEVEN_S = 0.2  # by which one host's queue may outlast another's
 EXPOSED_S = 0.5  # the most that the others may need for the text that only one helper has
 OFFERING_S = 1.0
 FETCH_S = 0.5  # of text on its way home, or from a leaving helper to each other verifier
@@ -34,8 +35,9 @@ class Scatter:
         self._rates = np.array([prefill.pace.tokens_s(sessions), *(helper.stock.tokens_s for helper in helpers)])
         self._leaving = np.array([False, *(helper.stock.leaving for helper in helpers)])
         at_home = np.zeros_like(sizes.whole)
+        unready = np.flatnonzero(~placement.ready[sizes.seats])
+        at_home[unready] = [placement.texts[seat].missing() for seat in sizes.seats[unready].tolist()]
         away = np.flatnonzero(placement.host[sizes.seats] != HOME)
-        at_home[away] = [placement.texts[seat].missing() for seat in sizes.seats[away].tolist()]
         self._cold = np.array([np.minimum(at_home, sizes.whole), *map(sizes.cold, helpers)])
         for seat in sizes.seats[away[at_home[away] <= self._top_up]].tolist():
             if placement.nearly_home(seat):
@@ -50,12 +52,10 @@ class Scatter:
         else:
             rows = self._spread(homeless)
         for seat, row in zip(sizes.seats[homeless].tolist(), rows.tolist(), strict=True):
-            if row:
-                placement.send_away(seat, self._helpers[row - 1].number)
-            else:
-                placement.bring_home(seat)
+            self._assign(seat, row)
         placement.homeless = False
         self._follow_caches()
+        self._even_out()
 
     def supply(self, at_home: bool, now: float) -> None:
         """Have each helper prefill what it is to check, and say which seats it can check now."""
@@ -91,6 +91,47 @@ class Scatter:
         for row, helper in enumerate(self._helpers):
             for column in np.flatnonzero((hosts == helper.number) & (fitness[row] < fitness.max(axis=0))).tolist():
                 placement.send_away(int(sizes.seats[column]), self._helpers[fitness[:, column].argmax()].number)
+
+    def _even_out(self) -> None:
+        """Texts at the end of a long queue go to a verifier that would be done with them sooner.
+
+        The first division cannot foresee another cell's recovery on the same verifiers, or a rider who moves in.
+        """
+        placement, sizes, rates = self._placement, self._sizes, self._rates
+        hosts = placement.host[sizes.seats]
+        hosted = hosts == np.array([HOME, *(helper.number for helper in self._helpers)])[:, None]
+        waiting = hosted & (self._cold > self._top_up) & sizes.admitted
+        if not waiting.any():
+            return
+        unordered = [np.zeros_like(sizes.admitted), *(h.rank[sizes.seats] != Rank.URGENT for h in self._helpers)]
+        queued, room = self._queued() + (self._cold * (waiting & unordered)).sum(axis=1), self._room()
+        known = np.array([True, *(not (helper.poll or helper.orders) for helper in self._helpers)])
+        longer = known & (queued / rates > (queued / rates)[known].min() + UNEVEN_S)
+        rows, columns = np.nonzero(waiting & longer[:, None])
+        for at in np.lexsort((columns, placement.deadline[sizes.seats[columns]]))[::-1].tolist():
+            row, cold, whole = rows[at], self._cold[:, columns[at]], sizes.whole[columns[at]]
+            done_s = np.where(known & (room >= whole), (queued + WORK_WEIGHT * cold) / rates, np.inf)
+            if done_s[other := int(done_s.argmin())] + UNEVEN_S < queued[row] / rates[row]:
+                seat = int(sizes.seats[columns[at]])
+                if row:
+                    placement.withdraw(self._helpers[row - 1], seat)
+                self._assign(seat, other)
+                queued[row] -= cold[row]
+                queued[other] += cold[other] + TURNS * placement.prefill.pace.slot_tokens
+                room[other] -= whole
+
+    def _assign(self, seat: int, row: int) -> None:
+        if row:
+            self._placement.send_away(seat, self._helpers[row - 1].number)
+        else:
+            self._placement.bring_home(seat)
+
+    def _queued(self) -> Floats:
+        """The tokens that each verifier must prefill before it can begin on one more text."""
+        prefill, helpers = self._placement.prefill, self._helpers
+        queued = np.array([prefill.queue.tokens(Rank.URGENT), *(h.stock.urgent_tokens for h in helpers)], dtype=float)
+        queued += self._sizes.prefixes_missing([prefill.cache.prefixes(), *(h.stock.prefixes for h in helpers)])
+        return queued
 
     def _relieve(self, columns: Ints, now: float) -> None:
         """Have the verifiers that stay prefill these texts, even if that displaces text that they only keep warm."""
@@ -140,12 +181,8 @@ class Scatter:
 
     def _spread(self, columns: Ints) -> Ints:
         """The text that is warm somewhere is placed first, then the longest, each where it would be done soonest."""
-        placement, sizes, cold = self._placement, self._sizes, self._cold[:, columns]
-        prefill, helpers = placement.prefill, self._helpers
-        queued = np.array([prefill.queue.tokens(Rank.URGENT), *(h.stock.urgent_tokens for h in helpers)], dtype=float)
-        room = self._room()
-        queued += sizes.prefixes_missing([prefill.cache.prefixes(), *(helper.stock.prefixes for helper in helpers)])
-        turns = TURNS * prefill.pace.slot_tokens
+        sizes, cold, queued, room = self._sizes, self._cold[:, columns], self._queued(), self._room()
+        turns = TURNS * self._placement.prefill.pace.slot_tokens
         rows = np.zeros_like(columns)
         for at in np.lexsort((-cold[0], cold.min(axis=0) > sizes.whole[columns] // 2)).tolist():
             whole = sizes.whole[columns[at]]

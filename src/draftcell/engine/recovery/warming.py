@@ -80,9 +80,7 @@ class Warming:
         for helper, columns in zip(inheriting.helpers, surplus, strict=True):
             if helper.stock.free < CROWDED_S * helper.stock.tokens_s and not helper.stock.idle:
                 for seat in sizes.seats[columns & (helper.rank[sizes.seats] == Rank.NONE)].tolist():
-                    helper.unwanted.append(placement.texts[seat].entry.key)
-                    helper.clear(seat)
-                    placement.lacking(helper, seat)
+                    placement.withdraw(helper, seat)
 
     def _working(self, helper: Helper, sizes: Sizes) -> Flags:
         """The seats for which it will do what it has been asked."""
