@@ -21,7 +21,9 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
 
 REVIEW_EVERY_S, HOSTED_REVIEW_EVERY_S = 0.25, 0.1
-COLD_S = 1.0  # of prefill that a recovery is kept to, which leaves time for a neighbour's at the same moment
+COLD_S = 1.0  # of prefill that a recovery is kept to
+ONE_SHORT = 1.45  # times that, if an heir is lost too, which leaves the time for that heir's own recovery
+LEAST_COLD = 0.75  # times that, however few the heirs are
 MOST_COLD_S = 2.5  # no session is admitted past this
 MOVE_COLD_S = 0.25  # that it is brought down to for a planned move
 MUCH_QUICKER_S = 0.5
@@ -173,7 +175,10 @@ class RecoveryGuard:
             helper.claim = ceil(part * max(placement.prefill.budget.peak, 1))
 
     def _warm(self, standbys: list[Helper], around: Surroundings, now: float) -> None:
-        sizes, cold_s = self._sizes, max(COLD_S - self._others_s, COLD_S / (1 + len(around.others_s)))
+        sizes, bound_s = self._sizes, COLD_S
+        if len(self._heirs.helpers) > 1:
+            bound_s = min(max(self._heirs.spare_one(ONE_SHORT * COLD_S), LEAST_COLD * COLD_S), COLD_S)
+        cold_s = max(bound_s - self._others_s, bound_s / (1 + len(around.others_s)))
         if self.stalled:
             cold_s = min(cold_s, MOVE_COLD_S)
         successor = self._helpers.all.get(self._move.successor(now))

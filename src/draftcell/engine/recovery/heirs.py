@@ -23,10 +23,15 @@ class Heirs:
         best = cold.argmin(axis=0)[begun]
         rests, wholes = (np.bincount(best, tokens[begun], len(cold)) for tokens in (least, sizes.whole))
         self._busiest_s = float(np.minimum(rests / self.rates, wholes / self.rates.sum()).max())
+        self._warm = wholes - rests
 
     def tokens(self, seconds: float) -> float:
         """The cold text that they could prefill together in that time."""
         return float(np.maximum(seconds - self._start_s, 0) @ self.rates)
+
+    def spare_one(self, seconds: float) -> float:
+        """The most that `seconds()` may be, if they are to need only that time without any one heir and its text."""
+        return float((seconds * (self.rates.sum() - self.rates) - self._warm).min() / self.rates.sum())
 
     def longest_text(self, seconds: float) -> float:
         """One text cannot be divided among them."""
