@@ -180,11 +180,12 @@ class Scatter:
                 return
 
     def _spread(self, columns: Ints) -> Ints:
-        """The text that is warm somewhere is placed first, then the longest, each where it would be done soonest."""
+        """Each text goes where it would be done soonest: by deadline, then if warm somewhere, then the longest."""
         sizes, cold, queued, room = self._sizes, self._cold[:, columns], self._queued(), self._room()
         turns = TURNS * self._placement.prefill.pace.slot_tokens
         rows = np.zeros_like(columns)
-        for at in np.lexsort((-cold[0], cold.min(axis=0) > sizes.whole[columns] // 2)).tolist():
+        deadlines = self._placement.deadline[sizes.seats[columns]]
+        for at in np.lexsort((-cold[0], cold.min(axis=0) > sizes.whole[columns] // 2, deadlines)).tolist():
             whole = sizes.whole[columns[at]]
             cached = cold[:, at] <= self._top_up
             cost = (queued + WORK_WEIGHT * cold[:, at]) / self._rates - 1e3 * cached + 1e6 * (room < whole)
