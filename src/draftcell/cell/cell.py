@@ -74,6 +74,12 @@ class Cell:
         if self.connections:
             self._heartbeat(now, elapsed_s)
 
+    def calm(self, now: float) -> bool:
+        """Nothing is waiting for the next tick. Padded drafts always are, since each tick grants them the uplink."""
+        if self.service is None:
+            return self.replica.election is None
+        return not self.settings.bytes_per_draft_token and self.service.primary.calm(now)
+
     @property
     def serving(self) -> bool:
         return self.service is not None and self.service.session_manager.open

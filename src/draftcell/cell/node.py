@@ -30,6 +30,7 @@ from draftcell.replication.standby import Standby
 from draftcell.settings import CellSettings, Fleet
 
 TICK_S = 0.02
+CALM_TICK_S = 0.04  # on a busy server with nothing else under way
 LATE_TICK_S = 0.02  # less than this is the event loop's ordinary work
 RUSHED_TICK_S = 0.2  # the same during a recovery, which a handover would only begin again
 LONGEST_TICK_S = 0.1  # time that this process spent paused says nothing about the others
@@ -75,6 +76,7 @@ class Node:
         self.accept_peer = self._peers.accept
         self.reload(fleet)
         self._ticked_at = clock.time()
+        self._tick_s = TICK_S
         clock.call_at(self._ticked_at, self._tick)
 
     def reload(self, fleet: Fleet) -> None:
@@ -204,11 +206,12 @@ class Node:
 
     def _tick(self) -> None:
         now = self._clock.time()
-        late_s = now - self._ticked_at - TICK_S
+        late_s = now - self._ticked_at - self._tick_s
         if late_s > RUSHED_TICK_S or (late_s > LATE_TICK_S and not self.resources.prefill.rushed()):
             self.resources.pace.stalled(now, late_s)
         elapsed_s, self._ticked_at = min(now - self._ticked_at, LONGEST_TICK_S), now
-        self._clock.call_at(now + TICK_S, self._tick)
+        self._tick_s = CALM_TICK_S if self._calm(now) else TICK_S
+        self._clock.call_at(now + self._tick_s, self._tick)
         self._peers.tick(now, elapsed_s)
         self._listener.tick(now)
         self._probes.tick(now, self.resources.fleet)
@@ -218,6 +221,12 @@ class Node:
         self.lender.texts.tick(now)
         self.resources.loop.tick(now)
         self.copies.tick(now, elapsed_s, self.cells, self.resources.fleet.retention_s)
+
+    def _calm(self, now: float) -> bool:
+        resources = self.resources
+        if resources.prefill.needed or resources.draining or not resources.loop.occupied():
+            return False
+        return all(cell.calm(now) for cell in self.cells.values())
 
     def _send(self, name: str, message: PeerMessage) -> None:
         if name == self.me.name:

@@ -25,8 +25,10 @@ from draftcell.sessions.archive import span_s
 from draftcell.sessions.table import Erasures
 
 HEARTBEAT_S = 0.1
+CALM_REVIEW_S = 0.1  # between reviews of the followers, while all is calm
 FRESH_S = 1.5  # a confirmation this old no longer shows that the cell is ours
 DEAF_S = 0.5
+NEW_EPOCH_S = 5.0  # while phones resume
 REST_S = 0.5  # before an evicted standby is called again
 MOST_HELD_HEARTBEATS = 100
 LONGEST_TICK_S = 0.5  # a longer one is a pause or a jump of the clock, and counts for nothing
@@ -75,8 +77,9 @@ class Primary:
         self._copy = copy = context.copy
         self._over = False
         self._ticked_at = now
+        self._new_until = now + NEW_EPOCH_S
         self._next_second_at = now + 1
-        self._wrote_at = -inf
+        self._wrote_at = self._reviewed_at = -inf
         self._released = self._second_seq = self._relisted_seq = 0
         self._held: deque[Held] = deque()
         self._listed = record.standbys
@@ -101,6 +104,14 @@ class Primary:
 
     def serving(self, now: float) -> bool:
         return now - self.fresh_at < FRESH_S + self.round_trip_s
+
+    def calm(self, now: float) -> bool:
+        """The epoch is not new, the record is settled, and every follower has just confirmed a write."""
+        in_sync = self.in_sync
+        unsettled = in_sync.late or in_sync.joining or self.survey.to_merge or len(self.membership.binding) > 1
+        if unsettled or now < self._new_until or self.waking.in_doubt(now):
+            return False
+        return all(each.confirming and now < each.fresh_at + HEARTBEAT_S for each in in_sync.followers.values())
 
     def held_s(self, now: float) -> float:
         """How long the oldest write has been held, besides the round trip that every write takes."""
@@ -131,16 +142,22 @@ class Primary:
             for follower in self.in_sync.followers.values():
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
         self.survey.tick(now)
+        if reviewing := now >= self._reviewed_at + CALM_REVIEW_S or not self.calm(now):
+            self._review(now)
+        self._keep_time(now)
+        if now - self._wrote_at >= HEARTBEAT_S:
+            self.write([])
+        if reviewing:
+            self._steer(now)
+
+    def _review(self, now: float) -> None:
+        self._reviewed_at = now
         to_merge = [*sorted(self.survey.to_merge), *self._inheritance.awaited]
         self.in_sync.muster(now, self.membership.binding, to_merge)
         awaited = [member.name for member in self.membership.bound if member.name not in self.in_sync.late]
         self.round_trip_s = self._context.longest_round_trip_s(awaited)
         self._streams.tick(now, self.membership.record, self._deaf(now), to_merge)
         self.filled()
-        self._keep_time(now)
-        if now - self._wrote_at >= HEARTBEAT_S:
-            self.write([])
-        self._steer(now)
 
     def hand_over(self, follower: Follower, reason: str, failing_s: float) -> None:
         """Ask a standby to take the cell. This primary serves on until that has happened."""
