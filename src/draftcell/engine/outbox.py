@@ -18,7 +18,7 @@ class Outbox:
 
     def __init__(self, primary: Primary, clock: Clock, next_batch_at: Callable[[], float]) -> None:
         self._pieces: list[Piece] = []
-        self._messages: list[tuple[PhoneConnection, ToPhone]] = []
+        self._messages: list[tuple[PhoneConnection, bytes]] = []
         self._afterwards: list[Callable[[], object]] = []
         self._primary = primary
         self._clock = clock
@@ -34,7 +34,7 @@ class Outbox:
         self._pieces.append(piece)
 
     def add_message(self, connection: PhoneConnection, message: ToPhone) -> None:
-        self._messages.append((connection, message))
+        self._messages.append((connection, encode(message)))
 
     def when_saved(self, callback: Callable[[], object]) -> None:
         self._afterwards.append(callback)
@@ -71,8 +71,8 @@ class Outbox:
             self._timer = self._clock.call_at(when, self.flush)
 
 
-def _release(messages: list[tuple[PhoneConnection, ToPhone]], afterwards: list[Callable[[], object]]) -> None:
-    for connection, message in messages:
-        connection.send(encode(message))
+def _release(messages: list[tuple[PhoneConnection, bytes]], afterwards: list[Callable[[], object]]) -> None:
+    for connection, data in messages:
+        connection.send(data)
     for callback in afterwards:
         callback()

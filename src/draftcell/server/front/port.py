@@ -69,7 +69,7 @@ class FrontLink:
         self._port.tell((READ if on else PAUSE, self._number, b""))
 
     def close(self, reason: str = "") -> None:
-        if self._port.links.pop(self._number, None) is not None:
+        if self._port.forget(self._number) is not None:
             self._port.tell((CLOSE, self._number, reason.encode()))
 
 
@@ -77,7 +77,8 @@ class PhonePort:
     """Owns the front. The two fail as one: the server ends if the front does, and stands still while it is silent."""
 
     def __init__(self, clock: RealClock, options: Callable[[Fleet], Options]) -> None:
-        self.links: dict[int, tuple[FrontLink, PhoneConnection]] = {}
+        self._links: dict[int, FrontLink] = {}
+        self._connections: dict[int, PhoneConnection] = {}
         self._clock = clock
         self._options = options
         self._configuring = asyncio.Lock()
@@ -132,6 +133,10 @@ class PhonePort:
             self._loop.call_soon(self._flush)
         self._events.append(event)
 
+    def forget(self, number: int) -> PhoneConnection | None:
+        self._links.pop(number, None)
+        return self._connections.pop(number, None)
+
     def _run_timer(self, callback: Callable[[], object]) -> None:
         """Run a timer, after what phones have said if that has gathered for long enough."""
         if time.monotonic() > self._heard_at + self._gather_s:
@@ -178,22 +183,23 @@ class PhonePort:
             log.critical("stopping, since the process that holds the phones' links has ended")
             os._exit(CRASHED)
         self._heard_at = time.monotonic()
-        links, offset_s = self.links, self._clock.offset_s
+        connections, offset_s = self._connections, self._clock.offset_s
         for body in self._frames.cut(data):
             for kind, number, content, at in decode(body):
                 if kind != MESSAGE:
                     self._changed(kind, number, content)
-                elif (ends := links.get(number)) is not None:
-                    ends[1].received(content, at + offset_s)
+                elif (connection := connections.get(number)) is not None:
+                    connection.received(content, at + offset_s)
 
     def _changed(self, kind: int, number: int, content: bytes) -> None:
         if kind == OPEN:
-            link = FrontLink(self, number, content.decode())
-            self.links[number] = link, self._accept(link)
+            link = self._links[number] = FrontLink(self, number, content.decode())
+            self._connections[number] = self._accept(link)
         elif kind == OPTIONS:
             if not (answer := self._answers.popleft()).cancelled():
                 answer.set_result(content.decode())
-        elif number in self.links and kind == PING:
-            self.links[number][0].answered(content)
-        elif number in self.links:
-            self.links.pop(number)[1].closed(content.decode())
+        elif kind == PING:
+            if number in self._links:
+                self._links[number].answered(content)
+        elif (connection := self.forget(number)) is not None:
+            connection.closed(content.decode())
