@@ -21,6 +21,7 @@ class Auction:
         self._slope = np.zeros(MAX_SEATS)
         self._ramp = np.full(MAX_SEATS, -np.inf)
         self._levels, self._slopes, self._ramps = map(one_by_one, (self._level, self._slope, self._ramp))
+        self.deadlines = one_by_one(self.latest_at)
 
     def bid(self, seat: int, now: float, tokens: float, slope: float, due_at: float) -> None:
         """Bid `tokens` now and `slope` more each second. The bid also climbs through the going price at `due_at`."""
@@ -30,7 +31,7 @@ class Auction:
 
     def set_aside(self, seat: int, until: float) -> None:
         """Make no bid, but be picked by then."""
-        self.latest_at[seat] = min(self.latest_at[seat], until)
+        self.deadlines[seat] = min(self.deadlines[seat], until)
 
     def withdraw(self, seats: Ints | int) -> None:
         self._level[seats] = self._ramp[seats] = -np.inf

@@ -25,7 +25,7 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
 from draftcell.protocol.phone import Draft, Order
 from draftcell.settings import CellSettings, ControlSettings
 
-PLAN_EVERY_S, STEADY_PLAN_EVERY_S = 0.25, 0.7
+PLAN_EVERY_S, STEADY_PLAN_EVERY_S, STILL_PLAN_EVERY_S = 0.25, 0.7, 1.5
 STEADY = 0.04  # the most that the slot price moves between plans, and the most new phones, as fractions
 SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
@@ -41,11 +41,12 @@ class Flow(Policy):
     def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
         super().__init__(settings, cell, cost)
         self.market = Market(cost, settings.floor_tokens_s, self.uplink.padded)
-        self.bidders: dict[int, Bidder] = {}
         self._auction = Auction()
+        self.bidders = [Bidder(seat, 0.0, self.market, self._auction, draft) for seat, draft in enumerate(self.drafts)]
         self._grants = Grants(self.uplink, self.estimates.crowd, self.estimates.links)
         self._planned_at = self._ticked_at = -np.inf
         self._steady = False
+        self._planned_beat_s = 0.0
         self._planning: Iterator[None] = iter(())
         self._longest = 4 * SPARE_LENGTHS
         self._picked = np.zeros((MAX_SEATS, 2))  # when, and in which batch
@@ -64,9 +65,8 @@ class Flow(Policy):
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         super().drafted(seat, now, held, draft, size)
-        bidder = self.bidders[seat]
         if self.waiting[seat]:
-            bidder.bid(now, held)
+            self.bidders[seat].bid(now, held)
         if self._grants.on:
             upload = self.uploads.pending.get(seat)
             self._grants.forecast.heard(seat, draft, upload.tokens if upload else 0)
@@ -140,7 +140,7 @@ class Flow(Policy):
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         seat = outcome.seat
-        self._auction.latest_at[seat] = now + self.market.patience_s
+        self._auction.deadlines[seat] = now + self.market.patience_s
         self.bidders[seat].served(now, self._batch, outcome.checked, outcome.gained)
         order = self._order(seat, now, outcome.held, outcome.remaining)
         if self._grants.on and order.send_at and outcome.gained > outcome.checked > 0:
@@ -164,12 +164,20 @@ class Flow(Policy):
     def _tick(self, now: float) -> None:
         self._ticked_at = now
         every_s = STEADY_PLAN_EVERY_S if self._steady or self.market.hurried else PLAN_EVERY_S
+        if self._steady and self._still():
+            every_s = STILL_PLAN_EVERY_S
         if next(self._planning, True) and now >= self._planned_at + every_s:
-            self._planned_at = now
+            self._planned_at, self._planned_beat_s = now, self.market.beat_s
             self._planning = self._plan_steps(now)
         if self._grants.on:
             seats = np.flatnonzero(self.seated)
             self._apply_shares(now, seats, self._grants.grant(now, seats, self.least_share)[seats])
+
+    def _still(self) -> bool:
+        """No phone has come since the last plan, and the supply of slots is as it was."""
+        market = self.market
+        same_supply = not market.lending and abs(market.beat_s - self._planned_beat_s) < STEADY * market.beat_s
+        return same_supply and self._seated_at < self._planned_at
 
     def _plan_steps(self, now: float) -> Iterator[None]:
         """One step at each tick, since a fast verifier would run dry during all of them together."""
