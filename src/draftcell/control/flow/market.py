@@ -63,6 +63,11 @@ class Market:
         return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor_tokens_s)
 
     @property
+    def gap_s(self) -> float:
+        """Between this cell's batches, the lent ones too."""
+        return self.beat_s * self.home_slots_s / self.slots_s
+
+    @property
     def fillers_are_few(self) -> bool:
         return self.slot_price < PRECIOUS_FILLERS and not self.lending
 

@@ -12,7 +12,7 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import NO_DRAFT, Order
 
 TOP_UP_BEATS = 1.0  # how long a phone goes on sending while it waits for a batch
-LEAST_TOP_UP = 0.04  # the tokens that a further message must be expected to earn
+LEAST_TOP_UP = 0.12  # the tokens that a further message must be expected to earn
 LEAST_GAP_S = 0.012  # between a phone's messages
 # Where slots are cheaper, a phone that is too slow to be timed between its turns is too slow to draft.
 PROBE_ABOVE_PRICE = 0.3
@@ -53,7 +53,7 @@ def make_plans(
     step_s, piece_s = upload_s(step), upload_s(piece)
     token_s = np.maximum(pace_s, step_s / step)
     tops_up = timed & (step_s < away_s) & (not granted)
-    top_ups = _whole(np.rint(TOP_UP_BEATS * beat_s / (step * token_s))) * tops_up
+    top_ups = _whole(np.rint(TOP_UP_BEATS * market.gap_s / (step * token_s))) * tops_up
     # A top-up earns only if all before it matched and the batch has not yet left. Most would only cost a message.
     fade = step * (token_s / beat_s - np.log(crowd.agreement))
     top_ups = np.minimum(top_ups, _whole(np.log(step * crowd.agreement**length / LEAST_TOP_UP).clip(0) / fade))
