@@ -57,7 +57,7 @@ class Cohorts(Policy):
         cohorts, served_at = self._cohort[seats], self.served_at[seats]
         batch_s = self.cost.predict(self.cost.max_batch, 0)
         late = served_at < now - LONGEST_WAIT_S + 2 * batch_s
-        alone = np.zeros(len(seats), dtype=bool)
+        alone = served_at < now - LONGEST_WAIT_S  # too late to keep to the order of the cohorts
         if self._crowded():  # seats that were served together fall due together, so a wave must start early
             oldest = np.sort(served_at)
             turns_at = now + (2 + np.arange(len(seats)) // self.cost.max_batch) * batch_s
@@ -82,7 +82,8 @@ class Cohorts(Policy):
         if 0 < room.slots < len(queue) and not self._crowded():
             # A cohort that drafts is split only if it must be, since its parts would fall out of step.
             whole = self._cohort[seats] != self._cohort[queue[room.slots]]
-            if whole.any() and self._ordered[seats[~whole]].any():
+            overdue = (self.served_at[seats[~whole]] < now - LONGEST_WAIT_S).any()
+            if whole.any() and self._ordered[seats[~whole]].any() and not overdue:
                 seats = seats[whole]
         return seats, np.minimum(self.held[seats], self._ordered[seats])
 
