@@ -292,3 +292,29 @@ def test_a_session_that_is_shown_saved_tokens_as_it_resumes_goes_behind_those_th
     sim.run_until(lambda: len({row["phone"] for row in events(sim, "ack", since_s) if row["tokens"]}) == 70, 3, "all")
     shown = [row["phone"] for row in events(sim, "ack", since_s) if row["tokens"]]
     assert len(shown) < 70 + 12
+
+
+CROWD = {"join_s": [0, 3], "draft_tokens_s": [3, 20], "reply_tokens": 3000}
+
+
+def test_a_stalling_primary_of_a_full_cell_starts_no_wait_that_its_successor_cannot_end():
+    fleet = {"servers": 5, "lend": True, "hardware": Hardware(jitter_s=0.03, sync_s=0.05, record_s=0.003)}
+    sim = running(CROWD | {"count": 700, "round_trip_ms": [10, 100]}, max_batch=64, fixed_ms=100, for_s=4.5, **fleet)
+    sim.faults.inject("stutter")
+    assert sim.conclude().waits.longest_without_fault_s < 1.6
+
+
+def test_cohorts_serve_overdue_phones_first_after_a_standby_has_held_up_a_save():
+    riders = CROWD | {"count": 400, "channel": [0.1, 1]}
+    sim = running(riders, max_batch=64, fixed_ms=120, for_s=5, control=ControlSettings(policy="cohorts"))
+    sim.faults.inject("pause", sim.members()[1])
+    sim.conclude()
+
+
+def test_a_stalling_primary_hands_over_to_a_standby_with_a_little_less_room():
+    sim = running({"count": 100, "reply_tokens": 3000}, fixed_ms=90)
+    slow = sim.primary()
+    for standby in sim.members()[1:]:
+        standby.node.resources.cost.seats = lambda round_s=None: 120 if round_s else 96
+    sim.faults.stutter(slow)
+    sim.run_until(lambda: sim.primary() is not slow, 2, "a handover")

@@ -47,7 +47,7 @@ CRAWLING_SHARE = 0.8  # of its time lost to stalls, at which even short waits me
 LATE_WAIT_S = 1.5  # longer than any policy plans for
 LONGEST_SWEEP_S = 1.0
 MOVING_ROUND_S, MOVE_SAVES = 1.4, 3  # a round of turns and so many saves, beside the 0.35 s that any move takes
-WARM_S = 0.1  # of prefill, which any failover has time for
+WARM_S, SHORT_ROUND_S = 0.1, 0.3  # of prefill and of turns, which any failover has time for
 RESUMING_S = 5.0
 ASKING_BYTES_S = 5000  # the most that a phone with no seat is counted on to have
 LEAVING_S = 0.2  # from asking a standby to its takeover
@@ -150,7 +150,7 @@ class Service:
     def tick(self, now: float, elapsed_s: float) -> None:
         resources = self._resources
         self.guard.stalled = now < max(resources.pace.woke_at + STUCK_S, self._slow_disk.until)
-        self.primary.waking.wary = self.guard.recovery_s > WARM_S
+        self.primary.waking.wary = self.guard.recovery_s > WARM_S or self._round_s() > SHORT_ROUND_S
         self.session_manager.closing = self._lull.closing(now)
         self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.runner.measured)
         if self.session_manager.open:
@@ -209,7 +209,7 @@ class Service:
             return None
         if resources.loop.runner.hung(now, pace.woke_at):
             return Trouble(Cause.BROKEN, "its verifier has hung")
-        cold = self.primary.waking.wary and not resources.fleet.lend  # with lending, this verifier goes on checking
+        cold = self.guard.recovery_s > WARM_S and not resources.fleet.lend  # a lender would go on checking
         if trouble := self._slow_disk.trouble(now, self._context.copy.stalled_s(now), self.primary.released_at, cold):
             return trouble
         if self.primary.membership.trouble and self.primary.held_s(now) > STUCK_S:
@@ -239,10 +239,11 @@ class Service:
 
     def _too_full(self) -> bool:
         """A planned move adds its gap to a whole round of turns, and fewer sessions would bring that within 2 s."""
-        cost = self._resources.cost
-        round_s = self.scheduler.running / cost.max_batch * cost.predict(cost.max_batch, 0)
         left_s = MOVING_ROUND_S - MOVE_SAVES * self.scheduler.controller.save_s()
-        return round_s > max(left_s, LONGEST_SWEEP_S / 2)
+        return self._round_s() > max(left_s, LONGEST_SWEEP_S / 2)
+
+    def _round_s(self) -> float:
+        return self.scheduler.running / self._resources.cost.max_batch * self._resources.prefill.pace.batch_s
 
     def _sweep_s(self) -> float:
         scheduler, cost = self.scheduler, self._resources.cost

@@ -21,6 +21,7 @@ ASK_EVERY_S = 0.3
 REACHED_S = 0.3  # so that phones that come back to every server together start no handover
 SETTLED_S = 3.0  # that the home server has stood by, and no crowd has come, before its cell goes back
 CROWD = 1.02  # the growth in linked phones that counts as one
+OVERFULL = 1.2  # sessions that resume may fill a verifier so far past its room for new ones
 DRAIN_PATIENCE_S = 15.0
 GAP_TRIPS = 5  # between servers, from the last ack of one primary to the first of the next
 GAP_S = 0.5  # for the swap, the disks, the phones' resumes and slack
@@ -103,7 +104,7 @@ class Handover:
 
     def _helps(self, successor: Successor, trouble: Trouble, sessions: int, now: float) -> bool:
         if trouble.cause is Cause.SLOW:
-            return (successor.condition.room or 0) >= sessions
+            return (successor.condition.room or 0) * OVERFULL >= sessions
         if trouble.cause is Cause.UNREACHED:
             if not successor.condition.phones:
                 return False
