@@ -23,6 +23,7 @@ LAYOUTS = {
     "sqlite": Layout(servers=3, phones=(300,), etcd=False),
     "etcd": Layout(servers=3, phones=(300,), etcd=True),
     "secure": Layout(servers=3, phones=(200,), etcd=False, secure=True),
+    "unshaped": Layout(servers=3, phones=(300,), etcd=False, shaped=False),
     "expiry": Layout(servers=3, phones=(300,), etcd=False, retention_s=30),
     "network": Layout(servers=4, phones=(220, 40, 25, 15), etcd=True, lend=True),
     "reserve": Layout(servers=5, phones=(200,), etcd=True, secure=True, retention_s=30),

@@ -11,7 +11,7 @@ from functools import partial
 import psutil
 
 from .combinations import ERASED_WITHIN_S, Combinations
-from .limits import break_limits
+from .limits import break_limits, flood
 from .radio import DOWN, UP
 
 FOR_RELAYS_S = 5.2  # by then every phone that is cut must be served again
@@ -29,6 +29,7 @@ class Ailments(Combinations):
         more += [self.drain_behind_relays, self.rude_through_a_relay, self.freeze_machine, self.slow_primary]
         more += [self.slow_disk, self.full_disk, self.stall_every_disk, self.kill_writers]
         more += [self.erase_behind_every_disk]
+        more += [] if self.fleet.shapers else [self.flood_through_relays]  # a shaper would hold such phones back
         return super().deck() | {fault.__name__: fault for fault in more}
 
     @contextlib.contextmanager
@@ -65,6 +66,10 @@ class Ailments(Combinations):
 
     async def rude_through_a_relay(self):
         await break_limits(self.fleet, self.standbys[0], self.cell, self.record, relayed=True)
+
+    async def flood_through_relays(self):
+        with self.fault("flood"):
+            await asyncio.gather(*(flood(self.fleet, self.standbys[n % 2], self.cell, f"rude{n}", 8) for n in range(8)))
 
     async def stutter(self, processes, stop_s, run_s, for_s):
         end = time.monotonic() + for_s

@@ -22,7 +22,7 @@ from .record import (
 )
 from .shares import Shares
 from .target import END, reply
-from .waits import PROGRESS_S, RESUME_S, Wait, judge_waits, outage, primary_fault
+from .waits import PROGRESS_S, RESUME_S, Allowance, Wait, judge_waits, outage, primary_fault
 
 # New sessions may be refused, but no cell in these runs is full, so one that is kept out this long is stuck.
 ADMISSION_S = 15
@@ -111,6 +111,9 @@ class RecordCheck:
     def _on_start(self, event):
         self._model_seed, self._retention_s = event["model_seed"], event.get("retention_s", 900)
         self._prefill_s, self._urls = event.get("prefill_s", 0), event.get("urls", [])
+        self._shaped = event.get("shaped", True)
+        if not self._shaped:
+            self.shares.shaper_down(inf)
         self._admission_s = inf if event.get("full") else CACHED_ADMISSION_S if self._prefill_s else ADMISSION_S
 
     def _on_prefixes(self, event):
@@ -185,7 +188,7 @@ class RecordCheck:
         if event["kind"] == "split":
             # A reply cannot be fetched across the split, and the phone's word is never taken.
             self._allowances.append(outage(MOVING, self._stopped_at["split"], self._t))
-        if event["kind"] in FORGETS_SHARES:
+        if event["kind"] in FORGETS_SHARES and self._shaped:
             self.shares.shaper_down(self._t + RESUME_S)
 
     def _cold_s(self):
@@ -225,8 +228,7 @@ class RecordCheck:
 
     def _on_relink(self, event):
         """The phone dropped its own link, so what follows is a resume."""
-        if (want := self._wants.get(event["phone"])) and self._t <= want.since + want.limit_s:
-            want.limit_s = max(want.limit_s, self._t - want.since + RESUME_S)
+        self._allowances.append(Allowance(own(event["phone"]), self._t, self._t, self._t + RESUME_S))
 
     def _on_gave_up(self, event):
         phone, code = event["phone"], event["code"]

@@ -41,7 +41,8 @@ class Faults:
             deck[f"{name}_standby"] = lambda fault=fault: fault(self.standbys[0])
         others = [self.power_cut, self.power_cut_bad_disk, self.power_cut_one_stays_down, self.two_at_once]
         others += [self.during_catch_up, self.pause_in_turn, self.stale_standby, self.cut_one_wire]
-        others += [self.rolling_restart, self.drop_phones, self.restart_shaper, self.rude_phones]
+        others += [self.rolling_restart, self.drop_phones, self.rude_phones]
+        others += [self.restart_shaper] if self.fleet.shapers else []
         others += [self.delete_record, self.roll_back_record, self.both_standbys]
         others += [self.etcd_down, self.etcd_down_and_crash, self.etcd_leader_and_primary] if self.fleet.etcd else []
         return deck | {fault.__name__: fault for fault in others}

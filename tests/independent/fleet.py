@@ -267,6 +267,8 @@ class Fleet:
         return f"{self.host}:{next(self._free)}"
 
     def _add_cell(self, cell):
+        if not self.layout.shaped:  # the server then holds each phone to its share, which these phones ignore
+            return {"id": cell, "home": f"s{cell}", "capacity_mbit_s": 200.0}
         command = [DRAFTCELL, "shaper", "--fleet", "fleet.toml", "--cell", cell, "--listen", self._address()]
         command += ["--history", f"shares{cell}.jsonl"]
         self.shapers.append(Process(f"shaper{cell}", command, self.folder, self.layout.released))

@@ -74,6 +74,22 @@ async def reason_given(http, url, messages, relayed):
     return None
 
 
+async def flood(fleet, server, cell, name, for_s):
+    """Through a relay, the largest drafts at nearly the highest rate, and nothing is read. It dials again if closed."""
+    hello, draft = [HELLO, 1, cell, name, 1], msgpack.encode([DRAFT, 0, [1], False, 0, 0, 0, bytes(139_000)])
+    async with aiohttp.ClientSession() as http:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(for_s):
+                while True:
+                    with contextlib.suppress(aiohttp.ClientError, ConnectionError):
+                        socket = await http.ws_connect(fleet.urls[server])
+                        await start_relay(socket, hello)
+                        await socket.send_bytes(msgpack.encode([ASK, 1, ["Hi", 2, 8000]]))
+                        while True:
+                            await asyncio.gather(socket.send_bytes(draft), asyncio.sleep(0.005))
+                    await asyncio.sleep(0.1)
+
+
 async def break_limits(fleet, server, cell, record, relayed=False):
     cases, url = misdeeds(cell, fleet.names[-1]), fleet.urls[server]
     if fleet.layout.secure:

@@ -39,6 +39,7 @@ class Link:
     closed: bool = False
     stalled_until: float = 0
     just_admitted: bool = False
+    epoch: int = 0
     first: str = ""  # of the servers in its last status
     relayed: bool = False
     relay_asked_at: float = 0
@@ -260,6 +261,8 @@ class Phone:
             link.just_admitted, link.timed_at = True, 0
             if link is self.primary:
                 self.retry_at = None
+            elif link.epoch == self.epoch:  # a request has taken the seat by another way
+                self.request()
         elif tag == ACK:
             self._ack(link, *fields[1:6])
         elif tag == REFUSE and link is self.primary:
@@ -282,6 +285,7 @@ class Phone:
 
     def _status(self, link, fields):
         epoch, serving, servers = fields[:3]
+        link.epoch = epoch
         relay_ended = link.relayed and not is_relayed(fields)
         link.relayed, link.first, link.packed_s = is_relayed(fields), "".join(servers[:1]), sum(fields[6:7]) / 1000
         if serving and self._is_better(link, epoch):

@@ -25,6 +25,7 @@ class Layout:
     retention_s: int = 900
     policy: str = "flow"
     lend: bool = False
+    shaped: bool = True
     cache_tokens: int = 0
     may_refuse: bool = False  # the cell cannot hold its crowd
     released: Path | None = None  # the `src` folder of the version that the fleet starts on
@@ -42,7 +43,7 @@ async def run(layout, seed, for_s, folder, only=()):
     spawn = multiprocessing.get_context("spawn")
     radio, read_back = Radio(spawn), spawn.Event()
     fleet = Fleet(layout, seed, folder)
-    keys |= {"urls": fleet.urls, "retention_s": layout.retention_s, "full": layout.may_refuse}
+    keys |= {"urls": fleet.urls, "retention_s": layout.retention_s, "full": layout.may_refuse, "shaped": layout.shaped}
     record("start", model_seed=seed, origin=origin, **keys)
     crowd = None
     try:
