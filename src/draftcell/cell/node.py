@@ -126,8 +126,8 @@ class Node:
         return not hosting and all(cell.replica.spare for cell in self.cells.values())
 
     def running_out(self) -> bool:
-        """A drain is waiting for replies to end, since a handover would keep them waiting for too long."""
-        return any(cell.service is not None and cell.service.handover.too_slow for cell in self.cells.values())
+        """A drain is waiting for a prefill or for replies to end, since a handover now would break their 2 s."""
+        return any(cell.service is not None and cell.service.handover.unsafe for cell in self.cells.values())
 
     def discard(self) -> None:
         """Delete every session of a drained server."""

@@ -50,6 +50,7 @@ class Handover:
         self.held_since = 0.0
         self.homeward = False
         self.too_slow = False  # a planned handover would itself break the 2 s
+        self.unsafe = False  # it would, for that reason or because the successor's cache is cold
         self.stopping = False  # the server will stop soon, drained or not
         self.asked_for: Trouble | None = None  # the trouble for which a standby was last asked to take the cell
         self._primary = primary
@@ -72,7 +73,7 @@ class Handover:
     ) -> None:
         """`obstacle` is a reason, from outside, to put a planned handover off."""
         self.held_since = self.held_since if self.held else now
-        self._look_at, self.held, self.too_slow = now + LOOK_EVERY_S, "", False
+        self._look_at, self.held, self.too_slow, self.unsafe = now + LOOK_EVERY_S, "", False, False
         self._watch(now, own)
         fit = self._successors.fit(now, home, sessions, stalling=trouble is not None and trouble.cause is Cause.SLOW)
         sought_at = max((s.joined_at for s in fit), default=-inf)
@@ -129,14 +130,11 @@ class Handover:
     def _cleared(self, successor: Successor, own: Condition, sessions: int, now: float) -> bool:
         """Ask the successor to get ready, and say whether the handover would now keep every promise.
 
-        A drain goes ahead in the end without its successor being ready. One that is sure to break the promise goes
+        A drain goes ahead in the end without its successor being ready. One that could break the promise goes
         ahead only if the server is about to stop, since a crash would be worse.
         """
         gap_s = self._sweep_s() + GAP_TRIPS * successor.round_trip_s + GAP_S
-        self.too_slow = sessions > 0 and gap_s > PROMISED_WAIT_S
-        out_of_patience = now - (self._draining_since or now) > DRAIN_PATIENCE_S and (
-            self.stopping or not self.too_slow
-        )
+        self.unsafe = self.too_slow = sessions > 0 and gap_s > PROMISED_WAIT_S
         if self._primary.membership.trouble:
             self.held = "the record store does not answer"
         elif self.too_slow:
@@ -144,9 +142,11 @@ class Handover:
         if own.draining or not self.held:
             self._successors.prepare(successor, self._reach.sample, planned=True)
             if not self._warm(successor.name, now):
+                self.unsafe = sessions > 0
                 self.held = self.held or f"the sessions are still being prefilled for {successor.name}"
         self.held = self.held or successor.unready(own.phones, sessions, now)
-        return not self.held or out_of_patience
+        out_of_patience = now - (self._draining_since or now) > DRAIN_PATIENCE_S
+        return not self.held or (out_of_patience and (self.stopping or not self.unsafe))
 
     def _sweep_and_ask(self, successor: Successor, reason: str, now: float) -> None:
         """A phone may be most of the way through its 2 s, and has yet to find the new primary."""
