@@ -267,3 +267,19 @@ def test_a_request_to_take_over_is_spent_once_the_cell_has_a_new_primary():
     context.read_record(*reads[0])
     sim.run_for(2)
     assert sim.record(0).epoch == epoch
+
+
+def test_acks_skip_no_standby_that_could_take_over_with_the_reserve_of_the_record_before():
+    """Those two have not heard of the new reserve, and a rolled-back store would not tell them."""
+    sim = running(servers=6)
+    before, (_, standby, _) = sim.store.values[0], sim.members()
+    reserve = sim.machines[sim.record(0).reserve.name]
+    side = {standby.name, reserve.name}
+    paths = [(one, other) for one in sim.machines for other in sim.machines if (one in side) != (other in side)]
+    sim.faults.cut([path for path in paths if reserve.name in path])
+    sim.run_until(lambda: sim.store.values[0] != before, 5, "a new reserve", step_s=0.0005)
+    sim.faults.cut(paths)
+    sim.run_for(0.1)
+    sim.store.values[0], sim.store.tampered = before, True
+    sim.run_until(lambda: sim.primary() is standby, 5, "a takeover")
+    sim.run_for(1)

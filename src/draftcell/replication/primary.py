@@ -215,7 +215,7 @@ class Primary:
 
     def _release(self) -> None:
         membership, quorum, in_sync = self.membership, self._quorum, self.in_sync
-        if membership.retired and quorum.confirmed(membership.possible, [], in_sync.late) >= self._relisted_seq:
+        if membership.retired and quorum.confirmed(membership.possible, [], late=()) >= self._relisted_seq:
             membership.retired = []
         confirmed, held = quorum.confirmed(membership.binding, in_sync.joining, in_sync.late), self._held
         if self.waking.in_doubt(now := self._context.clock.time()):
