@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 from msgspec.structs import replace
-from simulated import LONG, Probe, events, flowing, running, scenario, stored
+from simulated import LONG, Probe, events, flowing, running, scenario, stored, target
 
 from draftcell.cell.peers import Peers
 from draftcell.lab.scenario.spec import fleet_for
@@ -283,3 +283,16 @@ def test_acks_skip_no_standby_that_could_take_over_with_the_reserve_of_the_recor
     sim.store.values[0], sim.store.tampered = before, True
     sim.run_until(lambda: sim.primary() is standby, 5, "a takeover")
     sim.run_for(1)
+
+
+def test_a_round_does_not_wait_for_a_draft_that_it_already_holds():
+    """A turn that was called early had matched the draft's first token, and the rest was all that the reply needed."""
+    sim = running({"count": 1, "join_s": 900}, fixed_ms=200, control=ControlSettings(policy="naive"))
+    request, probe = replace(LONG, max_tokens=4), Probe(sim)
+    probe.ask(request)
+    sim.run_for(0.1)
+    sim.primary().node.cells[0].service.scheduler.hurry(sim.primary().process.time() - 0.1)
+    sim.run_for(0.05)
+    probe.draft(0, target(request)[:3])
+    sim.run_for(1)
+    assert probe.tokens() == target(request)

@@ -115,7 +115,8 @@ class Rounds(Policy):
         length = min(int(self._lengths[seat]), int(self.remaining[seat]) - 1)
         if length <= 0:
             return NO_DRAFT
-        self._awaited.add(seat)
+        if self.held[seat] < length:  # after a turn that was called early, the phone may have nothing left to send
+            self._awaited.add(seat)
         return self._as_tree(seat, Order(length, 0, length, LONGEST_DRAFT if self.settings.draft_ahead else length))
 
     def _verify_s(self, count: int) -> float:
