@@ -54,13 +54,21 @@ async def measure(path, prompt_bytes, reply_tokens):
     with closing(DataFolder(path, RETENTION_S, sys.exit)) as folder:
         copy, synced = SessionLog(0, folder, RealClock(), Stored([]), RETENTION_S), asyncio.Event()
         copy.record, copy.on_synced = Record(1, 1, Member("a", 1), ()), synced.set
-        table, process, waits_ms, loop_s, all_s, written = copy.table, psutil.Process(), [], 0.0, 0.0, 0
+        table, waits_ms, loop_s, all_s, written = copy.table, [], 0.0, 0.0, 0
+        processes = [psutil.Process(), *psutil.Process().children()]
+
+        def cpu_s():
+            return time.process_time() + sum(sum(each.cpu_times()[:2]) for each in processes[1:])
+
+        def written_bytes():
+            return sum(each.io_counters().write_chars for each in processes)
+
         for second, batches in writes(prompt_bytes, reply_tokens):
             if second == RETENTION_S:
-                waits_ms, loop_s, all_s, written = [], 0.0, 0.0, process.io_counters().write_chars
+                waits_ms, loop_s, all_s, written = [], 0.0, 0.0, written_bytes()
             if second == RETENTION_S + MEASURED_S:
                 break
-            loop_s, all_s = loop_s - time.thread_time(), all_s - time.process_time()
+            loop_s, all_s = loop_s - time.thread_time(), all_s - cpu_s()
             for pieces in batches:
                 began, table.clock = time.monotonic(), second
                 table.expire((second - RETENTION_S) // 60 * 60)
@@ -69,9 +77,9 @@ async def measure(path, prompt_bytes, reply_tokens):
                     synced.clear()
                     await synced.wait()
                 waits_ms.append((time.monotonic() - began) * 1000)
-            loop_s, all_s = loop_s + time.thread_time(), all_s + time.process_time()
+            loop_s, all_s = loop_s + time.thread_time(), all_s + cpu_s()
         us_a_token = 1e6 / (len(waits_ms) * BATCH * TOKENS_A_TURN)
-        written_kb = (process.io_counters().write_chars - written) / len(waits_ms) / 1000
+        written_kb = (written_bytes() - written) / len(waits_ms) / 1000
         cuts = statistics.quantiles(waits_ms, n=1000)
         return loop_s * us_a_token, all_s * us_a_token, cuts[499], cuts[998], max(waits_ms), written_kb
 

@@ -19,11 +19,13 @@ from pathlib import Path
 from typing import assert_never
 
 import msgspec
+import psutil
 
 from draftcell.lab.cluster.fleet import RIGGED, Cluster
 from draftcell.lab.cluster.processes import Child
 from draftcell.lab.faults import records as fault_records
 from draftcell.lab.scenario.spec import Fault
+from draftcell.storage.writer import PROGRAM as WRITER
 
 DRAIN_WITHIN_S = 30.0
 BLOCK_BYTES = 4096
@@ -51,7 +53,7 @@ class Damage:
         cell = next(cell for cell in cluster.fleet.cells if cell.id == cell_id)
         for name in [] if fresh else cluster.fleet.candidates(cell):
             # Stopped for the few milliseconds of the copy, which is then what a crash would have left.
-            with self._paused(name), suppress(FileNotFoundError, shutil.Error):
+            with _writer_paused(cluster.servers[name]), self._paused(name), suppress(FileNotFoundError, shutil.Error):
                 await asyncio.to_thread(shutil.copytree, cluster.data(name), copies / name)
         return copies
 
@@ -160,6 +162,18 @@ def _replace(data: Path, copies: Path | None) -> None:
     data.mkdir(0o700, exist_ok=True)
     if copies:
         shutil.rmtree(copies)
+
+
+@contextmanager
+def _writer_paused(server: Child) -> Iterator[None]:
+    with ExitStack() as stack:
+        with suppress(psutil.Error):
+            for child in psutil.Process(server.process.pid).children():
+                if str(WRITER) in child.cmdline():
+                    child.suspend()
+                    stack.enter_context(suppress(psutil.Error))
+                    stack.callback(child.resume)
+        yield
 
 
 def _garble(data: Path, rng: random.Random) -> None:
