@@ -13,7 +13,7 @@ from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import Verdict, Verified
 from draftcell.ports import Clock, Timer
 
-LEAST_LEAD_S = 0.002
+LEAST_LEAD_S, LEAD_MARGIN_S = 0.001, 0.0003
 MOST_LEAD_S = 0.015
 LEAD_FADE = 0.98
 LONG_READ_S, READ_SMOOTHING = 0.001, 0.1  # what usually takes longer is read ahead, so that the lead need not cover it
@@ -122,7 +122,7 @@ class BatchLoop:
                 take_in()
                 self._step()
                 took_s = self._clock.time() - planned_at
-                self._lead_s = min(max(LEAST_LEAD_S, self._lead_s * LEAD_FADE, took_s + 0.001), MOST_LEAD_S)
+                self._lead_s = min(max(LEAST_LEAD_S, self._lead_s * LEAD_FADE, took_s + LEAD_MARGIN_S), MOST_LEAD_S)
 
         step_at = self.runner.due_at - self._lead_s
         if self._read_s > LONG_READ_S:
