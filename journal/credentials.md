@@ -56,7 +56,7 @@ port kept a silent connection for an hour; it now sits behind the same gate as t
 
 Requiring `exp` of servers too broke the rolling upgrade, since the first release's servers sent none. I had assumed that the peer protocol
 would change anyway. Accepting such tokens for ever would have left the hole open, and a setting would have been refused by the old servers
-as an unknown key. A server now accepts them for a week after its own folder was upgraded. Real servers of both releases, with TLS and
+as an unknown key. A server now accepts them for a week after the fleet's first server was upgraded. Real servers of both releases, with TLS and
 20 phones, were upgraded one at a time in both orders with no error.
 
 ## Origins

@@ -28,7 +28,7 @@ A pong queues behind its phone's draft, while one on a spare link does not, so a
 for as long as the controller does, which assumes the floor share. For an untimed phone that is 120 s, and no handover ever came. The
 excuse now applies only to padded drafts, at the phone's real share, and for 6 s at most. When some phones were still heard, the
 primary always waited those 6 s, and a cut of 80 phones in 100 cost them 7.2 s. With plain drafts it now waits 2 s, which keeps the 5 s.
-With padded drafts such a cut is still mended late. A cut of a minority is not detected.
+With padded drafts such a cut is mended late, and a cut of a minority is not detected. So phones now [ask for relays](relays.md), and pings judge only those that cannot.
 
 ## Long requests
 

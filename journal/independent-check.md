@@ -174,10 +174,10 @@ time. Numbers in brackets are its own errors, listed below.
 | --- | --- | --- |
 | H | With a cache, a primary that is lost before another server has warmed up resumes in 5.6 to 6.2 s. A reply that gave up its seat waited up to 16 s for room in a full cache. | Prefill takes time and room, so the promises page now names these cases. It had not mentioned caches. |
 | I | After one failover with a small cache, admitted phones were refused for up to 15.4 s. The heir kept room for replies that had been given up, and none for those with no token yet. | Fixed; gone on the same seed |
-| J | A peer's request arrived after a stopping server had closed its database | Reported |
+| J | A peer's request arrived after a stopping server had closed its database | Fixed in 34f722c |
 | K | A rider who moves to a cell that can reach no server of the old one waits until the split heals | Unavoidable, and now on the promises page |
-| L | With a secret, a server that is wiped during the upgrade refuses 0.1.0's tokens. The cell ran on one standby until the upgrade went on. | Left; the changelog says to keep the folders |
-| M | A phone had no share for up to 0.9 s. One had its reply finished, but not acknowledged, by a cut-off primary. Three had a late `Resume` and `Leave` on an old link, while no live link held the seat; that cause is inferred. | Left. None of them resumed late. |
+| L | With a secret, a server that is wiped during the upgrade refuses 0.1.0's tokens. The cell ran on one standby until the upgrade went on. | [Fixed](exceptions.md) |
+| M | A phone had no share for up to 0.9 s. One had its reply finished, but not acknowledged, by a cut-off primary. Three had a late `Resume` and `Leave` on an old link, while no live link held the seat; that cause is inferred. | None of them resumed late. The second case was reproduced and [fixed](exceptions.md); the first is left. |
 | N | A paused primary and its heir both opened one session, and disagreed on whether its first block was shared. The cache later held one copy's blocks and was asked for the other's. | Fixed in 12081a3. Our first guess, a drop queued behind a batch, was wrong. The crash was seen once, so its absence since proves little. |
 | O | A flipped bit left `lineage.json` readable, and the server took its own folder for another fleet's | Fixed in 12081a3 with a checksum; a fault now aims at it |
 

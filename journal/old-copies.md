@@ -39,5 +39,6 @@ merge, so two lines of primaries never disagree. Only three things could do harm
 
 In one real run of 83, an outdated server restarted alone, the other two followed, and no phone resumed within 20 s. We drew 1,500 such
 schedules in the simulator, with three phones, varying the disk's age, the order, the delays and whether links closed. At 860d88a every
-phone had resumed 3.1 s after the last start, and now 3.0 s. The cause is unknown. One candidate is gone: the outdated server used to
+phone had resumed 3.1 s after the last start, and now 3.0 s. A later 900 had up to 12 phones, wiped disks too, and up to 35 s between starts:
+the slowest resume was 3.7 s, and no phone got an error. The cause is unknown. One candidate is gone: the outdated server used to
 lead the recovery if it was first in the record, and then had to fetch everything through a [catch-up that could stall](catch-up.md).

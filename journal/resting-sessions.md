@@ -117,3 +117,4 @@ million sessions. A cell that has lost every standby and its reserve waits that 
 `draftcell bench soak` kept every promise through 49 faults in 25 minutes. A data folder levelled at 44 MB from the 15th minute, besides
 any files set aside as corrupt, and no server process passed 148 MB. Run for 18 minutes without its faults, the primary stayed at 110 to
 114 MB and a standby at about 92 MB. Each front process grew steadily from 46 to 79 MB, while phones kept vanishing without closing their links.
+Those links [are now closed](exceptions.md).

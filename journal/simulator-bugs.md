@@ -77,7 +77,7 @@ Two causes were in the harness, and neither fix changed a check. A shaper that w
 
 In seed 1008710, six phones with padded drafts were cut from their primary for 3 s. No handover was made, and one phone resumed 0.09 s late.
 With fewer than nine phones, all could be in the middle of an upload, so their silence is [excused for 6 s](handover.md). A shorter excuse
-would mend this, but could hand a cell over whenever a lone weak phone uploads. It was not tried.
+could hand a cell over whenever a lone weak phone uploads. [Relays](relays.md) mended it.
 
 A primary may acknowledge some tokens after its fault has begun, and then be replaced. It does so between two stalls, on a slow disk, or as
 it wakes from a pause of just over 0.8 s. The checker takes such an ack as the resume, and allows 2 s for the next token, where every other
