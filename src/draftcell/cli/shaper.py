@@ -1,7 +1,6 @@
 """`draftcell shaper`"""
 
 import asyncio
-import gc
 import logging
 import signal
 from pathlib import Path
@@ -9,6 +8,7 @@ from pathlib import Path
 import uvloop
 
 from draftcell.errors import UserError
+from draftcell.lab.phones.lateness import collect_seldom
 from draftcell.lab.shaper.preamble import Address, parse_address
 from draftcell.lab.shaper.process import Shaper
 from draftcell.net.process import prepare, stop_signal
@@ -51,6 +51,6 @@ async def _run(fleet: Path, cell: int, listen: Address, history: Path | None) ->
     loop.add_signal_handler(signal.SIGUSR1, process.go_dark)
     loop.add_signal_handler(signal.SIGUSR2, process.restore)
     loop.add_signal_handler(signal.SIGHUP, reload)
-    gc.freeze()
+    collect_seldom()
     async with process.serving(listen):
         await stop.wait()

@@ -1,5 +1,6 @@
 """Whether a process of the lab is keeping up with real time."""
 
+import gc
 from collections import Counter
 from itertools import accumulate
 
@@ -7,6 +8,12 @@ from draftcell.ports import Clock
 
 PROBE_EVERY_S = 0.01
 SLOT_S = 0.0005  # of the clocks of phones and shapers; a finer one would wake them for every message
+
+
+def collect_seldom() -> None:
+    """Messages make many short-lived objects and hardly any cycles, and a full collection would stall every phone."""
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 100)
 
 
 class Lateness:

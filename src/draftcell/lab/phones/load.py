@@ -2,14 +2,13 @@
 
 import asyncio
 import contextlib
-import gc
 import socket
 from collections.abc import Mapping, Sequence
 from functools import partial
 
 from draftcell.client.tls import phone_tls
 from draftcell.history import History
-from draftcell.lab.phones.lateness import SLOT_S, Lateness
+from draftcell.lab.phones.lateness import SLOT_S, Lateness, collect_seldom
 from draftcell.lab.phones.rider import Rider
 from draftcell.lab.scenario.moves import moves
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario
@@ -21,8 +20,6 @@ from draftcell.settings import Fleet, cell_urls
 
 FLUSH_EVERY_S = 0.25
 GOODBYE_S = 0.1
-# Phones make many short-lived objects and hardly any cycles, and a full collection would stall them all.
-COLLECT_AFTER = (50_000, 20, 100)
 
 
 class Radio:
@@ -65,8 +62,7 @@ async def run_phones(
         riders.append(Rider(spec, scenario, clock, network, urls[spec.cell], credential, history.add, start))
         for at_s, cell in moves(spec, cells, scenario.duration_s):
             clock.call_at(start + at_s, partial(radio.move, riders[-1], urls[cell], cell))
-    gc.freeze()
-    gc.set_threshold(*COLLECT_AFTER)
+    collect_seldom()
     lateness = Lateness(clock, start)
 
     while not stop.is_set() and (left_s := start + scenario.duration_s - clock.time()) > 0:
