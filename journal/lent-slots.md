@@ -27,3 +27,19 @@ waits for a home batch for longer than the detour takes. It was three lines, and
 The price stood in for a cost that the bench did not charge. It now charges prefill where a scenario has a cache, so since 959d6f2 the price applies
 only there. Without a cache, `ranked-match-day` went from 2.085 to 2.167 in the simulator (2.150 at a price of 0.1). A phone now takes the next batch
 of any of four verifiers, which shortens its wait.
+
+## Top-ups
+
+A phone used to go on sending for one home batch's time, in case its turn had not yet come. With three lenders the next batch is a quarter as far off. In the simulator,
+on `match-day`:
+
+| | Of the ceiling |
+| --- | --- |
+| Top-ups for a home batch's time | 1.900 |
+| **For the time between any two batches, which here means none** (2817da9) | 1.906 |
+| That time also in the planned wait for a batch | 1.904 |
+| And in the bids | 1.903 |
+| No top-ups, but one message holds all that a surviving chain has ready | 1.908, against 1.905 without; 0.936 either way on `rush-hour` |
+
+The last looked like free tokens, but a chain seldom has more than its planned length ready. My first try of it gave 1.55, because the bids took a high `send_max` to mean
+that more tokens were on their way.

@@ -85,6 +85,8 @@ and in a steady crowd it is close to the present total. The server can always fo
    for 15 s. The independent check found that.
 8. **A lone phone waited for a prefix that was already warm.** Helpers listed only sessions, and a prefix outlasts them. With 4 s of prefix, each
    first token took 0.53 s in the simulator, while the standby was asked and answered. Helpers now list their prefixes too, and it takes 0.06 s.
+9. **A test passed by luck.** It said that a drain refuses nobody. But after the handover, text that only the leaving server holds counts as cold, and its heir refused new
+   sessions for 6 s. Nobody had happened to ask in that time until a change of the wire format moved the run. New sessions now wait out a neighbour's drain.
 
 I also expected a power cut to be the place for some cleverness. There is none to be had: `assistant` needs 19 s for 151,000 tokens, and the prefill alone is 15 s.
 

@@ -26,7 +26,7 @@ The rival is a fixed number of steps, which `fifo` with `tree_tokens` still does
 | Each message holds the whole tree | Not built. A top-up would repeat about 70 bytes, on links where 100 bytes take 15 ms. |
 | **Each token names its parent by the distance back** (de9c8ef) | A chain is the case of all ones, so `position` and `follows` keep their meaning, and dropping a committed front changes no number. |
 | New fields in every draft and order | It would add 2 bytes to each plain draft, and a strict old phone would choke on a longer order. Plain phones see the old bytes. |
-| A packed message of 4 bytes a token | Not built. It saves about 12% of the bytes. An unlimited uplink gave 1.207 against 1.181 on `ranked`, and 2.43 against 2.09 on match day, so about an eighth of that is left there. |
+| A packed message of 4 bytes a token | [Built later](wire-format.md#packed-drafts). I reckoned that it saves about 12% of the bytes. An unlimited uplink gave 1.207 against 1.181 on `ranked`, and 2.43 against 2.09 on match day, so about an eighth of that is left there. |
 
 ## What a whole tree bids
 
