@@ -318,3 +318,14 @@ def test_a_stalling_primary_hands_over_to_a_standby_with_a_little_less_room():
         standby.node.resources.cost.seats = lambda round_s=None: 120 if round_s else 96
     sim.faults.stutter(slow)
     sim.run_until(lambda: sim.primary() is not slow, 2, "a handover")
+
+
+def test_a_successor_is_told_when_the_verifier_hung():
+    """So that it first serves the phones that were admitted after that."""
+    sim = running({"count": 60, "reply_tokens": 3000}, fixed_ms=100)
+    old = sim.primary()
+    sim.faults.hang_verifier(old)
+    sim.run_until(lambda: sim.primary() is not old, 2, "a handover")
+    sim.run_for(0.1)
+    manager = sim.primary().node.cells[0].service.session_manager
+    assert 0.5 < sim.primary().process.time() - manager.failed_at < 1.5

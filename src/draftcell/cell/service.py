@@ -208,7 +208,7 @@ class Service:
         if now < pace.woke_at + STUCK_S:
             return None
         if resources.loop.runner.hung(now, pace.woke_at):
-            return Trouble(Cause.BROKEN, "its verifier has hung")
+            return Trouble(Cause.BROKEN, "its verifier has hung", now - resources.loop.runner.ends_at)
         cold = self.guard.recovery_s > WARM_S and not resources.fleet.lend  # a lender would go on checking
         if trouble := self._slow_disk.trouble(now, self._context.copy.stalled_s(now), self.primary.released_at, cold):
             return trouble

@@ -45,7 +45,7 @@ class Capacity:
 
         A batch that is overdue may have hung.
         """
-        left_s = self._runner.due_at - now
-        if self._runner.batches and left_s < -BATCH_ENDING_S:
+        if self._runner.batches and now > self._runner.ends_at + BATCH_ENDING_S:
             return False
+        left_s = self._runner.due_at - now
         return left_s < BATCH_ENDING_S or left_s + self._cost.predict(self._cost.max_batch, 0) < FIRST_TOKEN_S
