@@ -85,11 +85,7 @@ class Lender:
             text.lent_at, position = now, excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
             loans.append((text, Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)))
         if borrow.offered_at is None:
-            group = Guests(server, borrow.cell, borrow.serial, loans, now + DUE_KEPT_S)
-            if any(loan and not loan[0].checked_at for loan in loans):  # a first turn here has waited for prefill too
-                self._due.appendleft(group)
-            else:
-                self._due.append(group)
+            self._due.append(Guests(server, borrow.cell, borrow.serial, loans, now + DUE_KEPT_S))
             while now > self._due[0].until:
                 self._give_back(self._due.popleft())
             return
