@@ -188,13 +188,17 @@ def test_phones_return_in_time_to_a_primary_whose_short_cut_has_healed(for_s):
     sim.conclude()
 
 
-def test_a_late_resume_and_leave_do_not_free_the_seat_of_a_phone_that_is_on_its_way_back():
+@pytest.mark.parametrize("finished", [False, True])
+def test_a_late_resume_and_leave_do_not_free_the_seat_of_a_phone_that_is_on_its_way_back(finished):
     sim = running(1)
-    old, live = Probe(sim), Probe(sim)
-    live.ask(LONG)
+    old, live, short = Probe(sim), Probe(sim), replace(OLDER, max_tokens=2)
+    live.ask(short)
+    live.finish()
+    live.send(wire.Ask(2, LONG))
+    sim.run_for(0.5)
     live.link.close()
     sim.run_for(0.1)
-    old.resume(LONG, 0)
+    old.resume(short if finished else LONG, 0)
     old.send(wire.Leave())
     sim.run_for(3)
     assert sim.stations[0].table.shares.get("probe")

@@ -63,7 +63,7 @@ class Seat:
         self.session: Session | None = None
         self.connection: PhoneConnection | None = None
         self.lost_at: float | None = None  # since when its phone is expected back
-        self.retaken_at = -inf  # when a link last took it from another, or after a loss
+        self.retaken_at = -inf  # when a link last took it over, with a reply unfinished
         self.inherited_reply = False  # the last primary had begun a reply to its phone, and not ended it
         self.ticket = 0
         self.sent = 0  # the position up to which acks have been written for this ticket

@@ -90,7 +90,7 @@ class SessionManager:
 
     def _leave(self, seat: Seat, now: float) -> None:
         """A link that takes a seat over and leaves at once may be an old one, which TCP has delivered late."""
-        if now < seat.retaken_at + BACKLOG_S and seat.session is not None and not seat.session.finish:
+        if now < seat.retaken_at + BACKLOG_S:
             seat.lost_at = now
         else:
             seat.until = self._seats.served_s + LINGER_S
@@ -317,7 +317,7 @@ class SessionManager:
     def _seat(self, connection: PhoneConnection, resume: Resume, session: Session, now: float, new: bool) -> None:
         seats = self._seats
         seat = seats.by_phone.get(connection.phone) or seats.take(connection.phone, now)
-        if seat.lost_at is not None or seat.connection not in (None, connection):
+        if seat.interrupted or self._holder(seat, connection) is not None:
             seat.retaken_at = now
         if (holder := self._holder(seat, connection)) is not None and seat.session is not session:
             holder.send(encode(Error(seat.ticket, "replaced", "another session has taken this phone's seat")))
