@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import pairwise
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -412,3 +413,12 @@ def test_a_quiet_cells_prefix_stays_known_to_be_warm_between_its_sessions(phones
     sim.faults.inject("kill")
     sim.run_for(8)
     sim.conclude()
+
+
+def test_a_standby_with_room_does_not_pass_a_warm_one_if_it_could_not_prefill_in_time():
+    sim = running(3, for_s=8, cache_tokens=8000)
+    guard, (warm, empty) = service(sim).guard, service(sim).helpers.all.values()
+    warm.stock = msgspec.structs.replace(warm.stock, room=0)
+    guard._inheriting = lambda heirs: SimpleNamespace(seconds=lambda: 2.2 if heirs == [warm] else 4.5)
+    assert guard._rank_standbys([warm, empty], lend=False) == [warm]
+    assert empty.cold

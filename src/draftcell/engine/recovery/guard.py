@@ -158,7 +158,10 @@ class RecoveryGuard:
     def _rank_standbys(self, standbys: list[Helper], lend: bool) -> list[Helper]:
         """Tell those that would be much slower, so that they let the quickest take over. Returns that one, if any."""
         peak = self._placement.prefill.budget.peak
-        seconds = {h: self._inheriting([h]).seconds() + MOST_COLD_S * (h.stock.room < peak) for h in standbys}
+        seconds = {helper: self._inheriting([helper]).seconds() for helper in standbys}
+        # A lack of room counts against one only beside another that could prefill in time.
+        in_time_s = max(MOST_COLD_S, min(seconds.values(), default=0.0) + MUCH_QUICKER_S)
+        seconds = {h: s + MOST_COLD_S * (h.stock.room < peak) if s <= in_time_s else inf for h, s in seconds.items()}
         least_s = min(seconds.values(), default=0.0)
         for helper, prefill_s in seconds.items():
             helper.cold = prefill_s > least_s + MUCH_QUICKER_S and not (lend and least_s > COLD_S)
