@@ -3,11 +3,11 @@
 ## The problem
 
 One core filled near 20,000 tokens/s, and trees, lending and the new store had since added about 10% to the cost of a token. The aim was half of
-860d88a's CPU on `rush-hour` in the busiest process, no more in all, and 0.85 of the ceiling on `fast-verifier`. **The first and the last were
-missed.** `perf` put 25% of the primary in the kernel and 56% in the interpreter, spread thinly. A turn cost 130 µs on `rush-hour` and half of that on
+860d88a's CPU on `rush-hour` in the busiest process, no more in all, and 0.85 of the ceiling on `fast-verifier`. A first round missed the
+first and the last; [a second](#the-second-round) came to [about a half](#where-it-stands). `perf` put 25% of the primary in the kernel and 56% in the interpreter, spread thinly. A turn cost 130 µs on `rush-hour` and half of that on
 `fast-verifier`, with the same code, so much of it is cold caches: the process woke 1,000 times a second for about five messages.
 
-## What was tried
+## The first round
 
 µs a token on `rush-hour`, on a busy 32-core AMD EPYC virtual machine. Each line is one run beside one of 860d88a, and each kept step includes
 those above it. The machine's load moves all figures, so compare ratios.
@@ -65,9 +65,75 @@ Neither was measured on the quiet machine. I first blamed the sleep that ends th
 0.85 is beyond this crowd anyway. With 1,000 phones every share is the floor, and a draft of 80 bytes takes 20 ms or more to upload. The simulator, where computing is free, gives
 0.837. A model with true parameters and no queues gives 0.96 once the verifier's own token has to be drafted, 0.87 with the upload, and 0.85 with 7.5 ms for saving and planning.
 
+## The second round
+
+It began at 0.70 of 860d88a in the server and 1.10 in all. Timers inside the primary showed where a batch's 4 ms went: a quarter on reading about 90
+drafts, a quarter on committing and saving, and about a tenth each on planning, ticks, the disk's thread and the hashing. Everything runs cold. The first draft of
+a read takes 50 µs and the hundredth 6, and a tick with nothing to do takes 200 µs. A turn is 2,860 bytecodes in 72 calls.
+
+µs a token, on the busy 32-core machine. The two sides ran at the same moment, and each kept step includes those above it.
+
+| Design | Server | Front | Writer | Beside it | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| Before | 27.4 | 15.5 | | 860d88a: 38.9 | |
+| Huge pages for the heap | 25.0 | 14.2 | | Without: 24.8 + 14.3 | Nothing; not committed |
+| The front naps (8ff0aa2), and a first half of the trims (a9ae767) | 20.1 | 11.9 | | Without: 21.9 + 14.8 | Kept |
+| Fetching a batch's objects ahead with `gc.get_referents`, so that cache misses overlap | 24.8 | 14.0 | | Without: 23.6 + 13.8 | Worse; not committed |
+| A writer process (154e8bf) | 21.1 | 11.9 | 1.8 | 860d88a: 36.7 | Kept |
+| Packed drafts, the other trims and reading ahead (8ff0aa2) | 21.1 | 12.4 | 1.9 | 860d88a: 37.3 | Kept |
+| Calm ticks (2cbe5e4), rarer plans (d88cd54) and fewer top-ups (2817da9) | 18.6 | 11.5 | 1.8 | 860d88a: 37.3 | Kept |
+
+**The front naps.** With its acks, the server says when it will next read. Until then the front wakes every 4 ms, or when the server speaks, and
+not for each message: 700 wakes a second against 1,350. It stops 1 ms early, so no draft is later for it. An arrival is timed to within 2 ms. It never
+naps for padded drafts, short batches or a cell that is borrowing.
+
+**The writer** takes only small appends, as SQL that the server has made. Compactions share state with the server's reads, so they stay on the thread, and so
+does any write that the writer fails at. That keeps one place for retries and errors. This moves work and removes little, so reports count the writer.
+It holds the folder's lock and dies with its server. If it ends during a write the server stops, since nobody knows whether that write was saved.
+I first started it at the hundredth write, and three tests died of SIGBUS. They read the folder's files, which drops a process's SQLite locks, so the
+writer took itself for the first user and reset the shared memory. It now opens the file before the server's start goes on.
+
+**The trims** took a turn to 2,620 bytecodes and 62 calls, less than the quarter that I had expected. A cache miss that is removed from one function mostly turns up in the next.
+
+**Calm ticks.** A busy server with no election, drain, prefill or late follower ticks every 40 ms, and reviews its followers at every third tick. Either
+alone saved little, since a rarer tick is a colder one. Goodput in the simulator did not move.
+
+**Top-ups and plans** are trades. In the simulator, on `rush-hour`, as means of two seeds:
+
+| | Drafts in a run | Tokens/s |
+| --- | --- | --- |
+| A top-up must earn 0.04 | 191,000 | 6,425 |
+| 0.08 | 159,000 | 6,416 |
+| 0.12 (chosen) | 140,000 | 6,403 |
+| 0.2 | 126,000 | 6,396 |
+| 0.04, with a steady plan every 1.4 s and not 0.7 s | 194,000 | 6,420 |
+
+Deadlines follow from the plan, so a rare plan could be slow to notice a second cell. The long interval therefore holds only while no phone comes and the
+batches keep their beat. `ranked`, `ranked-token-cost`, `match-day` and `fast-verifier` moved by 0.3% or less.
+
+**Less delay pays for those trades.** The next batch was planned early enough to cover the longest recent read: 5.9 ms on `ranked`. A long read now has a timer of its
+own before the plan, which made that 2.1 ms. With punctual timers the least lead then went from 2 ms to 1 ms (1300bea). In two pairs of runs of `fast-verifier`, 0.8 ms gave
+22,091 and 22,070 against 21,981 and 22,050.
+
+## Where it stands
+
+`rush-hour` for 60 s, on the busy 32-core machine, beside 860d88a:
+
+| Load average | Cores | Server | With front and writer | 860d88a | Ratios | Tokens/s, and 860d88a's |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 | The same eight | 19.3 | 33.9 | 40.9 | 0.47, 0.83 | 6,338, 6,335 |
+| 43 | The same eight | 19.7 | 33.9 | 38.7 | 0.51, 0.88 | 6,258, 6,225 |
+| 41 | Four each | 23.1 | 40.6 | 45.0 | 0.51, 0.90 | 6,207, 6,067 |
+| 44 | Four each, swapped | 19.1 | 33.2 | 38.3 | 0.50, 0.87 | 6,263, 6,222 |
+
+So the total is met with room, and the half with none.
+
+`fast-verifier` gave 0.84 to 0.845 of the ceiling here in runs of 30 s while the machine was calm, with the server at 46% of a core, and 0.70 to 0.82 while it was overloaded.
+On the quiet machine with slower cores it gave 0.831 at 2817da9, with the server and the shaper each near 87%. **0.85 is still missed.**
+
 ## What was left
 
-- Ten bytes less in a draft, by leaving out its timing fields when the server needs no sample, gave 0.9% on `fast-verifier` and on `match-day` in the simulator. It needs a
-  new word in `Status`, and was not built.
-- The disk's thread is 8% of the server, and the stand-in's hashing another 8%. A [writer process](storage.md) would move the first, and still not reach a half.
-- The rest is about 40 calls for each turn, none over 5%. Only a native or vectorised turn would halve that.
+- A compaction that begins a new log rewrites the running sessions and zeroes the old log. On the slower machine that holds acks for 12 to 44 ms, twice every 5 or 6 s, which
+  is about 1% of `fast-verifier`'s time. Longer logs would make it rarer, but would lengthen each stall and every restart.
+- The stand-in's hashing is 7% of the server. I estimated that a process of its own would save 2 to 4% once jobs and verdicts had been encoded, and did not build it.
+- Compiling the turn with mypyc was not tried. An install with no compiler would gain nothing from it.

@@ -43,10 +43,9 @@ The disk is not the cost. The same write takes 1 ms beside an idle loop and 10 m
 writer thread waits for the GIL on its way in and out. The server shortens the switch interval from 5 ms to 0.5 ms for that reason, and
 here it made no difference (9.4 and 9.9 ms).
 
-A writer process does cure it, and is the best row in the table. It was measured last, and is not in the server. It would have to hold the
-folder's lock and never outlive a killed server, and every disk fault would have to be proved again. With 800 phones the loop is half
-busy and a whole save, standbys included, averages 7 ms, so there is little to win there. With a verifier fast enough to fill the loop, it
-is the next thing to try.
+A writer process does cure it, and is the best row in the table. It was measured last, and left out at first: it has to hold the
+folder's lock and never outlive a killed server, and with 800 phones a whole save, standbys included, averaged only 7 ms.
+[It was added later](primary-cpu.md#the-second-round), to relieve the primary.
 
 SQLite does not checksum its pages, so a flipped byte in a body would load as a different token. Each entry therefore has its own CRC. A
 folder that fails any check is moved aside whole and the server catches up from the others, since a copy with a hole in it cannot be
