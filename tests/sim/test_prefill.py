@@ -422,3 +422,12 @@ def test_a_standby_with_room_does_not_pass_a_warm_one_if_it_could_not_prefill_in
     guard._inheriting = lambda heirs: SimpleNamespace(seconds=lambda: 2.2 if heirs == [warm] else 4.5)
     assert guard._rank_standbys([warm, empty], lend=False) == [warm]
     assert empty.cold
+
+
+@pytest.mark.parametrize("lend", [False, True])
+def test_a_draining_standby_that_nobody_can_replace_is_kept_warm(lend):
+    sim = running(20, servers=2, standbys=1, lend=lend, for_s=1)
+    standby = sim.members()[1]
+    standby.node.drain()
+    sim.run_for(20)
+    assert standby.node.resources.prefill.cache.held > 0.8 * sim.primary().node.resources.prefill.cache.held

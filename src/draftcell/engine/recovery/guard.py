@@ -144,7 +144,8 @@ class RecoveryGuard:
         hosted = sum(int(seats.sum()) for seats in placement.hosts.values())
         self._recovering = urgent or hosted < placement.away - MAX_SEATS // 100
         self._warming.measure(sizes, now)
-        standbys = [helper for helper in map(helpers.named, around.standbys) if helper.up and not helper.stock.leaving]
+        listed = [helper for helper in map(helpers.named, around.standbys) if helper.up]
+        standbys = [helper for helper in listed if not helper.stock.leaving] or listed  # while none can replace them
         quickest = self._rank_standbys(standbys, bool(around.lenders))
         heirs = [helper for helper in lenders if not helper.stock.leaving] if around.lenders else quickest
         self._assess(heirs, around)
