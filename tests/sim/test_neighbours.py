@@ -20,6 +20,17 @@ def test_a_rider_who_moves_in_finds_the_third_server_in_time(kind):
     assert any(row["phone"] == 3 and row["tokens"] for row in events(sim, "ack", moved_s + 0.1))
 
 
+def test_a_rider_who_moves_in_does_not_wait_out_a_server_that_accepts_its_dial_and_says_nothing():
+    sim = running({"cell": 0, "count": 2}, {"cell": 3, "count": 2, "reply_tokens": 2000}, servers=6)
+    for name in ("s0", "s1"):
+        sim.faults.inject("pause", sim.machines[name])
+    sim.run_for(4)
+    moved_s = sim.now_s
+    sim.move(3, 0)
+    sim.run_for(4.8)
+    assert any(row["phone"] == 3 and row["tokens"] for row in events(sim, "ack", moved_s + 0.1))
+
+
 def test_two_busy_neighbours_are_cut_off_together():
     sim = cached.running(60, 50, 30, 40, 40, 40, servers=6, lend=True)
     repairs = [sim.faults.inject("isolate", cell=cell) for cell in (0, 1)]

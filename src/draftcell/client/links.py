@@ -27,6 +27,7 @@ LONGEST_RELAY_GAP_S = 5.0  # between such requests
 STALL_S = 0.25  # a tick this late means that the silence was this process's own
 HANDSHAKE_S = 2.5  # how long an opening link has the uplink to itself
 TLS_HANDSHAKE_S = 4.0
+MOVED_HANDSHAKE_S = 1.5  # for the first link after a move, or twice the slowest in the last cell if that is more
 OPEN_WITHIN_S = 12.0
 REACH_WITHIN_S = 0.5  # for a machine to accept the connection; twice as long after each miss
 STUCK_S = 1.0  # past a handshake's time, a link to a server that has since become the primary is dialled again
@@ -66,7 +67,7 @@ class Line:
         self.url = url
         self.status: Status | None = None  # None while the link is opening
         self.heartbeat = b""  # the status as it came, so that its repeats need no decoding
-        self.heard_at = now
+        self.dialled_at = self.heard_at = now
         self.listed_at = now  # when its server was last known to be a member
         self.relay_asked_at = -inf
         self._links = links
@@ -100,6 +101,8 @@ class Links:
         self.trouble = "no server has answered"  # the latest reason for having no primary
         self.flowing = False  # a reply is under way, so a spare's handshake holds up nothing urgent
         self.newcomer = False  # a rider who has moved in is no part of a crowd, so its first spares need no spread
+        self._slowest_open_s = 0.0
+        self._expected_s = inf  # that a newcomer's first handshake takes at most
         self._clock = clock
         self._network = network
         self._owner = owner
@@ -126,6 +129,11 @@ class Links:
     @property
     def any_open(self) -> bool:
         return any(line.status for line in self._lines.values())
+
+    def follow_move(self, last: "Links") -> None:
+        """The rider has no spare link here, so a server that accepts its dial and falls silent must not hold it up."""
+        self.newcomer = True
+        self._expected_s = max(MOVED_HANDSHAKE_S, 2 * last._slowest_open_s or inf)
 
     def need(self, needed: bool) -> None:
         """A phone with no session keeps the links that it has, but dials none."""
@@ -211,6 +219,8 @@ class Links:
             self._last_primary = None  # its server may be about to serve, so the link is worth keeping
         if opened and self.primary is None and not (self.any_open or self.epoch == status.epoch):
             self._lost_at = line.heard_at  # the primary has yet to be dialled
+        if opened:
+            self._slowest_open_s = max(self._slowest_open_s, line.heard_at - line.dialled_at)
         line.status = status
         self._unreached.pop(line.url, None)
         if opened and self.primary is None:
@@ -390,6 +400,8 @@ class Links:
         if not due:
             return due
         alone_s = OPEN_WITHIN_S if self._crawling else self._handshake_s
+        if len(lines) == 1 and not self._slowest_open_s:
+            alone_s = min(alone_s, self._expected_s)
         free_at = max((line.heard_at + alone_s for line in lines.values() if not line.status), default=0.0)
         advised = self.any_open
         # When the radio comes back, the first dial takes the uplink. So guesses follow a failure of the likeliest.

@@ -104,7 +104,7 @@ class Phone:
         """Go to another station's cell, taking the unfinished reply along."""
         old_links, old_cell = self.links, self.cell
         self.links, self.cell = self._link_to(servers, cell), cell
-        self.links.newcomer = True
+        self.links.follow_move(old_links)
         old_links.send(LEAVE)
         old_links.close()
         if session := self.session:
