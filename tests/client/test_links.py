@@ -259,6 +259,18 @@ def test_a_machine_that_does_not_accept_is_passed_over_and_given_longer_next_tim
     assert given_s[3] >= 12
 
 
+def test_a_server_that_has_just_won_an_epoch_is_given_longer_to_accept():
+    world = admitted()
+    status(world, A, epoch=2, servers=[B, A, C])
+    world.check_dials(B, 0)
+    link = world.links[B]
+    link.reached = False
+    world.wait(1400)
+    assert link.open
+    world.wait(200)
+    assert not link.open
+
+
 @pytest.mark.parametrize("name", ["ada", "bo", "cy"])
 def test_a_rider_who_moves_in_opens_its_spares_without_the_spread_of_a_crowd(name):
     first, *spares = servers = ["wss://a", "wss://b", "wss://c"]

@@ -30,6 +30,7 @@ TLS_HANDSHAKE_S = 4.0
 MOVED_HANDSHAKE_S = 1.5  # for the first link after a move, or twice the slowest in the last cell if that is more
 OPEN_WITHIN_S = 12.0
 REACH_WITHIN_S = 0.5  # for a machine to accept the connection; twice as long after each miss
+REACH_WINNER_S = 1.5  # the same for a server that has just won an epoch, while a whole cell's resumes crowd the way
 STUCK_S = 1.0  # past a handshake's time, a link to a server that has since become the primary is dialled again
 TAKEOVER_S = 1.5  # how long an open link is given to name the primary, before others are tried at a guess
 REDIAL_LIKELIEST_S = 0.4
@@ -375,7 +376,9 @@ class Links:
         url = min(due, key=lambda url: max(due[url], now))
         if due[url] <= now:
             line = self._lines[url] = Line(self, self._network, url, now)
-            if (within_s := REACH_WITHIN_S * 2 ** self._unreached[url]) < self._handshake_s:
+            winner = url == self._members[0] and 0 < self.epoch < self.known_epoch
+            within_s = (REACH_WINNER_S if winner else REACH_WITHIN_S) * 2 ** self._unreached[url]
+            if within_s < self._handshake_s:
                 self._clock.call_at(now + within_s, partial(self._pass_over, line))
             self._owner.greet(line.link.send)
         elif due[url] < self._tick_at:
