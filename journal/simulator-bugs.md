@@ -73,21 +73,88 @@ slowest prefill. Those runs are marked "narrowed", and their seeds do not replay
 Two causes were in the harness, and neither fix changed a check. A shaper that was killed while starting came up during the second fault
 (914567, 917184; 2ef5b2d). Every verifier drew the same jitter, so a fleet's mean strayed further than independent draws could (1001274; 4006f99).
 
-### What still fails
+In seed 1008710, six phones with padded drafts were cut from their primary for 3 s, and no handover was made, since their silence was
+[excused for 6 s](handover.md). [Relays](relays.md) mended it.
 
-In seed 1008710, six phones with padded drafts were cut from their primary for 3 s. No handover was made, and one phone resumed 0.09 s late.
-With fewer than nine phones, all could be in the middle of an upload, so their silence is [excused for 6 s](handover.md). A shorter excuse
-could hand a cell over whenever a lone weak phone uploads. [Relays](relays.md) mended it.
+### An ack after the fault has begun
 
 A primary may acknowledge some tokens after its fault has begun, and then be replaced. It does so between two stalls, on a slow disk, or as
 it wakes from a pause of just over 0.8 s. The checker takes such an ack as the resume, and allows 2 s for the next token, where every other
 phone has 5 s from the fault. With a cache, the takeover and the prefill may not fit in those 2 s. The waits that we saw were 2.0 to 3.1 s,
-and all ended within 5 s of the fault.
+and all ended within 5 s of the fault. These were the first attempts.
 
 | Option | Result |
 | --- | --- |
 | Warm the heirs after the first stall, and prefill those phones' text first | Kept. In six simulated cells, the longest such wait went from 2.09, 1.71, 2.12, 2.22, 1.63 and 3.08 s to 1.66, 1.58, 1.41, 1.47, 1.48 and 2.32 s. Of seven narrowed seeds that had failed, one still does. |
 | Allow those waits 5 s from the fault | It matches the promise for a failover, but is looser than today's check. Not done. |
-| Hold acks back after a stall | It would pass the check by making phones wait longer. Not built. |
+| Hold acks back after a stall | It would pass the check by making phones wait longer. Not built then; see below. |
 | Hand over at the first long stall | Every 0.7 s pause would become a failover, and a wake-up's acks would still start the 2 s. Not built. |
 | On a slow disk, warm the successor first | Built and dropped. The disk's own waits passed 1.5 s first, so the handover only came later. In four cells the longest waits went from 1.81, 1.76, 1.53 and 2.18 s to 2.21, 0.73, 1.89 and 2.44 s. |
+
+Runs with one fault each, always on a primary, then showed that tuning would not do. With a cache, 4 of 1,000 stalling primaries failed, by up to 1.2 s, and 2
+of 1,000 slow disks. **It was not only a matter of caches:** in cells of hundreds of phones with none, 5 of about 170 stalling primaries failed.
+
+| Option | Result |
+| --- | --- |
+| Record every stop of a stalling process as a pause, with its own 5 s | Refused. A primary could then stall for ever and keep its cell. |
+| A stalling primary serves on, or lends, until its successor is warm | Not built. It finishes one batch in 0.75 s, so a round of three batches already takes over 2 s, and a loan takes two stalls. |
+| On a slow disk, release acks that both standbys have | Not built. It would change the rule on which safety rests, to save time in a rare case. |
+| On a slow disk, warm the successor first, with bare turns for the longest waits | Kept (518ffb2). The first attempt gave up when a wait passed 1.5 s; this one gives up when no write has been released for 1 s. A cell with 3 s of cold text had a longest wait of 0.75 s, against 2.2 s or more. 0 of the 1,000 fail. |
+| After a pause of over 0.65 s, hold acks for 0.4 s, if a successor would need over 0.1 s of prefill or 0.3 s for a round | Kept (518ffb2, 7af646c). A claim that is under way lands in that time. 0 of the 1,000 and 0 of the 170 fail. |
+
+**The hold keeps the promise by showing some tokens later.** A process that runs for 50 ms at a time never gets to the end of it, so the tokens that it made between
+its first stalls come from its successor. It ends 2 s after the first wake, in case there is no successor. These are each phone's longest wait, as the median and the worst:
+
+| Cell | Fault | Without the hold | With it |
+| --- | --- | --- | --- |
+| 14 phones, 3 s of cold text | Keeps stalling | 1.66 s, 2.99 s | 2.84 s, 4.22 s |
+| | One pause of 0.68 s | 0.70 s, 0.74 s | 1.08 s, 1.08 s |
+| 700 phones, no cache | Keeps stalling | 2.72 s, 2.92 s | 2.51 s, 2.67 s |
+| | One pause of 0.68 s | 1.72 s, 1.92 s | 1.72 s, 2.22 s |
+
+The tokens shown in the 7 s after the fault were within 3% in each pair. A small, warm cell holds nothing.
+
+## Towards ten thousand
+
+Ten thousand seeds gave 13 failures, and nine of them were one kind that 3,000 had shown only once. To get below one in 10,000 we also printed every wait that came within
+0.3 s of its limit, or 0.5 s for a resume, and ran one kind of fleet at a time. A seed's crowd comes once in 17 seeds and its judged cache once in 7, so such
+a batch is worth that many times its size. Those seeds do not replay with `draftcell chaos`.
+
+| Commit | Seeds | Fleets | Failed |
+| --- | --- | --- | --- |
+| bd1f0e0 | 2,000,000 to 2,009,999 | Whole seeds | 13 |
+| bd1f0e0 | 2,600 | With a cache | 5 |
+| bd1f0e0 | 1,500 | Storms with a cache | 0 |
+| 518ffb2 | 5,000; 2,500 | Storms; with a cache, and no cut from the phones | 1; 0 |
+| 51cebc9 | 2,500; 400 | One cut from the phones; crowds | 1; 2 |
+| c6f5df6 | 4,000,000 to 4,005,999 | Whole seeds | 3 |
+| 7af646c | 4,000; 400 | Storms; crowds | 2; 0 |
+| f2d49b6 | 2,000; 1,500; 4,000 | Two faults in turn; the same with a cache; storms | 0; 1; 0 |
+| cb393eb | 4,100,000 to 4,104,999 | Whole seeds | 1 |
+| 0e32d40 | 1,500; 800 | With a cache; storms with a cache | 0; 0 |
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 2000141 | **Two swaps of one epoch had the same version.** The one that had timed out landed after a rollback, and its standby could have passed for listed. | Each swap is numbered past all that may yet land (a1ae108). |
+| Narrowed | **A standby took over without the newest tokens.** It and the reserve were cut off just as the reserve changed, acks skipped it, and the record was rolled back. | The last record binds acks until every listed standby has the new one (eec5b82). |
+| 2002908 | **A server crashed.** It was asked twice to take over, and a slow read let it claim the cell from itself. | A request is spent once the epoch has changed (a1ae108). |
+| 4001794, 4005924 | **A phone waited for ever.** Its resume through a relay arrived just after its direct one, and took the seat. The refusal overtook an admission that was being saved, which then cancelled the retry. | The refusal waits its turn (0a97239), and the phone asks again if it is served on another link (1a5ec3b). |
+| 2000790 and eight more | A cut from the phones was noticed late or never, and TCP's back-off did the rest. | [Relays](relays.md) |
+| 2004617 | A slow disk, with a cold successor | See above. |
+| 2005301 | A planned move adds about 0.35 s and three saves to a whole round of turns, which is 1.2 s in a full cell. | New sessions are refused for up to 8 s first (518ffb2). Sessions that get saved tokens as they resume no longer take the first turns too (9d8ab91). With saves of 0.16 s, three full cells went from 1.90, 1.96 and 1.95 s to 1.77, 1.50 and 1.66 s. |
+| 4000982 | After a jump of the clock, phones that had resumed went ahead of older waits. | The longest waits go first for 1.5 s (6bd88ab). |
+| 4103065 | The only standby was draining, so it was left cold, and the cell was then slow to go home. | It is kept warm (0e32d40). |
+| Narrowed | An empty standby tied with a warm one that had little room, and took 6.8 s. | Room counts only among those that could prefill in time (53fee80). |
+| Narrowed | A stalling primary never handed over, since its standbys had measured a little less room. | A fifth less will do (7af646c). |
+| Narrowed | Under `naive`, a round waited 10 s for a draft that had already come. | It is not awaited (591d001). |
+| Near misses | Sessions were admitted to a verifier that had hung, or into a move that was under way. Under `cohorts`, overdue phones waited behind whole cohorts. | 518ffb2, f2d49b6, ae53315. The goodput of `cohorts` in the simulated `rush-hour` was the same with the new order. |
+
+Two changes were to the harness. The watch passes over a swap of an older version that lands on a rolled-back record, as it already did for an older epoch (a426581).
+When every server was draining, the simulated operator gave up on two and killed the third 50 ms later, as a primary and with no fault recorded. It now gives up on all (795cf4f).
+
+### What may still fail
+
+- A phone with no spare link yet learns of a stalling primary's successor only at the next stall's end. In about 1,300 such faults of small cells none failed, and the nearest had 0.07 s left.
+- A full cell that loses a standby waits a round and the 0.3 s for which acks await it, or about 1.75 s.
+- Under `lockstep`, a round can wait on a session that is being prefilled. The longest such wait was 1.81 s.
+- Nearly every large batch has found a kind that no earlier one had, so a clean ten thousand would not show that none is left.
