@@ -85,8 +85,11 @@ def station(phones):
 
 def rates_bit_s():
     """What the kernel holds for each address of cell 0."""
+    shown = run("tc filter show dev dcell0")
     classes = re.findall(r"class htb (\S+) parent (\S+) .*?rate (\d+)([KM]?)bit", run("tc class show dev dcell0"))
+    if run("tc filter show dev dcell0") != shown:  # the enforcer made a change between the two listings
+        return rates_bit_s()
     rates = {name: int(rate) * UNITS[unit] for name, _, rate, unit in classes}
     parents = {name: parent for name, parent, *_ in classes}
-    filters = re.findall(r"flowid (\S+).*\n\s+match (\w{8})/ffffffff", run("tc filter show dev dcell0"))
+    filters = re.findall(r"flowid (\S+).*\n\s+match (\w{8})/ffffffff", shown)
     return {socket.inet_ntoa(bytes.fromhex(address)): rates[parents[name]] for name, address in filters}
