@@ -143,6 +143,7 @@ a batch is worth that many times its size. Those seeds do not replay with `draft
 | 2004617 | A slow disk, with a cold successor | See above. |
 | 2005301 | A planned move adds about 0.35 s and three saves to a whole round of turns, which is 1.2 s in a full cell. | New sessions are refused for up to 8 s first (518ffb2). Sessions that get saved tokens as they resume no longer take the first turns too (9d8ab91). With saves of 0.16 s, three full cells went from 1.90, 1.96 and 1.95 s to 1.77, 1.50 and 1.66 s. |
 | 4000982 | After a jump of the clock, phones that had resumed went ahead of older waits. | The longest waits go first for 1.5 s (6bd88ab). |
+| 4202830 | The same, as a full cell's phones went to relays and back. It came in a later batch, at 34ab72b. | The longest waits go first while any reply is relayed and a wait passes 1.3 s. Of 80 such cells, 2 had failed and 9 come near; then none and 2. |
 | 4103065 | The only standby was draining, so it was left cold, and the cell was then slow to go home. | It is kept warm (0e32d40). |
 | Narrowed | An empty standby tied with a warm one that had little room, and took 6.8 s. | Room counts only among those that could prefill in time (53fee80). |
 | Narrowed | A stalling primary never handed over, since its standbys had measured a little less room. | A fifth less will do (7af646c). |
@@ -157,4 +158,5 @@ When every server was draining, the simulated operator gave up on two and killed
 - A phone with no spare link yet learns of a stalling primary's successor only at the next stall's end. In about 1,300 such faults of small cells none failed, and the nearest had 0.07 s left.
 - A full cell that loses a standby waits a round and the 0.3 s for which acks await it, or about 1.75 s.
 - Under `lockstep`, a round can wait on a session that is being prefilled. The longest such wait was 1.81 s.
+- After a jump of its clock, a primary whose sessions were checked by lenders had a wait of 1.79 s. The cause was not traced.
 - Nearly every large batch has found a kind that no earlier one had, so a clean ten thousand would not show that none is left.

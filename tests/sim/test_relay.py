@@ -114,3 +114,12 @@ def test_a_relay_that_drains_costs_its_phones_no_time(monkeypatch):
     sim.run_for(8)
     assert len(flowing(sim)) == 20
     assert longest_gap_s(sim, since_s) < 1
+
+
+def test_phones_that_change_links_in_a_full_cell_do_not_pass_older_waits():
+    riders = {"count": 760, "join_s": [0, 3], "draft_tokens_s": [3, 20], "round_trip_ms": [10, 100]}
+    sim = running(RIDERS | riders, max_batch=64, fixed_ms=100, for_s=4.4)
+    repair = sim.faults.inject("cut_from_phones")
+    sim.run_for(1.5)
+    repair()
+    assert sim.conclude().waits.longest_without_fault_s < 1.75

@@ -13,6 +13,7 @@ from draftcell.cell.handover.successors import Successors
 from draftcell.cell.handover.trouble import Cause, Pace, SlowDisk, Trouble
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
+from draftcell.control.policy import LONGEST_WAIT_S
 from draftcell.engine.lending.borrower import Borrower
 from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.lender import Lender
@@ -162,6 +163,8 @@ class Service:
                 self.scheduler.hurry(now)  # a session has had no turn since the last primary
             elif now < resources.pace.woke_at + LATE_WAIT_S:
                 self.scheduler.hurry(now)  # every turn looks overdue, so a policy's own order means little
+            elif self.shunning.phones and self.scheduler.waits_at_home_s(now).max() > LONGEST_WAIT_S:
+                self.scheduler.hurry(now)  # phones that change links resume, which puts them ahead of older waits
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
         sessions = resources.loop.running()
