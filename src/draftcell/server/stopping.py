@@ -18,13 +18,15 @@ class Stopping:
     def __init__(self, node: Node, now: float) -> None:
         self._node = node
         self._began_at = now
+        self._last_call = False
         self.deadline = now + DRAIN_WITHIN_S
 
     def overdue(self, now: float) -> bool:
         node = self._node
-        if node.running_out() and now < self._began_at + RUN_OUT_WITHIN_S:
+        if not self._last_call and node.running_out() and now < self._began_at + RUN_OUT_WITHIN_S:
             self.deadline = max(self.deadline, now + LAST_CALL_S + 1)
         if now >= self.deadline - LAST_CALL_S:
+            self._last_call = True
             node.drain(stopping=True)
         return now >= self.deadline
 
