@@ -109,6 +109,7 @@ def real_fleet(folder, names="abc", secure=False, **changes):
         for name in names:
             fleet.start(name)
         fleet.settled(names[0])
+        until(lambda: all("listening for phones" in fleet.log(name) for name in names))  # the phone port opens last
         yield fleet
 
 
