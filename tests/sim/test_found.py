@@ -296,3 +296,30 @@ def test_a_round_does_not_wait_for_a_draft_that_it_already_holds():
     probe.draft(0, target(request)[:3])
     sim.run_for(1)
     assert probe.tokens() == target(request)
+
+
+def test_a_spare_that_a_late_swap_has_listed_does_not_keep_the_others_waiting():
+    sim, late = running(), []
+    s0, s1, s2 = sim.machines.values()
+    start_s2 = sim.faults.kill(s2)
+    sim.run_for(2)
+    records = s0.node.cells[0].context.records
+    swap = records.swap
+
+    def late_if_it_lists_s2(cell, old, new, done, failed):
+        if "s2" in msgspec.json.decode(new, type=peer.Record).names:
+            late.append((cell, old, new))
+        else:
+            swap(cell, old, new, done, failed)
+
+    records.swap = late_if_it_lists_s2
+    start_s2()
+    sim.run_until(lambda: late, 10, "a swap that would list s2")
+    restarts = [sim.faults.inject("kill", machine) for machine in (s0, s1)]
+    sim.run_for(0.5)
+    assert s2.node.cells[0].replica.election.spare_since is not None
+    assert sim.store.swap(*late[0])
+    for repair in restarts:
+        repair()
+    sim.run_until(sim.serving, 3, "a takeover")
+    sim.conclude()

@@ -9,7 +9,7 @@ from draftcell.replication.marks import Marks
 
 QUICK_POLL_S = 0.06
 POLL_S = 0.25
-SPARE_POLL_S = 5.0
+SPARE_POLL_S, POLLED_SPARE_S = 5.0, 0.5
 ANSWERS_KEPT_S = 0.5
 EXPLAIN_AFTER_S = 3.0
 
@@ -58,6 +58,10 @@ class Election:
 
     def hurry(self) -> None:
         self._poll_at = 0.0
+
+    def polled(self, now: float) -> None:
+        """Another server seeks a primary. If a late swap has listed this spare, that server is waiting for it."""
+        self._poll_at = min(self._poll_at, now + POLLED_SPARE_S)
 
     def witnessed(self, sender: Member, witness: Witness) -> None:
         asked_at = witness.poll / 1000

@@ -95,6 +95,8 @@ class Replica:
             self._from_primary(sender, message)
         elif isinstance(message, peer.PreVote):
             self.context.send(sender.name, self._testify(message.poll))
+            if self.election is not None and message.poll > 0:  # the others are a primary's surveys and probes
+                self.election.polled(self.context.clock.time())
         elif isinstance(message, Witness) and isinstance(role, Primary):
             role.survey.witnessed(sender.name, message)
         elif isinstance(message, Witness) and self.election is not None:
