@@ -323,3 +323,21 @@ def test_a_spare_that_a_late_swap_has_listed_does_not_keep_the_others_waiting():
         repair()
     sim.run_until(sim.serving, 3, "a takeover")
     sim.conclude()
+
+
+@pytest.mark.parametrize("fault", ["partition", "pause"])
+@pytest.mark.parametrize("retention_s", [30, 900])
+def test_a_standby_that_was_away_neither_revives_nor_renews_a_session(fault, retention_s):
+    sim, request = running(1, retention_s=retention_s, duration_s=2000), replace(LONG, max_tokens=3)
+    probe = Probe(sim)
+    session = probe.ask(request)
+    probe.finish()
+    probe.send(wire.Leave())
+    sim.run_for(20)
+    table = sim.primary().node.cells[0].context.copy.table
+    touched = table.get(session).touched
+    repair = getattr(sim.faults, fault)(sim.members()[1])
+    sim.run_for(20)
+    repair()
+    sim.run_for(5)
+    assert table.get(session) is None if retention_s == 30 else table.get(session).touched == touched

@@ -8,6 +8,7 @@ from draftcell.replication import catch_up
 from draftcell.replication.context import Context
 
 SILENCE_S = 0.8
+HELD_UP_S = 3.0
 STALLED_S = 2.0  # with a disk this far behind, nothing more is taken on
 
 
@@ -20,6 +21,8 @@ class Standby:
         self._context = context
         self._copy = context.copy
         self._following = (0, 0)  # epoch and sync
+        self._lag_s = float("inf")  # of the last write, on two clocks
+        self._backlog_until = float("-inf")
         self._seq: int | None = None  # the last write taken; None outside a stream
         self._replies: deque[tuple[int, str, peer.FromStandby]] = deque()
         self._copy.on_synced = self._send_replies
@@ -60,6 +63,7 @@ class Standby:
         if isinstance(message, peer.Lead):
             if attempt > self._following:
                 self._following, self._seq, self.in_step = attempt, None, False
+                self._lag_s = float("inf")
             self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition(), skippable=True))
         elif attempt != self._following or not self._take(sender, message):
             self._seq, self.in_step = None, False
@@ -102,11 +106,18 @@ class Standby:
             # Before this, a session here may look expired only because its news is still to come.
             table.expire(write.mark)
             self.in_step = self._copy.whole = True
-            if not write.deaf:
-                self._context.service_time.note(table, self._context.clock.time())
+            if not write.deaf and not self._held_up(write, now := self._context.clock.time()):
+                self._context.service_time.note(table, now)
         confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, self._context.condition())
         self._reply(sender, merged, confirm)
         return True
+
+    def _held_up(self, write: peer.Write, now: float) -> bool:
+        """Writes that waited out a pause or a cut do not show that the cell is served now."""
+        if now - write.sent_at > self._lag_s + HELD_UP_S:
+            self._backlog_until = now + HELD_UP_S
+        self._lag_s = now - write.sent_at
+        return now < self._backlog_until
 
     def _fill(self, sender: Member, fill: peer.Fill) -> bool:
         table = self._copy.table
