@@ -202,6 +202,17 @@ def test_a_rider_who_moves_needs_a_share_in_the_new_cell():
     assert broken([*history, Shares(5.9, 1, 1, {"0": 0.1})]) == set()
 
 
+def test_a_share_left_from_an_earlier_visit_does_not_shorten_a_moved_riders_time():
+    stale = [Shares(5.4, 1, 1, {"0": 0.1}), Move(5.5, 0, 1), Shares(5.6, 0, 1, {"0": 0}), Shares(5.6, 1, 1, {"0": 0})]
+    assert broken([*honest(), *stale, Shares(6.1, 1, 1, {"0": 0.1})]) == set()
+    assert broken([*honest(), *stale, Shares(11, 1, 1, {"0": 0.1})]) == {"fair"}
+    given = [Shares(5.7, 1, 1, {"0": 0.1}), Shares(5.8, 1, 1, {"0": 0}), Shares(6.3, 1, 1, {"0": 0.1})]
+    assert broken([*honest(), *stale, *given]) == {"fair"}
+    kept, back = [*honest(), *stale[:3]], Shares(6.9, 1, 1, {"0": 0.1})
+    assert broken([*kept, Shares(6.1, 1, 1, {"0": 0}), back]) == {"fair"}  # after a token in the new cell
+    assert broken([*kept, Admit(5.7, 0, "s0"), Shares(5.8, 1, 1, {"0": 0}), back]) == {"fair"}
+
+
 def test_only_an_expired_session_may_be_missing():
     history = [event for event in honest(max_tokens=4) if event != Stored(21, "s0", RIGHT[:4])]
     assert broken(history, retention_s=15) == set()

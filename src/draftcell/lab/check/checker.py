@@ -170,6 +170,7 @@ class Checker:
 
     def _admit(self, reply: Reply, t: float) -> None:
         if reply.admitted_s is not None:
+            self._shares.served(reply.phone)
             return  # being admitted again does not restart the wait
         if earlier := self._waiting.get(reply.phone):
             self.verdicts.broken("resume", t, f"{earlier} was never finished, and its phone began another")
@@ -190,6 +191,7 @@ class Checker:
         if not (new := check_ack(reply, ack, self.verdicts)):
             return
         self._served_cells.add(reply.cell)
+        self._shares.served(reply.phone)
         self._batches.spend(ack.t, new)
         self.tally.shown(reply, ack.t, new, first)
         if self._has_cache:

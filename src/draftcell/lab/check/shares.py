@@ -25,6 +25,7 @@ class ShareTables:
         self._admitted: dict[str, int] = {}  # phone to cell
         self._moved: set[str] = set()  # during their current reply
         self._short_since_s: dict[str, float] = {}
+        self._owed_from_s: dict[str, float] = {}  # for riders who moved in on a share from an earlier visit
         self._full_until_s: dict[int, float] = {}  # by cell, when every share was last held
 
     def apply(self, shares: Shares) -> None:
@@ -42,7 +43,7 @@ class ShareTables:
                 if share <= 0:
                     del table[phone]
                 if self._admitted.get(phone) == cell:
-                    self._short_since_s.setdefault(phone, t)
+                    self._short_since_s.setdefault(phone, max(t, self._owed_from_s.pop(phone, t)))
             elif phone in self._short_since_s and self._admitted[phone] == cell:
                 self._end_shortage(phone, t)
         if (total := fsum(table.values())) > 1 + ROUNDING:
@@ -60,6 +61,13 @@ class ShareTables:
         self._admitted[name] = cell
         if self._tables[cell].get(name, 0) < FLOOR - ROUNDING:
             self._short_since_s.setdefault(name, t)
+        elif moved:
+            self._owed_from_s[name] = t
+
+    def served(self, phone: int) -> None:
+        """A rider who has moved is owed its share from when the new cell serves it."""
+        if self._owed_from_s:
+            self._owed_from_s.pop(str(phone), None)
 
     def release(self, phone: int, t: float) -> None:
         name = str(phone)
@@ -67,6 +75,7 @@ class ShareTables:
             self._note_if_full(self._admitted[name], t)
             self._end_shortage(name, t)
         self._admitted.pop(name, None)
+        self._owed_from_s.pop(name, None)
 
     def _note_if_full(self, cell: int, t: float) -> None:
         if len(self._tables[cell]) * FLOOR >= 1 - ROUNDING:
