@@ -329,3 +329,18 @@ def test_a_successor_is_told_when_the_verifier_hung():
     sim.run_for(0.1)
     manager = sim.primary().node.cells[0].service.session_manager
     assert 0.5 < sim.primary().process.time() - manager.failed_at < 1.5
+
+
+def test_a_sweep_that_falls_behind_puts_off_a_planned_handover():
+    sim = running({"count": 80, "reply_tokens": 3000}, max_batch=8, fixed_ms=60)
+    old = sim.primary()
+    service = old.node.cells[0].service
+    old.node.drain()
+    sim.run_until(lambda: service.handover._swept_at < float("inf"), 5, "a sweep", step_s=0.002)
+    repair = sim.faults.inject("hang_verifier", old)
+    sim.run_for(0.5)
+    repair()
+    sim.run_until(lambda: sim.primary() not in (old, None), 4, "a handover", step_s=0.002)
+    last_acks = {row["phone"]: row["t"] for row in events(sim, "ack") if row["tokens"]}
+    assert sim.start_s + sim.now_s - min(last_acks.values()) < 0.9
+    sim.conclude()

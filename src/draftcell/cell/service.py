@@ -129,9 +129,8 @@ class Service:
         self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
         self.successors = Successors(context, primary)
         self.shunning = Shunning(lambda: self.scheduler.running)
-        self.handover = Handover(
-            primary, self.successors, self.reach, self.shunning, self._sweep_s, self._hurry, self.guard.ready_for
-        )
+        sweeping = self._sweep_s, self.scheduler.longest_wait_s, self._hurry
+        self.handover = Handover(primary, self.successors, self.reach, self.shunning, *sweeping, self.guard.ready_for)
         self._lull = Lull()
         self._slow_disk = SlowDisk()
         self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)

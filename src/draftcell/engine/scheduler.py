@@ -129,6 +129,11 @@ class CellScheduler:
         waits_s, ready = self.controller.waits_s(now), self.placement.ready_at_home()
         return waits_s if ready is None else np.where(ready, waits_s, -1.0)
 
+    def longest_wait_s(self, now: float) -> float:
+        """Since a running session's last ack went out."""
+        acked_at = self.meter.served_at
+        return now - min((acked_at[seat.number] for seat in self.seats.by_number.values() if seat.running), default=now)
+
     def checkable(self, now: float) -> Flags | None:
         """The seats that may have a turn at home, or None for all."""
         if not self.placement.prefill.needed:

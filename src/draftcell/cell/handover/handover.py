@@ -25,6 +25,7 @@ OVERFULL = 1.2  # sessions that resume may fill a verifier so far past its room 
 DRAIN_PATIENCE_S = 15.0
 GAP_TRIPS = 5  # between servers, from the last ack of one primary to the first of the next
 GAP_S = 0.5  # for the swap, the disks, the phones' resumes and slack
+SWEPT_WAIT_S, SWEEP_OVERRUN_S = 0.8, 1.5  # a sweep that leaves a longer wait goes on, for this long at most
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 
@@ -39,6 +40,7 @@ class Handover:
         reach: Reach,
         shunning: Shunning,
         sweep_s: Callable[[], float],
+        longest_wait_s: Callable[[float], float],
         hurry: Callable[[float], object],
         warm: Callable[[str, float], bool],
     ) -> None:
@@ -58,6 +60,7 @@ class Handover:
         self._reach = reach
         self._shunning = shunning
         self._sweep_s = sweep_s
+        self._longest_wait_s = longest_wait_s
         self._hurry = hurry
         self._warm = warm
         self._look_at = self._ask_at = 0.0
@@ -153,10 +156,10 @@ class Handover:
         self._hurry(now)
         if self._swept_at == inf:
             self._swept_at = now + self._sweep_s()
-        if now >= self._swept_at:
-            self._ask(successor, reason, now)
-        else:
+        if now < self._swept_at:
             self._look_at = min(self._look_at, self._swept_at)
+        elif now > self._swept_at + SWEEP_OVERRUN_S or self._longest_wait_s(now) < max(self._sweep_s(), SWEPT_WAIT_S):
+            self._ask(successor, reason, now)
 
     def _ask(self, successor: Successor, reason: str, now: float, failing_s: float = 0.0) -> None:
         if now >= self._ask_at:
