@@ -29,3 +29,9 @@ seconds. They compare one checksum a second, 900 numbers, where a list of sessio
 The first version started an empty copy's clock from the wall clock. A primary that recovered a cell on an empty disk thereby had a clock
 far ahead of the copies that it merged, and expired every session. [The simulator found it](simulator-bugs.md). The clock now starts
 from nothing, and only ever comes from serving or from a merge.
+
+## Sessions that came back
+
+After a record store is restored, a copy whose clock is far behind another's renews its recent sessions, or the other's watermark would expire them. "Far" is measured from when the server last saw
+the cell being served. The independent check found that a standby which woke from a pause read old writes, and took those for service at that moment. So it renewed a minute's sessions, and after an
+absence as long as the retention, expired ones came back. A write that took 3 s longer to arrive than the one before now shows nothing (58953f7).

@@ -78,3 +78,15 @@ and a drain lets the replies run out. The limit named for failovers is 450 ms, w
 
 The random runs also found that a leaving cell's fourfold claim on a shared verifier starved a small neighbour (2.19 s). A cell that has
 two thirds of the sessions gains little from the claim, and no longer makes it.
+
+## A sweep that falls behind
+
+On a machine with slow cores, `assistant-fleet` had a wait of 1.95 s in one run and 2.12 s in the next, and neither history was kept. A faster machine gave 1.58 and 1.59 s.
+Slowing the servers with a profiling hook, on a loaded machine, brought it back at 2.14 s, and all the waits over 1.8 s spanned the return home.
+
+The sweep before a handover ended at its predicted time. Its last phones had waited 1 s by then, and their acks were still being saved when the successor claimed the cell. The
+successor then took 0.9 s to its first acks. So the primary now looks at the time since each session's last ack, and sweeps on, for 1.5 s at most, until none is over 0.8 s
+(4b092c5). One more slowed run gave 1.65 s, and not at a handover. The machine was less loaded then, so the scripted test is the better evidence.
+
+Another way of slowing it failed differently. With eight servers, their shapers and their phones starved on eight cores, every server judged itself to be stalling, and the cells changed
+hands some 80 times in three minutes. Waits reached 56 s. Each successor had looked well while it led nothing. This was not mended.
