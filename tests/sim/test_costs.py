@@ -20,13 +20,13 @@ def test_a_busy_cells_admissions_share_its_batches_writes():
     sim.conclude()
 
 
-def test_a_turn_in_a_full_cell_takes_about_one_and_a_half_messages(monkeypatch):
+def test_a_turn_in_a_full_cell_takes_little_more_than_one_message(monkeypatch):
     sim = running({"count": 150, "draft_tokens_s": [5, 60]}, max_batch=16, fixed_ms=30)
     drafts, drafted, since_s = [], CellScheduler.drafted, sim.now_s
     monkeypatch.setattr(CellScheduler, "drafted", lambda *arguments: drafts.append(drafted(*arguments)))
     sim.run_for(4)
     turns = sum(row["sequences"] for row in events(sim, "batch", since_s))
-    assert 0.9 * turns < len(drafts) < 1.65 * turns
+    assert 0.9 * turns < len(drafts) < 1.3 * turns
 
 
 def test_a_lender_waits_a_moment_for_late_guests(monkeypatch):
