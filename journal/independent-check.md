@@ -205,3 +205,116 @@ specification. These were weaker than they needed to be:
 | The enforcer's test passed if a phone with 20% got one byte | It must get an eighth of what one with 80% gets |
 | The stand-in's jitter was seeded from the clock | From the seed and the server's name |
 | Simulated power cuts with a cache are judged only in storms, against a generous bound | Unchanged. This check allows 5 s plus the time to prefill the live text. |
+
+## Relays, packed drafts and the writer process
+
+The check's phones now pack drafts and ask for relays, and a few lie to get one. Its driver cuts 3% to 100% of the phones from the primary, one way
+or both, and then loses or drains the relay or the primary. It floods through relays, slows and fills disks, kills writer processes, and restores
+every disk to before an erasure. A new check, `unsaved`, allows no ack while every disk is stalled.
+
+Up to five runs went at a time, on four to sixteen cores of a shared 32-core machine, at a load average of 10 to 94. Results are as the check gave
+them at the time. Runs 58 to 76 were made while the code still changed.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 58 | b40fe48 | network | 425606 | 18 | 16,604 | 1,247,485 | 0.2 s | Held, with the check as it was before |
+| 59 | b40fe48 | sqlite, chosen | 789897 | 13 | 6,214 | 382,985 | 0.2 s | **8 waits when a relay stopped (Q); 1 stall (P)**; 1 more wait, not traced; 1 slow resume (4) |
+| 60 | b40fe48 | sqlite, chosen | 246120 | 15 | 5,396 | 330,666 | 0.1 s | **4 briefly with no share (M)** |
+| 61 | b40fe48 | cache, chosen | 909735 | 19 | 5,051 | 286,366 | 0.1 s | **2 stalls (P)**; 19 with no share (5, and M) |
+| 62 | 6bd88ab | reserve, chosen | 815065 | 18 | 6,725 | 451,858 | 2.1 s | **2 waits (P)**; 12 with no share (5, and probably M) |
+| 63 | 644bd32 | cache-network, chosen | 988305 | 21 | 11,313 | 738,584 | 0.6 s | Held |
+| 64 | 644bd32 | sqlite, upgrade, chosen | 137088 | 6 | 3,223 | 178,131 | 0.4 s | Held |
+| 65 | 644bd32 | unshaped, chosen | 370799 | 18 | 9,766 | 643,820 | 0.3 s | 1 slow resume (4) |
+| 66 | 784dd41 | network | 466870 | 43 | 30,030 | 2,249,536 | 0.9 s | Held |
+| 67 | 784dd41 | small-cache, chosen | 197934 | 26 | 5,645 | 382,404 | 0.2 s | Held |
+| 68 | 784dd41 | unshaped, chosen | 553203 | 2 | 3,544 | 204,459 | 0.3 s | Held |
+| 69 | b226ca4 | cache | 605307 | 44 | 7,039 | 405,464 | 0.4 s | 70 slow resumes with every cache cold (H); 2 waits of 2.12 s in a drain, of phones that asked again once admitted |
+| 70 | b226ca4 | secure, chosen | 119037 | 25 | 8,769 | 608,736 | 1.0 s | Held |
+| 71 | 7d012c9 | reserve | 65626 | 32 | 11,192 | 789,252 | 3.2 s | Held |
+| 72 | eec5b82 | expiry, chosen | 105826 | 31 | 12,562 | 836,864 | 0.6 s | **2 briefly with no share (M)** |
+| 73 | 433be20 | etcd | 554579 | 8 | 2,561 | 131,347 | 0.2 s | Spoilt: the shell that started it hung up on etcd |
+| 74 | 433be20 | cache-network | 54323 | 39 | 12,693 | 850,363 | 0.8 s | Held |
+| 75 | 53fee80 | etcd | 76918 | 42 | 15,363 | 1,022,652 | 0.8 s | Held |
+| 76 | 4583c3c | network, chosen | 808013 | 42 | 38,531 | 2,918,125 | 0.8 s | 1 wait of 2.11 s (T) |
+
+These ran on the finished code, and on the fixes that followed. Four more were stopped in their first seconds, to start again on 64990fe.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 77 | 64990fe | network | 242790 | 51 | 34,201 | 2,590,287 | 0.7 s | Held |
+| 78 | 64990fe | cache-network | 795345 | 46 | 15,603 | 1,058,570 | 1.4 s | 2 briefly with no share (M) |
+| 79 | 64990fe | reserve | 596327 | 49 | 12,286 | 866,439 | 2.6 s | **3 replies outlived their time (R)**; 21 waits (T); 188 slow resumes and 74 with no share (load) |
+| 80 | 64990fe | unshaped, chosen | 129681 | 28 | 17,316 | 1,173,455 | 0.6 s | 2 bad messages got no answer: a handover ended their relay |
+| 81 | 64990fe | network, chosen | 900474 | 30 | 27,605 | 2,092,498 | 1.1 s | 3 briefly with no share (M) |
+| 82 | 64990fe | cache, chosen | 267910 | 28 | 7,271 | 432,471 | 0.2 s | 1 wait of 2.54 s (T); 1 slow resume (6) |
+| 83 | 64990fe | expiry, chosen | 988046 | 30 | 12,403 | 843,029 | 0.4 s | 1 briefly with no share (M); 1 slow resume (6) |
+| 84 | 64990fe | sqlite | 844009 | 37 | 12,672 | 834,422 | 0.6 s | Held |
+| 85 | 64990fe | secure, upgrade, chosen | 857974 | 12 | 5,626 | 367,547 | 1.7 s | Held |
+| 86 | 64990fe | small-cache | 993343 | 26 | 4,622 | 298,861 | 0.2 s | Held |
+| 87 | 64990fe | etcd, chosen | 564901 | 17 | 8,523 | 543,692 | 0.3 s | 209 short answers (S) |
+| 88 | 64990fe | reserve | 520251 | 41 | 12,293 | 877,115 | 2.8 s | 132 slow resumes (load) |
+| 89 | 64990fe | expiry, chosen | 640963 | 24 | 14,210 | 951,121 | 0.3 s | **4 replies outlived their time (R)** |
+| 90 | 58953f7 | expiry, chosen | 761209 | 6 | 13,896 | 948,184 | 0.2 s | Held |
+| 91 | 64990fe | expiry, chosen | 245966 | 5 | 11,957 | 790,593 | none | **203 replies outlived their time, 5 came back short, and 1 text stayed on disk (R)** |
+| 92 | 58953f7 | network, chosen | 99235 | 37 | 29,735 | 2,286,249 | 0.7 s | Held |
+| 93 | 58953f7 | expiry, chosen | 583903 | 23 | 13,406 | 923,433 | 0.5 s | Held |
+| 94 | 4b092c5 | cache-network, chosen | 577115 | 20 | 15,025 | 1,036,496 | 0.4 s | Held |
+| 95 | 4b092c5 | cache, chosen | 29119 | 18 | 8,169 | 506,654 | 0.3 s | 9 waits in a drain; the one traced was cut from the successor, so 5 s is promised; 1 slow resume (H) |
+| 96 | 4b092c5 | network | 907198 | 38 | 25,161 | 1,887,957 | 0.9 s | 18 waits (T) |
+| 97 | 4b092c5 | secure, chosen | 536770 | 29 | 9,865 | 680,296 | 2.2 s | 85 slow resumes, by about 0.1 s (load); 1 with no share (M) |
+
+| Commit | Scenario | Seed | Sessions | Tokens/s | Longest wait | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 64990fe | `faults` | 503580 | 4,799 | 5,746 | 4.76 s | Held |
+| 64990fe | `assistant` | 552681 | 3,773 | 3,654 | 2.22 s (failover) | Held, with the cache's rules |
+| 64990fe | `ranked` | 8224 | 2,678 | 7,842 | 1.32 s | Held |
+
+No run showed a wrong token, a gap, a position committed twice, another phone's text, an ack with no disk, or erased text that came back.
+
+### What they found
+
+| | What happened | Outcome |
+| --- | --- | --- |
+| M | The cause is now confirmed: a link that the phone has given up delivers a request and `Leave` late. | c004070 and 53a864b fixed the cases that were seen first. It remains while the phone has no link, or its reply is finished but not yet saved: 7 times from 64990fe on, for 4.2 s at most. None of them resumed late. |
+| P | Two links of one phone asked within one save. The loser's `Refuse` overtook its held `Admit`, which then cancelled the retry, so the phone waited for ever. Relays made two live links common. | Fixed in 0a97239 and 1a5ec3b; not seen since |
+| Q | The promises gave a standby's fault 2 s, but phones whose relay stopped waited up to 2.6 s | A phone now asks for another relay at once. The promises give a cut, or a relay's fault, 5 s. |
+| R | A standby woke to held-up writes, took the primary's clock for a jump, and renewed its recent sessions. Expired ones came back. We first took this for load; the ages of the expired and the served replies, second by second, showed otherwise. | Fixed in 58953f7. `long_absence` aims at it: run 91 is before the fix, and run 90 after. |
+| S | With etcd stalled, a skipped standby took over with the wiped primary, while the other holder was paused. Phones that claimed all they held were refused until it woke. Those that claimed fewer had the same tokens made again. | Left, as in the check's first error. Refusing every resume would stop the cell whenever two servers are lost. The check still reports it. |
+| T | A primary that runs a ninth of the time still gives some tokens, and the next wait then spans its handover. Those that were traced lasted up to 2.65 s, and ended within 4 s of the fault's start. | Left. The check excuses only waits that began by 0.5 s after a fault, so it still reports these. |
+
+In runs 79, 88 and 97 the check's one process of phones fell up to 2.8 s behind whenever all of them dialled every server with TLS. The slow resumes
+that were traced began there. So this check does not show the 5 s with TLS after a loss of every link, although runs 70, 71 and 85 held.
+
+The check's own errors:
+
+4. A phone that dropped its own link got no new 5 s if it was already cut from its primary.
+5. A phone that is cut off and asks for no relay falls silent, and may rightly lose its seat.
+6. A phone that came back counted its time away as waiting, and so left 5 s between its first two requests for a relay.
+
+### Stand-ins and syncs
+
+| Question | Result |
+| --- | --- |
+| Does the new clock fire early? | Never in 200,400 timers. The median was 47 µs late with a server's slots, and 296 µs with a phone's. |
+| Does the stand-in verifier give anything early or for free? | No. Its cost formula is unchanged, and verdicts still come out at a batch's end. |
+| Are packed drafts cheaper than their bytes? | No. The shaper's charging is unchanged. |
+| Does the writer process sync before it answers? | Under `strace`, none of 2,459 answers followed an unsynced write. |
+
+### Changes to limits
+
+The whole difference in `tests`, the checker and the simulator since 242aeaf was read, with two older changes.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 5093f9c | The watch is told of an erasure throughout 0.2 s, not after it | As strict: the same two sessions, and the same end state |
+| a426581 | The watch passes over a late swap of an older version, after a rollback | Justified: tokens are still held to the newest record |
+| 51cebc9 | A relayed status counts as its sender's | As strict. The older handover tests keep their limits, for phones without relays. |
+| ddd3b87, 41c8a9b | A newcomer asks during a drain, and may wait while the recovery is past its bound | Stricter than before both. It may never be refused, and must be admitted within 5 s of the restart. |
+| 7cf26d2, 12758d7, a58b04b | Tests read packed drafts and blocks | As strict |
+| 795cf4f, a4ca0ae | The simulated operator gives up drains that block each other, and uses the server's own deadline | Justified: it removes a kill that was recorded as no fault |
+| 5c8b620 | A phone must dial within 2 s, not 3.5 | Stricter |
+| c8832bf | The week for 0.1.0's tokens is tested on the credentials, not through a restarted server | Slightly weaker. A real server is still shown to take and to refuse them. |
+| 8bbb2e8, 14cd841 | Tests wait for a steady listing, and for open ports | As strict |
+| f9ef883 | A rider who moves in on an old share keeps its 5 s | Justified. As first written it also excused a share lost after the resume; it no longer does. |
+| e743210 | One test may take 900 s, not 300; two look at the front | Justified: that limit only catches hangs, and the test runs in virtual time |
+| ee405db | 1.65 messages a turn, not 1.3 | No longer needed: a turn now takes 1.14. It is 1.3 again. |

@@ -29,6 +29,7 @@ class Ailments(Combinations):
         more += [self.drain_behind_relays, self.rude_through_a_relay, self.freeze_machine, self.slow_primary]
         more += [self.slow_disk, self.full_disk, self.stall_every_disk, self.kill_writers]
         more += [self.erase_behind_every_disk]
+        more += [self.long_absence] if self.fleet.layout.expires else []
         more += [] if self.fleet.shapers else [self.flood_through_relays]  # a shaper would hold such phones back
         return super().deck() | {fault.__name__: fault for fault in more}
 
@@ -84,6 +85,12 @@ class Ailments(Combinations):
         number, for_s = self.rng.choice([self.primary, self.primary, self.standbys[0]]), self.rng.uniform(0.5, 1.5)
         with self.fault("freeze", [number]):
             await self.stutter(self.fleet.servers[number].family(), for_s, 0, for_s)
+
+    async def long_absence(self):
+        """A standby returns to messages that were held up while sessions expired."""
+        absence = self.rng.choice([self.pause, self.partition])
+        await absence(self.standbys[0], outage=partial(self.wait, 25, 35))
+        await self.wait(10, 15)
 
     async def slow_primary(self):
         stop_s = self.rng.choice([0.1, 0.3, 0.6])

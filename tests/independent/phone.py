@@ -75,6 +75,7 @@ class Phone:
         """Ask for a session or resume it, and go on doing so on each new primary."""
         self.ticket += not same_ticket
         self.session, self.claim, self.token_at = session, claim, time.monotonic()
+        self.primary_heard_at = max(self.primary_heard_at, self.token_at - LOST_S)  # it was not waiting before
         self.answered.clear()
         self.over.clear()
         cells = sorted({self.cell, session.home} - {None})
@@ -134,7 +135,7 @@ class Phone:
         for link in list(self.links):
             if now - link.heard_at > DEAD_S + self.crowd.recent_lag_s or not self.crowd.radio_up:
                 self.close(link, "silent" if self.crowd.radio_up else "no radio")
-        if self.online and self.crowd.radio_up and (self.keeps_spares or not self.primary or self.primary.relayed):
+        if self.online and self.crowd.radio_up and self._wants_spares():
             linked = self.dialling | {link.server for link in self.links}
             for server in range(len(self.crowd.urls)):
                 if server not in linked and now >= self.dial_at.get(server, 0):
@@ -146,6 +147,9 @@ class Phone:
                 self.request()
             elif now - self.sent_at > 2:
                 self.send(self.primary, [ALIVE])
+
+    def _wants_spares(self):
+        return self.keeps_spares or not self.primary or self.primary.relayed
 
     def _ask_for_relay(self, now):
         missed_s = now - self.primary_heard_at
@@ -295,7 +299,7 @@ class Phone:
         elif not serving and link is self.primary:
             self.primary = None
             self.primary_heard_at -= LOST_S * relay_ended
-        elif self.primary and not self.keeps_spares and link is not self.primary and not serving:
+        elif not serving and not self._wants_spares():
             self.close(link, "no spares")
 
     def _ack(self, link, position, tokens, finish, stamp, order):
