@@ -3,6 +3,7 @@
 import pytest
 from simulated import LONG, Probe, by_two_ways, epochs, events, flowing, longest_gap_s, running, target
 
+from draftcell.cell.relay import Relay
 from draftcell.protocol import phone as wire
 
 RIDERS = {"count": 20, "reply_tokens": 3000}
@@ -123,3 +124,16 @@ def test_phones_that_change_links_in_a_full_cell_do_not_pass_older_waits():
     sim.run_for(1.5)
     repair()
     assert sim.conclude().waits.longest_without_fault_s < 1.75
+
+
+def test_a_relay_that_has_missed_some_acks_passes_on_no_later_ones(monkeypatch):
+    sim, repair = cut_some(monkeypatch, 1)
+    sim.run_until(lambda: relayed(sim), 5, "a relay")
+    sim.run_for(1)
+    with monkeypatch.context() as lossy:
+        lossy.setattr(Relay, "receive", lambda *_: None)
+        sim.run_for(0.3)
+    sim.run_for(4)
+    assert 0 in flowing(sim)
+    repair()
+    sim.conclude()

@@ -5,6 +5,7 @@ spare link that it has lost the primary, and the standby then passes that link's
 primary takes them for one more link of that phone. A phone that lies gains only a longer path.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from enum import IntEnum
 from functools import partial
@@ -18,12 +19,14 @@ from draftcell.protocol.access import Grant
 from draftcell.protocol.peer import FromRelay, Member, ToRelay
 from draftcell.replication.context import Context
 
+COUNT_BYTES = 4
+
 openings = msgspec.msgpack.Decoder(tuple[Grant, str])
 
 
 class Event(IntEnum):
     OPEN = 0  # with the phone's grant and address
-    MESSAGE = 1
+    MESSAGE = 1  # the primary's begin with their count, since a link between servers can be replaced and lose some
     PING = 2  # with a serial, which comes back once the phone has answered
     PAUSE = 3
     READ = 4
@@ -60,6 +63,7 @@ class Relay:
         self._count = count(1)
         self._numbers: dict[PhoneConnection, int] = {}
         self._connections: dict[int, PhoneConnection] = {}
+        self._passed: Counter[int] = Counter()  # messages to the phone, by link
 
     def follow(self, record: peer.Record | None) -> None:
         epoch, primary = (record.epoch, record.primary) if record else (0, None)
@@ -76,7 +80,7 @@ class Relay:
 
     def end(self, connection: PhoneConnection) -> None:
         if (number := self._numbers.pop(connection, None)) is not None:
-            del self._connections[number]
+            del self._connections[number], self._passed[number]
             self._tell(number, Event.CLOSE)
             connection.onward = None
             connection.read(True)
@@ -94,9 +98,12 @@ class Relay:
             if sender != self.primary or (connection := self._connections.get(number)) is None:
                 if event != Event.CLOSE:
                     self._courier.tell(sender.name, number, Event.CLOSE)
+            elif event == Event.MESSAGE and int.from_bytes(data[:COUNT_BYTES]) != self._passed[number]:
+                self.end(connection)
             elif event == Event.MESSAGE:
+                self._passed[number] += 1
                 connection.onward = connection.onward or partial(self._tell, number, Event.MESSAGE)
-                connection.send(data)
+                connection.send(data[COUNT_BYTES:])
             elif event == Event.PING:
                 connection.ping(partial(self._tell, number, Event.PING, data))
             elif event == Event.CLOSE:
@@ -116,11 +123,12 @@ class RelayedLink:
         self.address = address
         self._tell = tell
         self._forget = forget
-        self._pings = 0
+        self._sent = self._pings = 0
         self._answered: Callable[[], object] = bool
 
     def send(self, data: bytes) -> None:
-        self._tell(Event.MESSAGE, data)
+        self._tell(Event.MESSAGE, self._sent.to_bytes(COUNT_BYTES) + data)
+        self._sent += 1
 
     def ping(self, answered: Callable[[], object]) -> None:
         self._pings, self._answered = self._pings + 1, answered
