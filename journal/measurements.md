@@ -1,0 +1,149 @@
+# Every run behind the published figures
+
+Each batch had a fresh 32-core AMD EPYC virtual machine that ran nothing else, on a host with other tenants. *Host* is the seconds that its
+cores waited for the host's, over the runs that were timed together. No run is left out. All are from `benchmarks/goodput.py`.
+*Part* is of the ceiling for plain chains, *5%* is the slowest phones' tokens/s, *wait* is the longest outside faults, and *first* is the 99th
+percentile of first tokens. CPU is µs a token, for the primary, its front and its writer.
+
+## Against the targets
+
+| | Needed | Measured | |
+| --- | --- | --- | --- |
+| `assistant` | 0.87 | 0.914 | Met, but for one refusal after a fault |
+| `assistant-fleet` | 0.85 | 0.861 to 0.863 | Met. One run before 4b092c5 broke the 2 s. |
+| `ranked` | 1.15 | 1.150 to 1.166 | Met, with nothing to spare on one seed |
+| `ranked-token-cost` | 1.00 | 1.001 to 1.004 | Met narrowly |
+| `ranked-match-day` | 2.00 | 1.935 to 1.979 | Missed. [Another machine](trees.md#on-real-processes) gave 1.996 and 2.045. |
+| `match-day` | 1.80 | 1.791 to 1.821 | Met in two runs of three |
+| `weak-signal` | 0.90 | 0.870 to 0.875 | [Missed](mixed-regime.md) |
+| `fast-verifier` | 0.85 | 0.825 to 0.837 | Missed |
+| CPU of the busiest process on `rush-hour`, over 860d88a's | 0.5 | 0.51, by medians | Missed narrowly |
+| CPU of the three together | 1.0 | 0.88 | Met. It is 1.5 on `weak-signal` and 1.3 on `heavy-drafts`. |
+
+## Plain drafts: 64990fe alternating with 860d88a
+
+Runs of 40 s, in order. The first four scenarios ran at once on eight cores each. Host: 0.3, 0.3 and 101 for 860d88a, and 2.4, 51 and 0.8 for
+64990fe. The last two ran alone, and only at 64990fe, for lack of time.
+
+| | Tokens/s | Part | 5%, worst | Wait, worst | First, worst | CPU |
+| --- | --- | --- | --- | --- | --- | --- |
+| `rush-hour` | 6,285, 6,259, 6,296 | 0.929, 0.925, 0.931 | 2.2 | 1.34 | 0.79 | 30.4+18.9+2.9, 31.0+19.8+2.9, 28.9+18.2+2.7 |
+| at 860d88a | 6,290, 6,310, 6,261 | 0.930, 0.933, 0.926 | 2.4 | 1.30 | 0.78 | 59.2, 55.9, 73.2 |
+| `token-cost` | 4,063, 4,056, 4,066 | 0.933, 0.931, 0.933 | 2.0 | 1.35 | 0.84 | 36.6+26.7+3.4, 38.2+28.1+3.3, 35.4+26.5+3.0 |
+| at 860d88a | 4,060, 4,066, 4,056 | 0.932, 0.933, 0.931 | 2.0 | 1.33 | 0.83 | 68.0, 64.0, 84.1 |
+| `heavy-drafts` | 2,694, 2,691, 2,699 | 0.935, 0.934, 0.936 | 1.9 | 1.33 | 1.32 | 98.1+42.3+6.4, 97.6+42.4+6.6, 90.6+39.0+6.1 |
+| at 860d88a | 2,648, 2,652, 2,649 | 0.919, 0.920, 0.919 | 1.8 | 1.32 | 1.32 | 109.4, 102.8, 140.6 |
+| `weak-signal` | 2,953, 2,942, 2,957 | 0.874, 0.870, 0.875 | 1.9 | 1.31 | 1.45 | 83.6+37.3+5.8, 87.4+39.2+6.0, 79.4+35.9+5.5 |
+| at 860d88a | 2,782, 2,781, 2,779 | 0.823, 0.823, 0.822 | 1.9 | 1.34 | 1.38 | 84.5, 82.1, 110.3 |
+| `match-day` | 14,157, 14,069, 14,304 | 1.802, 1.791, 1.821 | 6.8 | 0.91 | 0.59 | 34.0+20.6+4.6, 34.3+21.5+4.7, 30.1+18.7+4.3 |
+| `fast-verifier` | 21,864, 21,556, 21,805 | 0.837, 0.825, 0.834 | 11.6 | 0.82 | 0.84 | 29.4+14.2+3.3, 38.2+16.7+4.5, 33.7+15.4+3.7 |
+
+## Ranked drafts, at 64990fe
+
+Runs of 40 s, with the packaged seed, then 211 and 212. Host: 4.6, 36 and 9.4. Each ran alone, but `ranked-token-cost` ran beside `standby-faults`.
+
+| | Tokens/s | Part | 5%, worst | Wait, worst | First, worst |
+| --- | --- | --- | --- | --- | --- |
+| `ranked` | 7,884, 7,646, 7,733 | 1.166, 1.150, 1.155 | 3.2 | 1.37 | 1.02 |
+| `ranked-token-cost` | 4,372, 4,351, 4,315 | 1.004, 1.001, 1.001 | 2.0 | 1.34 | 1.18 |
+| `ranked-match-day` | 15,423, 14,900, 15,308 | 1.964, 1.935, 1.979 | 5.9 | 1.01 | 0.90 |
+
+## Rivals
+
+One run of 40 s each, at 4583c3c. The first three are at cb393eb. Those from `ranked` down ran alone (host 30), and the others three at once
+(host under 3). *6x16* is six steps and 16 tokens, and *filled* is `--fill-slots`. The settings come from [earlier tuning](rivals.md), which
+did not cover `weak-signal`, `match-day`, or filling on `fast-verifier`. There a setting that I did not try may do better.
+
+| | Policy | Tokens/s | Part | 5% | Wait |
+| --- | --- | --- | --- | --- | --- |
+| `rush-hour` | `fifo` 6 | 6,103 | 0.902 | 2.9 | 1.22 |
+| | `fifo` 6, filled | 6,117 | 0.904 | 2.9 | 1.23 |
+| | `cohorts` | 5,191 | 0.768 | 3.5 | 1.21 |
+| | `loose` | 2,990 | 0.442 | 2.9 | 0.54 |
+| `token-cost` | `fifo` 2, filled | 3,507 | 0.805 | 3.5 | 37.73 |
+| `heavy-drafts` | `cohorts` | 2,469 | 0.856 | 1.9 | 1.33 |
+| `weak-signal` | `cohorts` | 2,504 | 0.741 | 1.9 | 1.37 |
+| | `fifo` 1, filled | 2,359 | 0.698 | 0.4 | 38.28 |
+| | `fifo` 2, filled | 2,363 | 0.699 | 0.4 | 37.94 |
+| | `fifo` 3, filled. **A promise broke**, and I did not keep the report that says which. | 2,321 | 0.687 | 0.5 | 35.48 |
+| `ranked-token-cost` | `fifo` 12x3, filled | 3,629 | 0.833 | 1.6 | 2.46 |
+| | `tetris` 8x16 | 4,055 | 0.931 | 1.9 | 1.75 |
+| `ranked` | `fifo` 6x16, filled | 7,184 | 1.062 | 3.8 | 1.33 |
+| | `tetris` 6x16, filled | 7,294 | 1.079 | 3.8 | 1.30 |
+| `ranked-match-day` | `fifo` 3x9, filled | 14,616 | 1.861 | 4.9 | 36.13 |
+| | `tetris` 3x9, filled | 14,309 | 1.822 | 4.9 | 36.40 |
+| `fast-verifier` | `fifo` 1, filled | 17,092 | 0.654 | 7.1 | 39.21 |
+| `match-day` | `fifo` 2, filled | 13,262 | 1.688 | 4.8 | 36.87 |
+| | `fifo` 3, filled | 13,384 | 1.704 | 4.7 | 35.96 |
+
+I did not find out why filling leaves a phone waiting for nearly the whole run.
+
+## Faults, at full length
+
+`assistant-fleet` ran alone, and the others two or three at once. Refusals are those before the first fault, and in all.
+
+| | Commit | Host | Tokens/s | Part | Wait | First | Refusals | Slowest resume, by fault |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `assistant` | cb393eb | 4.3 | 3,739 | 0.914 | 1.36 | 0.96 | 0, 0 | 0.75, 1.48 |
+| | f358b0f | 3.4 | 3,739 | 0.914 | 1.34 | 0.88 | 0, 1 | 0.70, 1.50 |
+| `assistant-fleet` | cb393eb | 138 | 27,482 | 0.862 | 1.95 | 1.09 | 0, 3 | 1.88, 2.57 |
+| | f358b0f | 9.8 | 27,522 | 0.863 | **2.12: broken** | 1.14 | 0, 8 | 2.04, 2.66 |
+| | 4b092c5 | 213 | 27,444 | 0.861 | 1.58 | 1.06 | 0, 8 | 2.06, 2.89 |
+| `faults` | cb393eb | 4.3 | 6,948 | 0.905 | 1.60 | 1.38 | 0, 0 | 0.56, 1.28, 1.39, 1.27, 1.43, 0.63, 0.96, 0.66, 2.39 |
+| | f358b0f | 3.4 | 6,924 | 0.902 | 1.61 | 1.35 | 0, 0 | 0.64, 1.21, 1.37, 1.27, 1.42, 0.61, 0.87, 0.63, 2.92 |
+| `standby-faults` | 64990fe | 9.4 | 6,972 | 0.908 | 1.63 | 0.69 | 0, 0 | 0.83 to 1.33 |
+| `big-store` | f358b0f | 3.4 | 1,960 | 0.250 | 1.27 | 16.92 | 0, 0 | 2.83 |
+| `scarce-uplink` | f358b0f | 3.4 | 4,180 | 0.609 | 1.29 | 23.65 | 2,617, 5,742 | 3.33 |
+| `far-stations` | f358b0f | 3.4 | 5,233 | 0.717 | 1.32 | 1.34 | 0, 0 | 1.31 |
+
+The broken wait was reproduced with slowed servers. It came from the return home, and 4b092c5 mends it. A first try of `standby-faults` did not
+start, for lack of etcd.
+
+## The real model
+
+From `benchmarks/model_goodput.py`. The table published before had 33, 156 and 256 tokens/s, so 64 phones now get 8% less, by one run of each.
+
+| Phones | Commit | Tokens/s | Median first token | Wait | Resume after the kill, and the pause |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 4583c3c | 35.7 | 0.07 | 0.35 | |
+| 8 | 4583c3c | 156.2 | 0.15 | 0.18 | |
+| 64 | 4583c3c | No result: I stopped it after 150 s | | | |
+| 64 | f358b0f | 235.9 | 0.49 | 1.66 | 0.49, 1.04 |
+| 64, on a newer EPYC under other load | 64990fe | 694.9 | 0.25 | 0.70 | 0.55, 1.06 |
+
+The run at f358b0f took 141 s, and its cell went home about 50 s after the kill. So the limit of 150 s was probably too short, but that run kept no logs.
+
+## The tables that these replaced
+
+A range was of three runs on eight cores of a quiet EPYC. A single figure was from one run on a Xeon under other load.
+
+```sh
+draftcell compare rush-hour flow cohorts fifo:6 loose lockstep    # in the other three, fifo's best lengths are 2, 0 and 1
+```
+
+| tokens/s | `rush-hour` | `token-cost` | `heavy-drafts` | `fast-verifier` |
+| --- | --- | --- | --- | --- |
+| Ceiling | 6,763 | 4,356 | 2,882 | 26,134 |
+| **`flow`** | **6,297 to 6,303** | **4,067 to 4,068** | **2,654 to 2,658** | **20,988 to 21,125** |
+| `flow`, as part of the ceiling | 93.1% to 93.2% | 93.4% | 92.1% to 92.2% | 80.3% to 80.8% |
+| `flow --equal-shares` | | | 2,554 to 2,556 | |
+| `fifo` at its best length | 6,032 to 6,033 | 3,500 | 2,129 | 10,915 |
+| `cohorts` | 5,039 to 5,139 | 3,474 | 2,486 | 11,758 |
+| `loose`, and as part of the best such rounds | 2,972 (93%) | 2,405 (93%) | 1,932 (109%) | |
+| `lockstep`, likewise | 1,819 (96%) | 1,748 (95%) | 720 (96%) | |
+| The baseline, commit 4e843a0, under `loose` | 2,944 to 2,955 | 2,358 to 2,373 | 1,941 to 1,942 | 11,087 to 11,098 |
+| `flow`, worst run: slowest 5% of phones, tokens/s | 2.3 | 2.0 | 1.9 | 11.0 |
+| `flow`, worst run: longest wait | 1.30 s | 1.33 s | 1.32 s | 0.83 s |
+| `flow`, worst run: 99% of first tokens within | 0.75 s | 0.83 s | 1.32 s | 0.93 s |
+
+The table is from 860d88a. In shorter runs beside it, today's `flow` gave 1.4% less on `rush-hour` and 3% less on `fast-verifier`
+([why](primary-cpu.md#on-a-quiet-machine)).
+
+Nobody was refused. With `--seed 11`, `flow` reached 92.8% on `rush-hour` and 92.0% on `heavy-drafts`. On three cores, `heavy-drafts`
+kept its goodput, but had waits of up to 1.50 s as the last phones joined. `loose` does best there with no drafts.
+
+`fast-verifier` fills the primary's core under every policy, so it follows the machine. On the busy Xeon, where the rivals' figures are from,
+`flow` gave 17,369 to 20,336, or 66% to 78%. The primary used 121 MB at most. In the simulator, where computing takes no time, `flow` reaches
+84%, `fifo` about 71% and `cohorts` about 65%.
+
+On `match-day`, in two or three runs of 25 to 35 s, `lend = false` gave 7,143 to 7,163 tokens/s, and lending gave 13,747 to 13,969.
