@@ -163,12 +163,14 @@ Two were stopped when the code changed, so their sizes are estimated from the CP
 | f358b0f | 9,000,000 | About 3,100 | 1 |
 | 64990fe | 9,100,000 | 10,000 | 3 |
 | 58953f7 | 9,200,000 | About 3,900 | 1 |
+| 4b092c5 | 9,300,000 | 10,000 | 3 |
 
 | Seed | Cause | Outcome |
 | --- | --- | --- |
 | 9001541 | Both servers of a fleet of two were draining. One put off its deadline after its last call, so its cell went home late. | Fixed (64990fe) |
 | 9103621 | A swap that had timed out listed a spare after the spare's last read. Two restarted servers waited for it, and it slept for 5 s. | It reads again when it is polled (fc8bc5f). |
-| 9104925 | A standby was dropped during a split, and the record was then rolled back to list it. It claimed the cell with a short copy, which the watch forbids. | Left. Nobody on its side could know better, and it served only after a merge. With that one rule off, every other check passes. The rule was not loosened. |
+| 9304153, 9309151 | **An ack came beyond a gap.** A link between servers lost some of a relay's messages, and the standby passed on later ones. The phone ignored that ack. | The primary numbers them, and a gap ends the relay (147cb8d). |
+| 9104925, 9308811 | A standby was dropped during a split, and the record was then rolled back to list it. It claimed the cell with a short copy, which the watch forbids. | Left. Nobody on its side could know better, and it served only after a merge. With that one rule off, every other check passes. The rule was not loosened. |
 | 9103082 | Two cells shared a verifier that prefills 500 tokens a second, with a cache too small for both. One was not home within 30 s. | Left. It was waiting so as not to break the 2 s. |
 | 9200696 | A cell of over 500 phones moved after a cut from them, and one phone waited 2.02 s. | Not traced |
 
