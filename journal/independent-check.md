@@ -318,3 +318,16 @@ The whole difference in `tests`, the checker and the simulator since 242aeaf was
 | f9ef883 | A rider who moves in on an old share keeps its 5 s | Justified. As first written it also excused a share lost after the resume; it no longer does. |
 | e743210 | One test may take 900 s, not 300; two look at the front | Justified: that limit only catches hangs, and the test runs in virtual time |
 | ee405db | 1.65 messages a turn, not 1.3 | No longer needed: a turn now takes 1.14. It is 1.3 again. |
+
+### After the last fix
+
+A second checker ran the same harness on 147cb8d, without TLS, with most faults striking while phones were relayed. Every promise held.
+
+| Layout | Seed | Faults | Sessions | Tokens |
+| --- | --- | --- | --- | --- |
+| etcd | 991782 | 19: losses of relays and primaries, drains, cut wires | 10,590 | 701,843 |
+| network | 670665 | 19: such losses, drains, rude phones | 25,092 | 1,943,894 |
+| sqlite | 660928 | 14: reset links, drains | 11,550 | 755,599 |
+| sqlite | 223248 | 5: links stalled for good | 5,973 | 393,581 |
+
+Two more runs were spoilt by the checker's own wrapper. The commit before also held under the last row's faults, so these runs show only that the fix does no harm.
