@@ -26,13 +26,19 @@ pytestmark = pytest.mark.cluster
 
 
 @pytest.fixture
-def first_port():
-    """The first of 20 free ports in a row."""
+def ports():
     with closing(Ports()) as ports:
-        return next(first for first in count(next(ports)) if all(ports.claim(first + step) for step in range(20)))
+        yield ports
 
 
-def test_up_restarts_a_killed_primary_and_stops_on_ctrl_c(tmp_path, first_port):
+@pytest.fixture
+def first_port(ports):
+    """The first of 20 free ports in a row, which other runs leave alone until `ports` is closed."""
+    return next(first for first in count(next(ports)) if all(ports.claim(first + step) for step in range(20)))
+
+
+def test_up_restarts_a_killed_primary_and_stops_on_ctrl_c(tmp_path, ports, first_port):
+    ports.close()  # `up` claims them itself
     command = [*DRAFTCELL, "up", "--data", tmp_path, "--port", str(first_port), "--phones", "5"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
 
