@@ -17,12 +17,13 @@ attempt.
 | 5 | b797d60 | Broken once | Held | 5.3 s | 1.67 s | 119,516 |
 | 6 | 784dd41 | Held | Broken 144 times | 4.8 s | 2.56 s | 116,160 |
 | 7 | 591d001, with 2bbd851 reverted | Held | Broken twice | 4.6 s | 2.34 s | 115,864 |
-| **8** | **64990fe** | **Held** | **Held** | **4.3 s** | **1.72 s** | **115,509** |
+| 8 | 64990fe | Held | Held | 4.3 s | 1.72 s | 115,509 |
+| **9** | **4b092c5** | **Held** | **Held** | **4.3 s** | **1.65 s** | **116,120** |
 
 The scripts and logs of the first four were lost, so the table has all that is known of them. Exact, Saved, Once and the bench's rules held from the
 fifth on. A resume is counted from the fault, also for a rider who moved in after it. The other waits leave out those that span a move, which has 5 s.
 
-## How attempts 5 to 8 were run
+## How attempts 5 to 9 were run
 
 There were 70 AMD EPYC virtual machines: 40 servers and 26 hosts for shapers and phones with four cores each, three etcd members, and one to judge.
 In at least attempt 3 the servers had only two cores, so the later attempts are not like for like. The machines' traffic goes through tunnels that use
@@ -86,6 +87,9 @@ Two more waits were 1.80 s, at a drain onto one of the slowest machines, whose m
 **8.** Every promise held. A start on f358b0f was stopped after 8 s, before any fault, since the code had changed. The two neighbours resumed in 4.3 s
 after the partition and 4.0 s after the power loss. Only two waits outside failovers and moves passed 1.7 s. Of the waits that spanned a move, 32 passed
 1.8 s. Twelve of those were far from any failover, and the longest of them was 2.22 s, of which 1.16 s came after the move.
+
+**9.** The same run again, since the sweep before a planned handover had changed. Every promise held. The checker had by then been changed for riders who move (f9ef883).
+One later fix, to relays (147cb8d), was not run here.
 
 ## What is left
 
