@@ -20,6 +20,7 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Head, Piece
 from draftcell.protocol.phone import Finish
 from draftcell.sessions.archive import SUM_MODULUS, Archive, Version, checksum
+from draftcell.sessions.running_hash import EMPTY, hash_of
 
 TOKEN_TYPE = "I"
 TOKEN_BYTES = 4
@@ -43,10 +44,18 @@ class Session(Struct, weakref=True):
     finish: Finish
     touched: int
     archived: Version | None = None  # what the archive holds of it
+    hashed: tuple[int, int] = (0, EMPTY)  # the last position that was hashed, and its hash
 
     @property
     def version(self) -> Version:
         return self.touched, len(self.tokens)
+
+    def hash_at(self, position: int) -> int:
+        """The hash of the reply's first tokens. It runs on from the last answer, unless that was further along."""
+        start, before = self.hashed if self.hashed[0] <= position else (0, EMPTY)
+        value = hash_of(self.tokens[start:position], before)
+        self.hashed = min(position, len(self.tokens)), value
+        return value
 
     def piece(self, start: int) -> Piece:
         """What a copy that has `start` tokens is missing."""
