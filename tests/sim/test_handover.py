@@ -213,13 +213,13 @@ def test_a_cell_goes_home_after_its_server_has_twice_been_stalling():
 
 
 @pytest.mark.parametrize("policy", ["flow", "cohorts", "lockstep", "loose"])
-def test_every_session_has_a_turn_just_before_a_planned_handover(policy):
+def test_a_planned_handover_among_slow_drafters_keeps_the_usual_wait(policy):
     riders = {"count": 200, "draft_tokens_s": [3, 8], "agreement": [0.8, 0.9], "reply_tokens": 3000}
     sim = running(riders, max_batch=64, control=ControlSettings(policy=policy))
     old = sim.primary()
     old.node.drain()
     sim.run_until(lambda: sim.primary() is not old, 10, "a handover")
-    assert len({row["phone"] for row in events(sim, "ack", sim.now_s - 0.3)}) == 200
+    sim.conclude()
 
 
 def test_a_successor_first_serves_the_phones_that_had_tokens_between_two_stalls():
@@ -320,27 +320,13 @@ def test_a_stalling_primary_hands_over_to_a_standby_with_a_little_less_room():
     sim.run_until(lambda: sim.primary() is not slow, 2, "a handover")
 
 
-def test_a_successor_is_told_when_the_verifier_hung():
-    """So that it first serves the phones that were admitted after that."""
-    sim = running({"count": 60, "reply_tokens": 3000}, fixed_ms=100)
-    old = sim.primary()
-    sim.faults.hang_verifier(old)
-    sim.run_until(lambda: sim.primary() is not old, 2, "a handover")
-    sim.run_for(0.1)
-    manager = sim.primary().node.cells[0].service.session_manager
-    assert 0.5 < sim.primary().process.time() - manager.failed_at < 1.5
-
-
-def test_a_sweep_that_falls_behind_puts_off_a_planned_handover():
+def test_a_verifier_that_falls_behind_just_before_a_planned_handover_breaks_no_wait():
     sim = running({"count": 80, "reply_tokens": 3000}, max_batch=8, fixed_ms=60)
     old = sim.primary()
-    service = old.node.cells[0].service
-    old.node.drain()
-    sim.run_until(lambda: service.handover._swept_at < float("inf"), 5, "a sweep", step_s=0.002)
     repair = sim.faults.inject("hang_verifier", old)
+    old.node.drain()
     sim.run_for(0.5)
     repair()
     sim.run_until(lambda: sim.primary() not in (old, None), 4, "a handover", step_s=0.002)
-    last_acks = {row["phone"]: row["t"] for row in events(sim, "ack") if row["tokens"]}
-    assert sim.start_s + sim.now_s - min(last_acks.values()) < 0.9
-    sim.conclude()
+    sim.run_for(2)
+    assert longest_gap_s(sim, sim.now_s - 4) < 2

@@ -42,7 +42,6 @@ class Cell:
         self._relayed = RelayedPhones(context, resources.listener)
         self._times_unreached = 0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
-        self._failed_at = -math.inf  # when the last primary that asked this server to take over began to fail
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool] = (None, False)
         self._status = self._current_status()
@@ -150,8 +149,6 @@ class Cell:
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         service, now = self.service, self.context.clock.time()
-        if isinstance(message, peer.Handover) and message.failing_s:
-            self._failed_at = now - message.failing_s
         if isinstance(message, peer.Fetch):
             self._answer(sender, message, final=False)
             if service is not None and self.serving:
@@ -256,7 +253,6 @@ class Cell:
 
     def begin(self, primary: Primary) -> None:
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
-        self.service.session_manager.failed_at = self._failed_at
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
         for phone in self.connections:
             self._locate(phone)

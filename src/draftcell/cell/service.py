@@ -2,25 +2,21 @@
 
 from collections import deque
 from dataclasses import dataclass, field
-from math import ceil
 from statistics import median
 
 from draftcell.cell.handover.handover import Handover
-from draftcell.cell.handover.lull import Lull
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.shunning import Shunning
 from draftcell.cell.handover.successors import Successors
 from draftcell.cell.handover.trouble import Cause, Pace, SlowDisk, Trouble
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
-from draftcell.control.policy import LONGEST_WAIT_S
 from draftcell.engine.lending.borrower import Borrower
 from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
-from draftcell.engine.planner import LEAVING_WEIGHT
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.recovery.guard import RecoveryGuard, Surroundings
 from draftcell.engine.recovery.placement import Placement
@@ -46,12 +42,8 @@ GOODPUT_WINDOW_S = 5
 STUCK_S = 1.0
 CRAWLING_SHARE = 0.8  # of its time lost to stalls, at which even short waits mean few tokens
 LATE_WAIT_S = 1.5  # longer than any policy plans for
-LONGEST_SWEEP_S = 1.0
-MOVING_ROUND_S, MOVE_SAVES = 1.4, 3  # a round of turns and so many saves, beside the 0.35 s that any move takes
-WARM_S, SHORT_ROUND_S = 0.1, 0.3  # of prefill and of turns, which any failover has time for
-RESUMING_S = 5.0
+WARM_S = 0.1  # of prefill, which any failover has time for
 ASKING_BYTES_S = 5000  # the most that a phone with no seat is counted on to have
-LEAVING_S = 0.2  # from asking a standby to its takeover
 PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
 
 
@@ -129,9 +121,7 @@ class Service:
         self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
         self.successors = Successors(context, primary)
         self.shunning = Shunning(lambda: self.scheduler.running)
-        sweeping = self._sweep_s, self.scheduler.longest_wait_s, self._hurry
-        self.handover = Handover(primary, self.successors, self.reach, self.shunning, *sweeping, self.guard.ready_for)
-        self._lull = Lull()
+        self.handover = Handover(primary, self.successors, self.reach, self.shunning, self.guard.ready_for)
         self._slow_disk = SlowDisk()
         self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
@@ -150,20 +140,13 @@ class Service:
     def tick(self, now: float, elapsed_s: float) -> None:
         resources = self._resources
         self.guard.stalled = now < max(resources.pace.woke_at + STUCK_S, self._slow_disk.until)
-        self.primary.waking.wary = self.guard.recovery_s > WARM_S or self._round_s() > SHORT_ROUND_S
-        self.session_manager.closing = self._lull.closing(now)
+        self.session_manager.closing = resources.draining and self.handover.unsafe
         self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.runner.measured)
         if self.session_manager.open:
             if self._opened_at is None:
                 self._opened_at = now  # the seats that it has inherited now hold what was kept warm here
                 resources.lender.texts.forget_cell(self._context.cell, now)
                 resources.prefill.budget.claim(self._context.cell, 0, now)
-            if (open_s := now - self._opened_at) < RESUMING_S and self.scheduler.waits_at_home_s(now).max() > open_s:
-                self.scheduler.hurry(now)  # a session has had no turn since the last primary
-            elif now < resources.pace.woke_at + LATE_WAIT_S:
-                self.scheduler.hurry(now)  # every turn looks overdue, so a policy's own order means little
-            elif self.shunning.phones and self.scheduler.waits_at_home_s(now).max() > LONGEST_WAIT_S:
-                self.scheduler.hurry(now)  # phones that change links resume, which puts them ahead of older waits
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
         sessions = resources.loop.running()
@@ -195,11 +178,9 @@ class Service:
             self.reach.look(now)
         else:
             self.reach.reset(now)
-        handover = self.handover
-        handover.stopping = self._resources.stopping
-        linking, outrun = self.scheduler.controller.linking(now), self.guard.outrun(now)
-        self._lull.look(now, linking, outrun, self._too_full(), handover.too_slow, own.draining, handover.homeward)
-        self.handover.consider(now, home, own, self.scheduler.running, self._trouble(now), self._lull.obstacle)
+        self.handover.stopping = self._resources.stopping
+        wait_s = self.scheduler.longest_wait_s(now)
+        self.handover.consider(now, home, own, self.scheduler.running, self._trouble(now), wait_s)
 
     def _trouble(self, now: float) -> Trouble | None:
         """Why another server might serve this cell where this one cannot."""
@@ -238,30 +219,6 @@ class Service:
         """When a batch should next be saved, for a cell that is busy enough to be in each."""
         runner = self._resources.loop.runner
         return runner.ends_at if self.scheduler.running > self._resources.verifier.max_batch else 0.0
-
-    def _too_full(self) -> bool:
-        """A planned move adds its gap to a whole round of turns, and fewer sessions would bring that within 2 s."""
-        left_s = MOVING_ROUND_S - MOVE_SAVES * self.scheduler.controller.save_s()
-        return self._round_s() > max(left_s, LONGEST_SWEEP_S / 2)
-
-    def _round_s(self) -> float:
-        return self.scheduler.running / self._resources.cost.max_batch * self._resources.prefill.pace.batch_s
-
-    def _sweep_s(self) -> float:
-        scheduler, cost = self.scheduler, self._resources.cost
-        others = self._resources.loop.running() - scheduler.running
-        batches = (scheduler.running + others / (LEAVING_WEIGHT if self._takes_more() else 1)) / cost.max_batch
-        batch_s = cost.predict(cost.max_batch, 0)
-        return max(min((ceil(batches) + 1) * batch_s, LONGEST_SWEEP_S), 2 * batch_s)  # one is running already
-
-    def _hurry(self, now: float) -> None:
-        self.scheduler.hurry(now)
-        if self._takes_more():
-            self.scheduler.leaving_until = now + LEAVING_S
-
-    def _takes_more(self) -> bool:
-        """Of a shared verifier, during its sweep. A cell that has most of it already would only starve the others."""
-        return 3 * self.scheduler.running <= 2 * self._resources.loop.running()
 
     def _surroundings(self) -> Surroundings:
         """Helpers are the home's neighbours and theirs, so that whoever inherits the cell finds what they hold."""

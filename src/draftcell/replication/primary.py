@@ -20,7 +20,6 @@ from draftcell.replication.membership import Membership
 from draftcell.replication.quorum import Quorum
 from draftcell.replication.streams import Streams
 from draftcell.replication.survey import Survey
-from draftcell.replication.waking import Waking
 from draftcell.sessions.archive import span_s
 from draftcell.sessions.table import Erasures
 
@@ -65,7 +64,6 @@ class Primary:
         self.membership = Membership(context, record, marks, self._relisted, self._depose)
         self.in_sync = InSyncSet(context)
         self.survey = Survey(context, record)
-        self.waking = Waking(now)
         self.fresh_at = -inf  # when the newest released write was sent
         self.released_at = -inf
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
@@ -109,7 +107,7 @@ class Primary:
         """The epoch is not new, the record is settled, and every follower has just confirmed a write."""
         in_sync = self.in_sync
         unsettled = in_sync.late or in_sync.joining or self.survey.to_merge or len(self.membership.binding) > 1
-        if unsettled or now < self._new_until or self.waking.in_doubt(now):
+        if unsettled or now < self._new_until:
             return False
         return all(each.confirming and now < each.fresh_at + HEARTBEAT_S for each in in_sync.followers.values())
 
@@ -159,11 +157,11 @@ class Primary:
         self._streams.tick(now, self.membership.record, self._deaf(now), to_merge)
         self.filled()
 
-    def hand_over(self, follower: Follower, reason: str, failing_s: float) -> None:
+    def hand_over(self, follower: Follower, reason: str) -> None:
         """Ask a standby to take the cell. This primary serves on until that has happened."""
         context = self._context
         step = context.cell, self.epoch, follower.sync
-        context.send(follower.name, peer.Handover(*step, reason, not context.condition().healthy, failing_s))
+        context.send(follower.name, peer.Handover(*step, reason, not context.condition().healthy))
 
     def peer_lost(self, name: str) -> None:
         follower = self.in_sync.followers.get(name)
@@ -218,10 +216,8 @@ class Primary:
         if membership.retired and quorum.confirmed(membership.possible, [], late=()) >= self._relisted_seq:
             membership.retired = []
         confirmed, held = quorum.confirmed(membership.binding, in_sync.joining, in_sync.late), self._held
-        if self.waking.in_doubt(now := self._context.clock.time()):
-            return
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
-            self.released_at = now
+            self.released_at = self._context.clock.time()
             self._released, self.fresh_at, _, release = held.popleft()
             self._context.service_time.note(self._copy.table, self.fresh_at)
             if release is not None:

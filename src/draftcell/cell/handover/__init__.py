@@ -3,6 +3,5 @@
 - `trouble.py`: is this primary failing its phones?
 - `reach.py`: do the phones still reach a server?
 - `successors.py`: which standbys could take the cell, and are they ready?
-- `lull.py`: must a planned handover wait for a quieter moment?
 - `handover.py`: the decision, for a primary in trouble and for one that moves by choice.
 """

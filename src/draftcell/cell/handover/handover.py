@@ -2,7 +2,7 @@
 
 A primary in trouble asks the first standby that would do better, at once. A planned handover, for a drain, for the
 return home or to be rid of relays, earns no extra time. So it goes in steps: choose a successor, ask it to get ready,
-wait until it is, give every session a turn, and only then ask it to take the cell.
+wait until it is, and only then ask it to take the cell.
 """
 
 from collections.abc import Callable
@@ -25,7 +25,6 @@ OVERFULL = 1.2  # sessions that resume may fill a verifier so far past its room 
 DRAIN_PATIENCE_S = 15.0
 GAP_TRIPS = 5  # between servers, from the last ack of one primary to the first of the next
 GAP_S = 0.5  # for the swap, the disks, the phones' resumes and slack
-SWEPT_WAIT_S, SWEEP_OVERRUN_S = 0.8, 1.5  # a sweep that leaves a longer wait goes on, for this long at most
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 
@@ -39,18 +38,11 @@ class Handover:
         successors: Successors,
         reach: Reach,
         shunning: Shunning,
-        sweep_s: Callable[[], float],
-        longest_wait_s: Callable[[float], float],
-        hurry: Callable[[float], object],
         warm: Callable[[str, float], bool],
     ) -> None:
-        """`hurry` puts the longest waits first for a moment. `sweep_s` is how long it takes to serve everyone so.
-
-        `warm` has the cell's text prefilled for a successor, and says whether enough of it has been.
-        """
+        """`warm` has the cell's text prefilled for a successor, and says whether enough of it has been."""
         self.held = ""  # why a planned handover is not being made
         self.held_since = 0.0
-        self.homeward = False
         self.too_slow = False  # a planned handover would itself break the 2 s
         self.unsafe = False  # it would, for that reason or because the successor's cache is cold
         self.stopping = False  # the server will stop soon, drained or not
@@ -59,12 +51,8 @@ class Handover:
         self._successors = successors
         self._reach = reach
         self._shunning = shunning
-        self._sweep_s = sweep_s
-        self._longest_wait_s = longest_wait_s
-        self._hurry = hurry
         self._warm = warm
         self._look_at = self._ask_at = 0.0
-        self._swept_at = inf  # when the sweep that is under way will have served everyone
         self._draining_since: float | None = None
         self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
 
@@ -72,9 +60,9 @@ class Handover:
         return now >= self._look_at
 
     def consider(
-        self, now: float, home: str, own: Condition, sessions: int, trouble: Trouble | None, obstacle: str
+        self, now: float, home: str, own: Condition, sessions: int, trouble: Trouble | None, wait_s: float
     ) -> None:
-        """`obstacle` is a reason, from outside, to put a planned handover off."""
+        """`wait_s` is the longest wait in progress."""
         self.held_since = self.held_since if self.held else now
         self._look_at, self.held, self.too_slow, self.unsafe = now + LOOK_EVERY_S, "", False, False
         self._watch(now, own)
@@ -84,22 +72,16 @@ class Handover:
         if trouble is None:
             self.asked_for = None
         elif helper := next((s for s in fit if self._helps(s, trouble, sessions, now)), None):
-            if trouble.bearable and not self._warm(helper.name, now):
-                self._hurry(now)
-            else:
+            if not trouble.bearable or self._warm(helper.name, now):
                 self.asked_for = trouble
-                self._ask(helper, trouble.reason, now, trouble.for_s)
+                self._ask(helper, trouble.reason, now)
             return
         chosen = self._choose(fit, home, own, now)
-        self.homeward = chosen is not None and not own.draining and chosen.linked(own.phones, now)
-        self.held = self.held or (obstacle if chosen else "")
-        if chosen is not None and self._cleared(chosen, own, sessions, now):
+        if chosen is not None and self._cleared(chosen, own, sessions, wait_s, now):
             reason = DRAINING if own.draining else HOMEWARD
             if self._shunning.relays and not own.draining:
                 self.asked_for, reason = UNREACHED, UNREACHED.reason
-            self._sweep_and_ask(chosen, reason, now)
-        else:
-            self._swept_at = inf
+            self._ask(chosen, reason, now)
 
     def _watch(self, now: float, own: Condition) -> None:
         self._draining_since = (self._draining_since or now) if own.draining else None
@@ -130,13 +112,13 @@ class Handover:
                 return successor
         return None
 
-    def _cleared(self, successor: Successor, own: Condition, sessions: int, now: float) -> bool:
+    def _cleared(self, successor: Successor, own: Condition, sessions: int, wait_s: float, now: float) -> bool:
         """Ask the successor to get ready, and say whether the handover would now keep every promise.
 
         A drain goes ahead in the end without its successor being ready. One that could break the promise goes
         ahead only if the server is about to stop, since a crash would be worse.
         """
-        gap_s = self._sweep_s() + GAP_TRIPS * successor.round_trip_s + GAP_S
+        gap_s = wait_s + GAP_TRIPS * successor.round_trip_s + GAP_S
         self.unsafe = self.too_slow = sessions > 0 and gap_s > PROMISED_WAIT_S
         if self._primary.membership.trouble:
             self.held = "the record store does not answer"
@@ -151,20 +133,10 @@ class Handover:
         out_of_patience = now - (self._draining_since or now) > DRAIN_PATIENCE_S
         return not self.held or (out_of_patience and (self.stopping or not self.unsafe))
 
-    def _sweep_and_ask(self, successor: Successor, reason: str, now: float) -> None:
-        """A phone may be most of the way through its 2 s, and has yet to find the new primary."""
-        self._hurry(now)
-        if self._swept_at == inf:
-            self._swept_at = now + self._sweep_s()
-        if now < self._swept_at:
-            self._look_at = min(self._look_at, self._swept_at)
-        elif now > self._swept_at + SWEEP_OVERRUN_S or self._longest_wait_s(now) < max(self._sweep_s(), SWEPT_WAIT_S):
-            self._ask(successor, reason, now)
-
-    def _ask(self, successor: Successor, reason: str, now: float, failing_s: float = 0.0) -> None:
+    def _ask(self, successor: Successor, reason: str, now: float) -> None:
         if now >= self._ask_at:
             self._ask_at = now + ASK_EVERY_S
-            self._primary.hand_over(successor.follower, reason, failing_s)
+            self._primary.hand_over(successor.follower, reason)
 
 
 def _too_long(successor: Successor, gap_s: float) -> str:
