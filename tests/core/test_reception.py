@@ -3,7 +3,7 @@ from itertools import pairwise
 from simulated import LONG, Probe, running, target
 
 from draftcell.engine import acks
-from draftcell.engine.seating import admission
+from draftcell.engine.seating import account
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
 
@@ -41,7 +41,7 @@ def test_a_refused_phone_that_retries_at_once_is_answered_a_few_times_a_second()
     for _ in range(100):
         probe.send(wire.Ask(1, LONG))
         sim.run_for(0.02)
-    assert 2 <= len(probe.all(wire.Refuse)) <= 2 / admission.REFUSE_EVERY_S + 1
+    assert 2 <= len(probe.all(wire.Refuse)) <= 2 / account.REFUSE_EVERY_S + 1
 
 
 def test_acks_without_an_order_are_gathered_and_none_is_left_behind():

@@ -7,14 +7,17 @@ from hashlib import sha256
 
 from msgspec.structs import replace
 
+from draftcell.engine.seating.account import DECODED_TOKEN_S, MESSAGE_S, READ_BYTE_S, REQUEST_S, STORED_BYTE_S
 from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_QUOTES
-from draftcell.protocol.phone import Ask, Blocks, Compose, Named, Passage, Request, Said, session_id
+from draftcell.protocol.phone import Ask, Blocks, Compose, Named, Passage, Request, Said, encode, session_id
 from draftcell.sessions.table import Session, Table
 
 COMMON_AFTER = 3  # other phones with the same first block, after which it is no longer any one rider's
 FIRST_BLOCKS_KEPT = 10_000
+
+Charge = Callable[[float], object]  # takes seconds of the server
 
 
 class MissingTextError(Exception):
@@ -41,36 +44,39 @@ class Composer:
             return None
         return None if self._generation and self.session_id(phone, session.head.request) != session_id else session
 
-    def compose(self, phone: str, ask: Ask) -> tuple[Request, int]:
-        """The request, and the bytes that storing it will take besides those of `ask.request`."""
-        request, added = ask.request, 0
+    def compose(self, phone: str, ask: Ask, charge: Charge) -> Request:
+        """Text is charged for as it is looked up, so a request that then fails has paid too."""
+        request = ask.request
         if isinstance(ask, Compose):
             stored = dict(self._named().blocks)
-            blocks = [stored.get(block, block) for block in self._blocks(phone, ask, stored)]
-            added = sum(len(block.encode()) for block in blocks if block not in stored) - len(request.prompt.encode())
+            blocks = [stored.get(block, block) for block in self._blocks(phone, ask, stored, charge)]
+            added = sum(len(block.encode()) for block in blocks if block not in stored) - len(encode(ask))
+            charge(max(added, 0) * (STORED_BYTE_S - READ_BYTE_S))
             request = replace(request, prefix=tuple(blocks[:-1]), prompt=blocks[-1])
-        owner = phone if request.prefix else ""
-        return replace(request, owner=owner, public=self._public(phone, request)), max(added, 0)
+        charge(len(request.prefix) * MESSAGE_S)
+        return replace(request, owner=phone if request.prefix else "", public=self._public(phone, request))
 
-    def _blocks(self, phone: str, ask: Compose, stored: dict[str, str]) -> Iterator[str]:
+    def _blocks(self, phone: str, ask: Compose, stored: dict[str, str], charge: Charge) -> Iterator[str]:
         """The prefix's blocks and then the prompt. Those quoted whole are added to `stored`."""
         if sum(isinstance(passage, Blocks | Said) for passage in ask.passages) > MAX_QUOTES:
             raise MissingTextError(f"a request may quote its earlier sessions {MAX_QUOTES} times at most")
         block, size = "", 0
         for passage in ask.passages:
-            for text in self._texts(phone, ask.version, passage):
+            for text in self._texts(phone, ask.version, passage, charge):
                 if text is None:
                     yield block
                     block = ""
                     continue
                 if (size := size + len(text)) > MAX_PROMPT_BYTES:
                     raise MissingTextError(f"the text would have over {MAX_PROMPT_BYTES} bytes")
+                if text is not passage:
+                    charge(len(text.encode()) * READ_BYTE_S)
                 if isinstance(passage, Blocks):
                     stored[text] = text
                 block += text
         yield block + ask.request.prompt
 
-    def _texts(self, phone: str, version: int, passage: Passage) -> list[str | None]:
+    def _texts(self, phone: str, version: int, passage: Passage, charge: Charge) -> list[str | None]:
         """None ends a block."""
         if isinstance(passage, Named):
             named = self._named()
@@ -78,21 +84,21 @@ class Composer:
                 raise MissingTextError("the cell has no such prefix, or its prefixes have changed")
             return [named.texts[passage.name]]
         if isinstance(passage, Blocks):
-            blocks = self._own(phone, passage.session).head.request.blocks[
-                passage.first : passage.first + passage.count
-            ]
+            blocks = self._own(phone, passage.session, charge).head.request.blocks[passage.first :][: passage.count]
             if len(blocks) < passage.count:
                 raise MissingTextError("that session has fewer blocks")
             return [each for block in blocks for each in (None, block)][1:]
         if isinstance(passage, Said):
-            reply = reply_text(self._text, self._own(phone, passage.session).tokens)
-            said = reply.encode()[passage.start : passage.start + passage.length].decode(errors="replace")
+            tokens = self._own(phone, passage.session, charge).tokens
+            charge(len(tokens) * DECODED_TOKEN_S)
+            said = reply_text(self._text, tokens).encode()[passage.start :][: passage.length].decode(errors="replace")
             if zlib.crc32(said.encode()) != passage.crc:
                 raise MissingTextError("that session's reply reads otherwise")
             return [said]
         return [passage]
 
-    def _own(self, phone: str, session_id: bytes) -> Session:
+    def _own(self, phone: str, session_id: bytes, charge: Charge) -> Session:
+        charge(REQUEST_S)  # it may be read from the archive
         if (session := self.owned(phone, session_id)) is None:
             raise MissingTextError("this phone has no such session, or it has expired")
         return session

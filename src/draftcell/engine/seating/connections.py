@@ -7,16 +7,18 @@ from typing import Protocol
 
 import msgspec
 
+from draftcell.engine.seating.account import MESSAGE_S, Account, Accounts
 from draftcell.errors import TokenError
 from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
 from draftcell.protocol.access import Grant, Tokens
 from draftcell.protocol.packed import read_phone
 from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, FromPhone, Hello
-from draftcell.uplink.throttle import MOST_WAITING_BYTES, Account, Throttle
+from draftcell.uplink import throttle as uplink
+from draftcell.uplink.throttle import MOST_WAITING_BYTES, Throttle
 
-MESSAGE_S = 1 / limits.MESSAGES_PER_S
-BURST_S = (limits.MESSAGE_BURST + 0.5) * MESSAGE_S  # the half is for rounding
+SPACING_S = 1 / limits.MESSAGES_PER_S
+BURST_S = (limits.MESSAGE_BURST + 0.5) * SPACING_S  # the half is for rounding
 
 
 class Host(Protocol):
@@ -44,6 +46,7 @@ class PhoneListener:
         self.clock = clock
         self.strangers: dict[PhoneConnection, float] = {}
         self.denials = Denials()
+        self.accounts = Accounts()
         self._tokens = tokens
         self._tokenizer = tokenizer
         self._find = find
@@ -56,6 +59,7 @@ class PhoneListener:
         return connection
 
     def tick(self, now: float) -> None:
+        self.accounts.tick(now)
         while self.strangers:
             connection, since = next(iter(self.strangers.items()))
             if now - since < limits.HELLO_WITHIN_S:
@@ -80,6 +84,7 @@ class PhoneListener:
             del self.strangers[connection]
             self.denials.in_a_row = 0
             connection.phone, connection.host = connection.grant.name, host
+            connection.account = self.accounts.link(connection.phone)
             connection.prefixes, connection.relays = hello.prefixes, hello.relays
             host.arrived(connection)
 
@@ -87,6 +92,7 @@ class PhoneListener:
         """The phone has said hello to that standby, which also keeps its named prefixes up to date."""
         if (host := self._find(cell)) is not None:
             connection.grant, connection.phone, connection.host = grant, grant.name, host
+            connection.account = self.accounts.link(connection.phone)
             connection.relays, connection.relayed = True, relay
             host.arrived(connection)
 
@@ -113,6 +119,7 @@ class PhoneConnection:
         "_paid_at",
         "_told_bytes_s",
         "_unanswered",
+        "account",
         "grant",
         "heard_at",
         "host",
@@ -130,6 +137,7 @@ class PhoneConnection:
     def __init__(self, listener: PhoneListener, link: Link) -> None:
         self.phone = ""
         self.grant = Grant("", 0)
+        self.account = Account()  # a stranger's, until it has said hello
         self.host: Host | None = None
         self.prefixes: int | None = None  # the version of the named prefixes that the phone has, if it takes them
         self.quiet = False  # nothing has been sent since the last round of heartbeats
@@ -149,7 +157,7 @@ class PhoneConnection:
     def address(self) -> str:
         return self._link.address if self._link is not None else ""
 
-    def hold_to(self, account: Account | None) -> bool:
+    def hold_to(self, account: uplink.Account | None) -> bool:
         """Charge its messages to that account. True if the rate is not the one that it was last held to."""
         if (throttle := self.throttle) is not None and throttle.account is not account:
             self.throttle = None
@@ -197,7 +205,8 @@ class PhoneConnection:
     def received(self, data: bytes, at: float | None = None) -> None:
         """A message that has waited to be read is timed from its arrival, `at`."""
         now = self._listener.clock.time() if at is None else at
-        paid_at = self._paid_at = (self._paid_at if self._paid_at > now else now) + MESSAGE_S
+        paid_at = self._paid_at = (self._paid_at if self._paid_at > now else now) + SPACING_S
+        self.account.charge(MESSAGE_S, now)
         if paid_at > now + BURST_S:
             self.close(f"a phone may send {limits.MESSAGES_PER_S} messages a second at most")
         elif self.onward is not None:
@@ -233,4 +242,5 @@ class PhoneConnection:
         if self.throttle is not None:
             self.throttle.close()
         if host is not None:
+            self._listener.accounts.unlink(self.phone, self._listener.clock.time())
             host.departed(self)

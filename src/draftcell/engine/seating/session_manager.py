@@ -5,6 +5,7 @@ from math import inf
 
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
+from draftcell.engine.seating.account import TOO_OFTEN
 from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError
@@ -13,7 +14,7 @@ from draftcell.engine.seating.contests import ASK_AGAIN_S, Contests
 from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.models.base import Verifier
-from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
+from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import MISSING_TEXT, Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode
 from draftcell.protocol.requests import objection, unobeyed
@@ -47,7 +48,6 @@ class SessionManager:
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
         self.closing = False  # new sessions are refused
-        self.failed_at = -inf  # when the last primary began to fail, if it went on serving some phones
         self._scheduler = scheduler
         self._seats = scheduler.seats
         self._table = table
@@ -221,13 +221,12 @@ class SessionManager:
                 seats.await_request(seat)
 
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
-        request = message.request if isinstance(message, Ask) else None
-        if not self.open or self._admission.early(connection.phone, now):
+        if not self.open or now < connection.account.answer_at:
             self._deferred[connection] = message
         elif self._table.erased(connection.phone, self._table.clock):
             self._refuse(connection, message.ticket, (1.0, "this phone's sessions are being erased"), now)
-        elif refusal := self._admission.pace(connection.phone, request, now):
-            self._refuse(connection, message.ticket, refusal, now)
+        elif wait_s := connection.account.request(len(encode(message)), now):
+            self._refuse(connection, message.ticket, (wait_s, TOO_OFTEN), now)
         elif isinstance(message, Ask):
             self._ask(connection, message, now)
         elif not self._migrations.fetch(connection, message, now):
@@ -235,11 +234,10 @@ class SessionManager:
 
     def _ask(self, connection: PhoneConnection, ask: Ask, now: float) -> None:
         try:
-            request, added_bytes = self._composer.compose(connection.phone, ask)
+            request = self._composer.compose(connection.phone, ask, partial(connection.account.charge, now=now))
         except MissingTextError as error:
             connection.send(encode(Error(ask.ticket, MISSING_TEXT, str(error))))
             return
-        self._admission.charge(connection.phone, added_bytes, now)
         if reason := objection(request) or unobeyed(request, self._verifier.obeys) or self._verifier.objection(request):
             connection.send(encode(Error(ask.ticket, "bad_request", reason)))
             return
@@ -324,14 +322,12 @@ class SessionManager:
         elif holder is not None:  # it may be the live one, and must hear this after any admission that is being saved
             self._scheduler.outbox.post(holder, Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK))
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
-        waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session, now)
+        waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session)
         self._vacate(seat, now)
         self._scheduler.expect(seat, session, now, new)
         self._scheduler.placement.claim(seat.number)
-        if self._served_since_fault(resume, now):
-            self._scheduler.placement.hasten(seat.number, now, resume.waited_ms / 1000)
         within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
-        self._admission.seated(connection.phone, session, now)
+        connection.account.seated(session, resume.position, now)
         seats.end_request(seat)  # which another link may have announced
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
         if seat.share_serial <= seats.table.applied and self._may_start(seat, now):
@@ -340,18 +336,13 @@ class SessionManager:
             self._scheduler.touch(session)
             self._starting[seat] = (now - waited_s, now + within_s)
 
-    def _waited_s(self, resume: Resume, session: Session, now: float) -> float:
+    def _waited_s(self, resume: Resume, session: Session) -> float:
         if resume.position < len(session.tokens):
             return 0.0  # the saved tokens that it lacks will end its wait
-        ahead_s = LONGEST_CLAIMED_WAIT_S - PROMISED_WAIT_S if self._served_since_fault(resume, now) else 0.0
-        return min(resume.waited_ms / 1000 + ahead_s, LONGEST_CLAIMED_WAIT_S)
-
-    def _served_since_fault(self, resume: Resume, now: float) -> bool:
-        """Such a session has resumed already, and so is due before the others."""
-        return 0 < resume.waited_ms / 1000 < now - self.failed_at < LONGEST_CLAIMED_WAIT_S
+        return min(resume.waited_ms / 1000, LONGEST_CLAIMED_WAIT_S)
 
     def _refuse(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> None:
-        self._admission.refused(connection.phone, refusal[0], now)
+        connection.account.refused(refusal[0], now)
         self._scheduler.meter.refused(refusal[1])
         connection.send(encode(Refuse(ticket, int(refusal[0] * 1000), refusal[1])))
 
@@ -369,5 +360,4 @@ class SessionManager:
     def _free(self, seat: Seat, now: float) -> None:
         self._vacate(seat, now)
         self._scheduler.forget(seat, now)
-        self._admission.seated(seat.phone, None, now)
         self._seats.free(seat, now)
