@@ -67,9 +67,9 @@ def test_two_copies_of_a_request_that_share_different_blocks_use_one_entry():
     verifier = HashVerifier(ModelSettings(prefill_token_ms=0.01), world)
     cache, results = Cache(verifier), []
     shared, private = (Request("Hi", 1, 9, prefix=("Be brief.",), owner="ada", public=count) for count in (1, 0))
-    guest = cache.open(b"a", shared, ())
+    guest = cache.open(b"a", shared)
     verifier.submit(cache.prefill(guest, 100, Space(world.now, 6, 100)), results.append)
-    own = cache.open(b"a", private, ())
+    own = cache.open(b"a", private)
     cache.close(guest, world.now)
     job = Job(b"a", private, (), 0, [])
     assert cache.check(own, job, 0, Space(world.now, 6, 100))

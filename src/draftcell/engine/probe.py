@@ -16,7 +16,7 @@ LONG_PROMPT = "Hello there. " * PREFILLED
 def probes(verifier: Verifier, prefill: Prefill, now: float) -> Iterator[tuple[list[Job], int]]:
     """Batches of different shapes, each with the cache that it reserves. The first only warms the model up."""
     cache, size = prefill.cache, verifier.max_batch
-    texts = [cache.open(PROBE + b"%d" % n, Request("Hello", n, 16), ()) for n in range(size)]
+    texts = [cache.open(PROBE + b"%d" % n, Request("Hello", n, 16)) for n in range(size)]
     shapes = [(1, 0), (1, 0), (size, 0), *[(size, 0)] * prefill.needed, (size, DRAFTED)]
     for sequences, drafted in shapes:
         space, jobs = Space(now, size, verifier.max_batch_tokens), []
@@ -29,7 +29,7 @@ def probes(verifier: Verifier, prefill: Prefill, now: float) -> Iterator[tuple[l
     for text in texts:
         prefill.close(text, now)
     if prefill.needed:
-        text = cache.open(PROBE, Request(LONG_PROMPT, 0, 16), ())
+        text = cache.open(PROBE, Request(LONG_PROMPT, 0, 16))
         most = min(PREFILLED, cache.limit // 2, verifier.context_tokens // 2)
         if jobs := cache.prefill(text, most, Space(now, size, verifier.max_batch_tokens)):
             yield jobs, 0

@@ -235,6 +235,7 @@ class Fetched(Message):
     piece: Piece | None
     final: bool  # the standbys confirmed this primary after it was asked, so nobody had more
     migration: int = 0
+    host: str = ""  # the server that has the text cached, if it may go on checking it
 
 
 class Need(Message):
@@ -248,6 +249,7 @@ class Offer(Message):
     drafted_tokens: int
     within_s: float  # when to expect the verdicts
     sent_at: float
+    hashes: bool = False  # its verdicts will come with hashes, unlike those of the last release
 
 
 class Excerpt(Struct, array_like=True, gc=False):
@@ -257,6 +259,7 @@ class Excerpt(Struct, array_like=True, gc=False):
     request: Request | None  # unless it has that
     start: int
     tokens: bytes  # to the reply's end
+    whole: int | None = None  # the running hash of the reply up to there
 
 
 class Warm(Message):
@@ -267,6 +270,7 @@ class Warm(Message):
     forget: list[bytes]
     claim: int  # the cache that the cell would need there if its primary were lost
     cold: bool  # another standby should take over first, since its cache is much warmer
+    sessions: int | None = None  # that the cell counts on it to check; None from the last release
 
 
 class Stock(Message):
@@ -281,6 +285,8 @@ class Stock(Message):
     idle: bool = False  # it has no riders of its own
     leaving: bool = False
     prefixes: list[bytes] = []  # the keys of the first parts that it holds whole
+    hashes: bool = False  # as in an offer
+    sessions: int = 0  # that it checks for all other cells
 
 
 class Loan(Struct, array_like=True, gc=False):
@@ -299,6 +305,7 @@ class Borrow(Message):
 class Lent(Message):
     serial: int
     verdicts: list[tuple[list[int], Finish]]  # for the first loans; the lender had no room for any others
+    hashes: list[int] = []  # for each verdict, the running hash of the reply that it was computed from
 
 
 FromPrimary = Lead | Compare | Fill | Write | Handover

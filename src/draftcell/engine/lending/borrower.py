@@ -4,7 +4,9 @@ A packed cell takes the slots that quiet neighbours offer. A session whose text 
 there when its turn is due, whether or not that helper has room to spare.
 """
 
+from array import array
 from dataclasses import dataclass
+from typing import cast
 
 import numpy as np
 
@@ -13,9 +15,11 @@ from draftcell.control.estimates.crowd import Flags
 from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.scheduler import CellScheduler, Turn
-from draftcell.models.base import NO_LIMIT, Verdict
+from draftcell.models.base import NO_LIMIT, Job, Verdict
 from draftcell.protocol.peer import Borrow, Lent, Need, Offer
+from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
+from draftcell.sessions.running_hash import hash_at
 
 ASK_EVERY_S = 0.2
 SLACK_S = 0.15
@@ -24,6 +28,15 @@ SHUN_S = 2.0  # after a lender has been late
 DUE_AFTER_S = 0.55  # leaves the time to notice a helper's loss, and to prefill its sessions elsewhere
 SEND_DUE_EVERY_S = 0.035
 LONGEST_DUE_LOAN_S = 1.2
+LACKING = Verdict([], Finish.NOT_YET)
+
+
+def believed(jobs: list[Job], lent: Lent) -> list[Verdict]:
+    """A verdict counts only for the text that it was computed from. Any other is as if the lender lacked the text."""
+    return [
+        Verdict(*verdict) if theirs == hash_at(cast("array[int]", job.tokens), job.position) else LACKING
+        for job, verdict, theirs in zip(jobs, lent.verdicts, lent.hashes, strict=False)
+    ]
 
 
 @dataclass
@@ -68,7 +81,7 @@ class Borrower:
 
     def offered(self, lender: str, offer: Offer, now: float) -> None:
         shunned = now < self._shunned_until.get(lender, 0.0) or offer.within_s > LONGEST_LOAN_S
-        if shunned or lender not in self._asked or not self._scheduler.ready(now):
+        if shunned or not offer.hashes or lender not in self._asked or not self._scheduler.ready(now):
             return
         helper = self._helpers.named(lender)
         helper.offered_at = now
@@ -76,8 +89,8 @@ class Borrower:
         self._lend(helper, room, now, min(2 * offer.within_s + SLACK_S, LONGEST_LOAN_S), offer.sent_at)
 
     def lent(self, lent: Lent) -> None:
-        if lent.serial in self._out:
-            self._settle(lent.serial, [Verdict(tokens, finish) for tokens, finish in lent.verdicts])
+        if (out := self._out.get(lent.serial)) is not None:
+            self._settle(lent.serial, believed([job for _, job in out.turns], lent))
 
     def _send_due(self, helper: Helper, due: Flags, most: int, now: float) -> None:
         drafted = 0 if helper.stock.urgent_tokens or helper.stock.leaving else NO_LIMIT

@@ -1,14 +1,14 @@
 """The text that a server keeps for other servers' cells, to check it for them or to have it warm."""
 
-from array import array
 from collections import defaultdict
-from typing import cast
 
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import Rank, Text
+from draftcell.models.base import Verdict
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Excerpt, Warm
-from draftcell.sessions.table import TOKEN_BYTES, TOKEN_TYPE
+from draftcell.sessions.running_hash import hash_at, hash_of
+from draftcell.sessions.table import TOKEN_BYTES
 
 FORGET_AFTER_S = 20.0  # with no word from the cell's primary, and no loan of the session
 SWEEP_EVERY_S = 1.0
@@ -28,26 +28,29 @@ class GuestTexts:
         self._cells: defaultdict[int, dict[bytes, Text]] = defaultdict(dict)
         self._heard_at: dict[int, float] = {}
 
-    def extend(self, cell: int, excerpt: Excerpt) -> Text | None:
-        """None if the excerpt does not join on to what is here."""
+    def extend(self, cell: int, excerpt: Excerpt, now: float) -> Text | None:
+        """None if the excerpt does not join on to what is here. A text that is not the primary's is forgotten."""
         texts = self._cells[cell]
         text = texts.get(excerpt.session)
         if text is None:
             if excerpt.request is None or len(texts) >= MOST_TEXTS:
                 return None
-            text = self._prefill.cache.open(excerpt.session, excerpt.request, array(TOKEN_TYPE))
+            text = self._prefill.cache.open(excerpt.session, excerpt.request)
             texts[excerpt.session] = text
         if (overlap := len(text.tokens) - excerpt.start) < 0:
             return None
-        cast("array[int]", text.tokens).frombytes(excerpt.tokens[overlap * TOKEN_BYTES :])
+        text.tokens.frombytes(excerpt.tokens[overlap * TOKEN_BYTES :])
+        if excerpt.whole not in (None, hash_at(text.tokens, excerpt.start + len(excerpt.tokens) // TOKEN_BYTES)):
+            self.forget(cell, excerpt.session, now)
+            return None
         return text
 
-    def checked(self, cell: int, session: bytes, position: int, tokens: list[int], finished: bool, now: float) -> None:
-        text = self._cells[cell].get(session)
-        if finished:
-            self.forget(cell, session, now)
-        elif text is not None:
-            cast("array[int]", text.tokens).extend(tokens[len(text.tokens) - position :])
+    def checked(self, cell: int, text: Text, position: int, verdict: Verdict, now: float) -> None:
+        """A verdict joins only the text that it was computed from, which may have been forgotten during its batch."""
+        if verdict.finish:
+            self.forget(cell, text.entry.key, now)
+        else:
+            text.tokens.extend(verdict.tokens[len(text.tokens) - position :])
 
     def warm(self, warm: Warm, now: float) -> dict[bytes, tuple[int, int, int]]:
         """Take the primary's orders. Returns each text's reply length, missing tokens and rank in the queue."""
@@ -58,7 +61,7 @@ class GuestTexts:
         for session in warm.forget:
             self.forget(cell, session, now)
         for excerpt, rank, within_s in warm.orders:
-            if (text := self.extend(cell, excerpt)) is not None:
+            if (text := self.extend(cell, excerpt, now)) is not None:
                 queue.add(text, Rank(rank), now + within_s)
                 if rank == Rank.URGENT:
                     text.live_until = now + max(within_s, 0) + LIVE_S
@@ -70,8 +73,8 @@ class GuestTexts:
     def keep(self, cell: int, text: Text, now: float) -> None:
         """This server has stopped leading the cell. What it has cached is of use to the next primary."""
         self._heard_at[cell], self.cold[cell] = now, False
-        tokens = cast("array[int]", text.tokens).tobytes()
-        if (kept := self.extend(cell, Excerpt(text.entry.key, text.request, 0, tokens))) is not None:
+        excerpt = Excerpt(text.entry.key, text.request, 0, text.tokens.tobytes(), hash_of(text.tokens))
+        if (kept := self.extend(cell, excerpt, now)) is not None:
             self._queue.remove(kept)
             kept.rank = Rank.NEEDED
 

@@ -16,6 +16,7 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Excerpt, Loan, Stock, Warm
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
+from draftcell.sessions.running_hash import hash_of
 
 SILENT_S = 0.3  # besides two round trips
 FIRST_ANSWER_S = 0.12  # that a new primary waits for every helper, before it places its sessions
@@ -68,8 +69,8 @@ class Helper:
         had, start = self.known.get(seat, (b"", 0))
         self.known[seat] = session, len(tokens)
         if had != session:
-            return Excerpt(session, request, 0, tokens.tobytes())
-        return Excerpt(session, None, min(start, len(tokens)), tokens[start:].tobytes())
+            return Excerpt(session, request, 0, tokens.tobytes(), hash_of(tokens))
+        return Excerpt(session, None, min(start, len(tokens)), tokens[start:].tobytes(), hash_of(tokens))
 
     def loan(self, seat: int, job: Job, hosted: bool) -> Loan:
         excerpt = self.excerpt(seat, job.session, job.request, cast("array[int]", job.tokens))
@@ -124,7 +125,7 @@ class Helpers:
             orders = []
             for seat, (rank, deadline) in helper.orders.items():
                 text = texts[seat]
-                excerpt = helper.excerpt(seat, text.entry.key, text.request, cast("array[int]", text.tokens))
+                excerpt = helper.excerpt(seat, text.entry.key, text.request, text.tokens)
                 orders.append((excerpt, int(rank), deadline - now))
             self._polls += 1
             warm = Warm(self._context.cell, self._polls, orders, helper.unwanted, helper.claim, helper.cold)

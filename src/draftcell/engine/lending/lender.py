@@ -17,6 +17,7 @@ from draftcell.models.base import Job, Verdict
 from draftcell.ports import Clock
 from draftcell.protocol.peer import Borrow, Lent, PeerMessage, Stock, Warm
 from draftcell.protocol.phone import Finish
+from draftcell.sessions.running_hash import EMPTY, hash_at
 from draftcell.sessions.table import TOKEN_BYTES
 
 MOST_WAITING_BATCHES = 3
@@ -67,7 +68,8 @@ class Lender:
         texts = self.texts.warm(warm, now)
         tokens_s = prefill.pace.tokens_s(sessions + self.texts.live(now)) * working
         cache = prefill.queue.tokens(Rank.URGENT), prefill.budget.offered(now), prefill.budget.free
-        return Stock(warm.cell, warm.poll, texts, tokens_s, *cache, not sessions, leaving, prefill.cache.prefixes())
+        state = not sessions, leaving, prefill.cache.prefixes()
+        return Stock(warm.cell, warm.poll, texts, tokens_s, *cache, *state, hashes=True)
 
     def offer(self, planned_at: float, own: int) -> None:
         self.offers.offer(planned_at, own, self.due + sum(len(group.loans) for group in self._offered))
@@ -77,7 +79,7 @@ class Lender:
         loans: list[tuple[Text, Job] | None] = []
         for loan in borrow.loans:
             excerpt = loan.excerpt
-            if (text := self.texts.extend(borrow.cell, excerpt)) is None:
+            if (text := self.texts.extend(borrow.cell, excerpt, now)) is None:
                 loans.append(None)
                 continue
             if loan.hosted:
@@ -107,16 +109,18 @@ class Lender:
     def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
         now = self._clock.time()
         for group in guests:
-            answers: list[tuple[list[int], Finish]] = []
+            lent = Lent(group.cell, group.serial, [], [])
             for loan in group.loans:
                 if loan is None:
-                    answers.append(([], Finish.NOT_YET))
+                    lent.verdicts.append(([], Finish.NOT_YET))
+                    lent.hashes.append(EMPTY)
                     continue
-                verdict, job = next(verdicts), loan[1]
+                verdict, (text, job) = next(verdicts), loan
                 self.sequences += 1
-                answers.append((verdict.tokens, verdict.finish))
-                self.texts.checked(group.cell, job.session, job.position, verdict.tokens, bool(verdict.finish), now)
-            self._send(group.server, Lent(group.cell, group.serial, answers))
+                lent.verdicts.append((verdict.tokens, verdict.finish))
+                lent.hashes.append(hash_at(text.tokens, job.position))
+                self.texts.checked(group.cell, text, job.position, verdict, now)
+            self._send(group.server, lent)
 
     def _take(self, waiting: deque[Guests], slots: int, space: Space) -> list[Guests]:
         """Those that do not fit go back."""

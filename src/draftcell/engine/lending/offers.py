@@ -69,7 +69,8 @@ class Offers:
         if when < now:
             when = now + (when - now) % batch_s if planned_at > now else now
         within_s = borrower.round_trip_s + 2 * batch_s
-        self._clock.call_at(when, partial(self._send_offer, server, borrower, Offer(cell, slots, drafted, within_s, 0)))
+        offer = Offer(cell, slots, drafted, within_s, 0, hashes=True)
+        self._clock.call_at(when, partial(self._send_offer, server, borrower, offer))
 
     def hold_until(self, now: float) -> float:
         """An idle verifier waits for guests that are about to arrive, since they would otherwise miss a whole batch."""

@@ -1,12 +1,13 @@
 """The server's account of its own verifier's KV cache. The verifier holds just what this says, and no more."""
 
-from collections.abc import Sequence
+from array import array
 from dataclasses import dataclass, field
 from math import inf
 
 from draftcell.engine.prefill.text import Entry, Rank, Text
 from draftcell.models.base import Job, Verdict, Verifier
 from draftcell.protocol.phone import Request
+from draftcell.sessions.table import TOKEN_BYTES, TOKEN_TYPE
 
 WARM_PART = 0.93  # of the cache, that text which is not checked here may fill it to
 EVICT_MORE = 0.01  # of the cache, so that a full one is not searched for every job
@@ -47,7 +48,7 @@ class Cache:
         self._entries: dict[bytes, Entry] = {}
         self._reserved = 0
 
-    def open(self, session: bytes, request: Request, tokens: Sequence[int]) -> Text:
+    def open(self, session: bytes, request: Request, tokens: "array[int] | None" = None) -> Text:
         entry = self._entries.get(session)
         if entry is None:
             *shared, own = self._verifier.parts(session, request)
@@ -56,7 +57,7 @@ class Cache:
             entry = self._add(session, own.tokens, entry)
         # Two copies of a request can differ in which blocks are shared, and the entry hangs from the first one's.
         request = entry.texts[0].request if entry.texts else request
-        text = Text(entry, request, tokens, self._verifier.context_tokens)
+        text = Text(entry, request, array(TOKEN_TYPE) if tokens is None else tokens, self._verifier.context_tokens)
         entry.texts.append(text)
         self.texts[text] = None
         return text
@@ -83,11 +84,14 @@ class Cache:
     def check(self, text: Text, job: Job, most_prefill: int, space: Space) -> bool:
         """Put a check in the batch, with the prefill of whatever its text lacks. False if it does not fit."""
         entry = text.entry
+        if not space.slots or entry.key in space.keys:
+            return False
+        self._follow(text)
         length = entry.tokens + job.position
         lacking, yields = length - entry.held, len(job.draft) + 1
         if lacking < 0:
             lacking = 0
-        if lacking > most_prefill or lacking + yields > space.tokens or not space.slots or entry.key in space.keys:
+        if lacking > most_prefill or lacking + yields > space.tokens:
             return False
         if text.shared_missing() or not self._make_room(lacking + yields, text, Rank.URGENT, space):
             return False
@@ -101,6 +105,8 @@ class Cache:
     def prefill(self, text: Text, most: int, space: Space) -> list[Job]:
         """Put up to `most` of the tokens that a text lacks in the batch, in order."""
         jobs = []
+        if text.entry.key not in space.keys:
+            self._follow(text)
         for entry in (*text.shared, text.entry):
             tokens = text.tokens if entry is text.entry else ()
             lacking = entry.tokens + len(tokens) - entry.held
@@ -127,8 +133,17 @@ class Cache:
         for job, verdict in zip(jobs, verdicts, strict=True):
             if (entry := entries.get(job.session)) is not None and entry.job is job:
                 entry.held += len(verdict.tokens)
+                entry.reply = entry.reply[: job.position * TOKEN_BYTES] + array(TOKEN_TYPE, verdict.tokens).tobytes()
                 entry.job = None
                 self.held += len(verdict.tokens)
+
+    def _follow(self, text: Text) -> None:
+        """Holders share a session's entry, and a length cannot say that theirs is the reply which it was made from."""
+        entry, reply = text.entry, text.tokens.tobytes()
+        if not entry.reply.startswith(reply):
+            if not reply.startswith(entry.reply):
+                self._drop(entry)
+            entry.reply = reply
 
     def _add(self, key: bytes, tokens: int, parent: Entry | None) -> Entry:
         entry = self._entries[key] = Entry(key, tokens, parent)

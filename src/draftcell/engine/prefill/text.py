@@ -1,6 +1,6 @@
 """A session's text as one verifier's cache sees it."""
 
-from collections.abc import Sequence
+from array import array
 from enum import IntEnum
 
 from draftcell.models.base import Job
@@ -20,13 +20,14 @@ class Rank(IntEnum):
 class Entry:
     """What the verifier holds under one key: a shared part, or a session's own text."""
 
-    __slots__ = ("children", "held", "job", "key", "parent", "texts", "tokens", "used_at")
+    __slots__ = ("children", "held", "job", "key", "parent", "reply", "texts", "tokens", "used_at")
 
     def __init__(self, key: bytes, tokens: int, parent: "Entry | None") -> None:
         self.key = key
         self.tokens = tokens  # not counting a reply
         self.parent = parent
         self.held = 0  # once the batches that have been planned have prefilled
+        self.reply = b""  # the tokens from which it holds what it does of a reply
         self.children = 0
         self.texts: list[Text] = []
         self.job: Job | None = None  # the check whose tokens will join those held
@@ -50,7 +51,7 @@ class Text:
         "tokens",
     )
 
-    def __init__(self, entry: Entry, request: Request, tokens: Sequence[int], context_tokens: int) -> None:
+    def __init__(self, entry: Entry, request: Request, tokens: "array[int]", context_tokens: int) -> None:
         self.entry = entry
         self.request = request
         self.tokens = tokens  # the reply, which its holder extends

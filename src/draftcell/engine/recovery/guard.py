@@ -79,7 +79,7 @@ class RecoveryGuard:
     def objection(self, session: bytes, request: Request, now: float) -> str:
         if not (prefill := self._placement.prefill).needed:
             return ""
-        text = prefill.cache.open(session, request, ())
+        text = prefill.cache.open(session, request)
         too_long = prefill.budget.too_long(text)
         prefill.close(text, now)
         return "the prompt and max_tokens together are more than this server's cache holds" if too_long else ""
@@ -91,7 +91,7 @@ class RecoveryGuard:
         too_cold = self.recovery_s > MOST_COLD_S and now >= self._relieving_until
         if new and (self._placement.homeless or too_cold or now < self._resuming_until):
             return False
-        text = prefill.cache.open(session, request, ())
+        text = prefill.cache.open(session, request)
         fits = prefill.budget.admits(text, new, self._room, now)
         prefill.close(text, now)
         if not (fits or new):
@@ -133,7 +133,7 @@ class RecoveryGuard:
         lenders = [helper for helper in map(helpers.named, around.lenders) if helper.up]
         if any(helper.stock.leaving for helper in lenders):
             self._relieving_until = now + REWARMING_S
-        scatter = Scatter(placement, sizes, lenders, around.sessions)
+        scatter = Scatter(placement, sizes, [helper for helper in lenders if helper.stock.hashes], around.sessions)
         if helpers.heard_all(now) or not around.lenders:
             homeless = placement.homeless
             scatter.rehost()

@@ -1,0 +1,94 @@
+"""A lender on the stand-in verifier, driven by a scripted primary. A verdict counts only for its own text."""
+
+from array import array
+from zlib import crc32
+
+import pytest
+
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.lending import borrower
+from draftcell.engine.lending.lender import Lender
+from draftcell.engine.lending.offers import Offers
+from draftcell.engine.prefill.cache import Space
+from draftcell.engine.prefill.state import Prefill
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.sim.world import World
+from draftcell.models.base import Job
+from draftcell.models.standin.hashed import HashVerifier
+from draftcell.protocol import peer
+from draftcell.protocol.phone import Finish, Request
+from draftcell.settings import ModelSettings
+
+REQUEST = Request("Next train to Harrow?", 2, 40)
+REPLY = list(target_reply(1, REQUEST))
+OTHER = [*REPLY[:4], 9, *REPLY[5:]]  # as from an engine that is not deterministic
+
+
+class Desk:
+    def __init__(self):
+        self.world, self.sent, cost = World(0), [], VerifierCost(8)
+        self.verifier = HashVerifier(ModelSettings(prefill_token_ms=0.01, cache_tokens=1000), self.world)
+        self.prefill = Prefill(self.verifier, cost)
+        offers = Offers(cost, 1000, self.world, None)
+        self.lender = Lender(self.prefill, offers, cost, self.world, lambda _, message: self.sent.append(message))
+
+    def begin(self, excerpt, draft=(), cell=0):
+        """Start a batch with one loan. Returns the call that ends it, and gives the answer."""
+        self.lender.borrowed("s0", peer.Borrow(cell, 1, None, [peer.Loan(excerpt, list(draft), range(-1, len(draft)))]))
+        space, done = Space(self.world.now, 8, 1000), []
+        guests = self.lender.take_due(8, space)
+        if jobs := [loan[1] for group in guests for loan in group.loans if loan]:
+            self.verifier.submit(jobs, done.append)
+
+        def end():
+            self.world.run_to(self.world.now + 1)
+            for verified in done:
+                self.prefill.cache.verified(jobs, verified.verdicts, space.reserved)
+                self.lender.answer(guests, iter(verified.verdicts))
+            self.jobs = jobs
+            return self.sent[-1]
+
+        return end
+
+
+def excerpt(reply, start, end, *hashed):
+    return peer.Excerpt(b"a", None if start else REQUEST, start, array("I", reply[start:end]).tobytes(), *hashed)
+
+
+def hashed(reply, start, end):
+    return excerpt(reply, start, end, crc32(array("I", reply[:end])))
+
+
+def test_a_text_that_is_reopened_shorter_during_a_batch_takes_nothing_from_that_batch():
+    desk = Desk()
+    end = desk.begin(excerpt(REPLY, 0, 10), REPLY[10:12])
+    desk.lender.texts.warm(peer.Warm(0, 1, [(excerpt(REPLY, 0, 8), 2, 0.0)], [b"a"], 0, False), 0.0)
+    end()
+    assert desk.begin(excerpt(REPLY, 8, 10))().verdicts == [(REPLY[10:11], Finish.NOT_YET)]
+
+
+def test_a_lender_forgets_a_text_that_is_not_the_primarys_and_checks_the_one_that_it_is_then_sent():
+    desk = Desk()
+    desk.begin(hashed(OTHER, 0, 6))()
+    assert desk.begin(hashed(REPLY, 6, 10))().verdicts == [([], Finish.NOT_YET)]
+    lent = desk.begin(hashed(REPLY, 0, 10))()
+    assert (lent.verdicts[0][0], lent.hashes) == (REPLY[10:11], [crc32(array("I", REPLY[:10]))])
+
+
+@pytest.mark.parametrize(("first", "cached"), [(REPLY, True), (OTHER, False)])
+def test_two_cells_share_a_sessions_cache_only_if_their_replies_agree(first, cached):
+    desk = Desk()
+    desk.begin(excerpt(first, 0, 6), cell=0)()
+    assert desk.begin(excerpt(REPLY, 0, 10), cell=1)().verdicts[0][0] == REPLY[10:11]
+    assert bool(desk.jobs[0].cached) == cached
+
+
+@pytest.mark.parametrize(
+    ("hashes", "tokens"),
+    [([crc32(array("I", REPLY[:6]))], [[7]]), ([crc32(array("I", OTHER[:6]))], [[]]), ([], [])],
+    ids=["the same text", "another text", "no hash"],
+)
+def test_a_primary_believes_only_a_verdict_on_its_own_text(hashes, tokens):
+    job = Job(b"a", REQUEST, array("I", REPLY[:6]), 6, [])
+    verdicts = borrower.believed([job], peer.Lent(0, 1, [([7], Finish.NOT_YET)], hashes))
+    assert [verdict.tokens for verdict in verdicts] == tokens
