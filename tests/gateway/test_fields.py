@@ -32,7 +32,7 @@ USER = {"role": "user", "content": "Next train?"}
         {"top_p": 0},
         {"stop": list("abcdefghi")},
         {"stop": "x" * 65},
-        {"max_tokens": 100_000},
+        {"max_tokens": -5},
         {"stream_options": {"made_up": True}},
         {"messages": [USER | {"cache_control": {"type": "ephemeral"}}]},
         {"messages": [USER | {"content": None}]},
@@ -55,6 +55,16 @@ async def test_defaults_labels_and_nulls_change_nothing():
         for fields in ({}, usual):
             await sdk.chat.completions.create(**CHAT, seed=1, extra_body=fields)
         assert asked(cell) == [wire.Request("user: Next train?\nassistant:", 1, 256)] * 2
+
+
+@in_loop
+async def test_max_tokens_is_a_ceiling_and_seed_minus_one_is_any_seed():
+    async with serving() as (cell, sdk):
+        await sdk.chat.completions.create(**CHAT, seed=-1, max_tokens=32_000)
+        await sdk.chat.completions.create(**CHAT, seed=-1, max_completion_tokens=10**12)
+        first, second = asked(cell)
+        assert (first.max_tokens, second.max_tokens) == (8192, 8192)
+        assert first.seed != second.seed
 
 
 @in_loop

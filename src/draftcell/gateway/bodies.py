@@ -13,7 +13,10 @@ from draftcell.gateway.messages import FunctionTool, Message, ResponseFormat, St
 from draftcell.models.chats import chat_blocks
 from draftcell.models.text import Text, Tool
 from draftcell.models.tools import CallReader, json_grammar, tool_grammar
+from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import Decoding, Request
+
+ANY_SEED = -1  # as in vLLM and llama.cpp
 
 
 class Move(Strict):
@@ -63,9 +66,9 @@ class Body(Strict, kw_only=True):
         return "" if schema is None else json_grammar(schema)
 
     def _request(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Request:
-        seed = secrets.randbits(63) if self.seed is None else self.seed % 2**64
+        seed = secrets.randbits(63) if self.seed is None or self.seed == ANY_SEED else self.seed % 2**64
         stop = tuple(filter(None, [self.stop] if isinstance(self.stop, str) else self.stop))
-        max_tokens = max_tokens if self.max_tokens is None else self.max_tokens
+        max_tokens = max_tokens if self.max_tokens is None else min(self.max_tokens, MAX_REPLY_TOKENS)
         top_k = 0 if self.top_k == -1 else self.top_k
         decoding = Decoding(self.top_p, top_k, self.min_tokens, self.ignore_eos, self._grammar())
         return Request(
