@@ -1,6 +1,7 @@
 """The library, `chat` and `gateway` as a user runs them, against real servers."""
 
 import asyncio
+import signal
 import ssl
 from functools import partial
 from itertools import count
@@ -122,6 +123,26 @@ async def test_sigterm_lets_a_stream_finish_and_refuses_new_ones(tmp_path):
             await anext(pieces_of(sdk, 2, 5))
         assert text + "".join([piece async for piece in stream]) == target_text(Request(PROMPT, 1, 100))
         assert await gateway.wait() == 0
+
+
+@pytest.mark.filterwarnings("ignore:deprecated")
+@in_loop
+async def test_a_gateway_that_was_suspended_for_longer_than_its_patience_resumes_its_stream_and_its_queue(tmp_path):
+    options = "--port", "0", "--drafter", "none", "--patience-s", "6", "--phones", "1"
+    async with (
+        cell_in(tmp_path) as cluster,
+        running_on(cluster, "gateway", *options) as gateway,
+        openai.AsyncOpenAI(base_url=await url_of(gateway), api_key="unused", max_retries=0) as sdk,
+    ):
+        stream = pieces_of(sdk, 1, 60)
+        text = await anext(stream)
+        queued = asyncio.create_task(sdk.completions.create(model="hash", prompt=PROMPT, seed=2, max_tokens=5))
+        await asyncio.sleep(0.3)
+        gateway.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(7)
+        gateway.send_signal(signal.SIGCONT)
+        assert text + "".join([piece async for piece in stream]) == target_text(Request(PROMPT, 1, 60))
+        assert (await queued).choices[0].text == target_text(Request(PROMPT, 2, 5))
 
 
 @in_loop

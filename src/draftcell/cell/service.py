@@ -27,6 +27,7 @@ from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
 from draftcell.engine.seating.contests import Contests
 from draftcell.engine.seating.migration import Migrations
 from draftcell.engine.seating.prefixes import NamedPrefixes
+from draftcell.engine.seating.progress import Progress
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
@@ -118,6 +119,7 @@ class Service:
                 controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.has_other_cells
             ),
         )
+        self._progress = Progress(seats, placement, self.helpers)
         self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
         self.successors = Successors(context, primary)
         self.shunning = Shunning(lambda: self.scheduler.running)
@@ -149,6 +151,7 @@ class Service:
                 resources.prefill.budget.claim(self._context.cell, 0, now)
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
+            self._progress.tick(now)
         sessions = resources.loop.running()
         packed = (
             resources.fleet.lend and self.scheduler.running and sessions > PACKED_BATCHES * resources.verifier.max_batch

@@ -46,7 +46,7 @@ class Connection:
     drafter: str | None = None
     """A small model with the same tokenizer that drafts here, or "none". Only the stand-in has one by default."""
     patience_s: Annotated[float, Parameter(validator=validators.Number(gt=0, lte=86_400))] = 15.0
-    """Give a reply up after this long without a token."""
+    """Give a reply up after this long without progress from the cell."""
 
 
 class Phones:

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from draftcell.client.credential import Renewable, TokenSource
 from draftcell.client.errors import ClientError, DeniedError, RefusedError, UnavailableError
+from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import Listener
 from draftcell.client.tls import phone_tls
@@ -38,18 +39,18 @@ class Reply(Listener):
     def __init__(
         self, clock: Clock, phone: Phone, text: Text | None, request: Request, patience_s: float, seat_within_s: float
     ) -> None:
-        self._clock = clock
         self._phone = phone
         self._text = text
         self._patience_s = patience_s
-        self._seat_by = clock.time() + seat_within_s
+        self._seat_within_s = seat_within_s
         self._news = asyncio.Event()
         self._error: ClientError | None = None
         self._refusal: RefusedError | None = None  # the latest since the last token
+        self._refused_s = 0.0  # that refusals have told it to wait
         self._read = 0
         self._drafts_wanted = False
         self._session = phone.ask(request, self)
-        self._watchdog = clock.call_at(clock.time() + patience_s, self._check_patience)
+        self._patience = Patience(clock, patience_s, self._give_up, self._session.uploading)
 
     @property
     def tokens(self) -> list[int]:
@@ -118,17 +119,22 @@ class Reply(Listener):
     def __exit__(self, *exception: object) -> None:
         self.cancel()
 
-    def admitted(self) -> None:
+    def progressed(self) -> None:
         self._refusal = None
+        self._patience.renew()
+
+    def admitted(self) -> None:
+        self.progressed()
         self._news.set()
 
     def refused(self, reason: str, retry_s: float) -> None:
         self._refusal = RefusedError(reason, retry_s)
-        if self._session.id is None and self._clock.time() + retry_s > self._seat_by:
+        self._refused_s += retry_s
+        if self._session.id is None and self._refused_s > self._seat_within_s:
             self.cancel(self._refusal)
 
     def advanced(self) -> None:
-        self._refusal = None
+        self.progressed()
         self._news.set()
 
     def drafted(self) -> None:
@@ -137,18 +143,14 @@ class Reply(Listener):
 
     def ended(self, error: ClientError | None) -> None:
         self._error = error
-        self._watchdog.cancel()
+        self._patience.cancel()
         self._news.set()
 
     async def _wait(self) -> None:
         self._news.clear()
         await self._news.wait()
 
-    def _check_patience(self) -> None:
-        deadline = self._session.advanced_at + self._patience_s
-        if self._clock.time() < deadline:
-            self._watchdog = self._clock.call_at(deadline, self._check_patience)
-            return
+    def _give_up(self) -> None:
         links = self._phone.links
         if links.primary is not None and self._refusal is not None:
             self.cancel(self._refusal)
@@ -166,7 +168,7 @@ class Client:
     `servers` needs only one live member of the cell, which names the rest. `credential` is the operator's token,
     or any name if the cell has no secret, or a function (plain or async) that gives the current token before each dial.
     `text` is the tokenizer of the cell's model, which the cell then checks.
-    A reply fails once it has had no token for `patience_s`.
+    A reply fails once the cell has shown no progress for `patience_s` of the time in which this process ran.
     """
 
     def __init__(
@@ -202,7 +204,7 @@ class Client:
         return None if line is None else line.url
 
     def ask(self, request: Request, *, seat_within_s: float = math.inf) -> Reply:
-        """Start a reply. If refused it asks again when told to, unless that is beyond `seat_within_s` from now."""
+        """Start a reply. If refused it asks again when told, unless those waits add up to over `seat_within_s`."""
         self._check_open()
         self._reply = Reply(self._clock, self._phone, self._text, request, self._patience_s, seat_within_s)
         return self._reply
@@ -210,17 +212,18 @@ class Client:
     async def prefixes(self) -> dict[str, str]:
         """The operator's system prompts, by name. A request that contains one uploads only its name."""
         self._check_open()
-        phone, deadline = self._phone, self._clock.time() + self._patience_s
+        phone = self._phone
         phone.denial = None
         try:
-            while phone.links.primary is None:
-                if phone.denial is not None:
-                    raise DeniedError(phone.denial)
-                if self._clock.time() > deadline:
-                    raise UnavailableError(f"no primary for {self._patience_s:g} s: {phone.links.trouble}")
-                phone.links.need(True)
-                await asyncio.sleep(LOOK_EVERY_S)
-                self._check_open()
+            async with awake_timeout(self._patience_s):
+                while phone.links.primary is None:
+                    if phone.denial is not None:
+                        raise DeniedError(phone.denial)
+                    phone.links.need(True)
+                    await asyncio.sleep(LOOK_EVERY_S)
+                    self._check_open()
+        except TimeoutError:
+            raise UnavailableError(f"no primary for {self._patience_s:g} s: {phone.links.trouble}") from None
         finally:
             if phone.session is None:
                 phone.links.need(False)

@@ -4,7 +4,7 @@ import msgspec
 
 from draftcell.client.drafting import LARGEST_COUNT, Chain, Drafting, Pace
 from draftcell.client.errors import ClientError, ContradictionError, RequestError
-from draftcell.client.links import Links
+from draftcell.client.links import TICK_S, Links
 from draftcell.client.quoting import Quoter
 from draftcell.client.tree import Tree
 from draftcell.models.base import Drafter, RankedDrafter
@@ -41,6 +41,9 @@ class Listener:
 
     def refused(self, reason: str, retry_s: float) -> None:
         """The session asks again after `retry_s`, unless it is cancelled."""
+
+    def progressed(self) -> None:
+        """The cell is prefilling for the session, which has to wait for that."""
 
     def acked(self, position: int, tokens: list[int]) -> None:
         """Each ack that has tokens, as it arrived: repeats too, and before any check."""
@@ -97,9 +100,15 @@ class Session:
         self._listener = to
         self._answer_by: float | None = None  # set while an ask or a resume is unanswered
         self._repeats = 0
+        self._uploaded_by = 0.0  # on the slowest uplink
         self._quoter = quoter
         self._misses = 0
         self._retry: Timer | None = None
+
+    def uploading(self) -> bool:
+        """Its ask may still be on the way up, so the cell cannot be blamed for not answering."""
+        links = self._links
+        return links.primary is not None and links.asking_bytes > 0 and self._clock.time() < self._uploaded_by
 
     def use(self, links: Links) -> None:
         """Carry on in another cell."""
@@ -118,7 +127,11 @@ class Session:
                 self._ask(self._repeats + 1)
         elif now - self._links.sent_at > limits.SEAT_KEPT_S - 1:
             self._ask()  # this process was suspended for so long that the seat may be gone
-        elif now - self._links.sent_at >= limits.ALIVE_EVERY_S - 0.5:
+        else:
+            self._stay_alive(now)
+
+    def _stay_alive(self, now: float) -> None:
+        if now - self._links.sent_at >= limits.ALIVE_EVERY_S - TICK_S:
             self._links.send(encode(self.draft.alive(now)))
 
     def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None:
@@ -160,7 +173,8 @@ class Session:
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
             data = encode(Resume(self.ticket, self.id, len(self.tokens), waited_ms, self.from_cell))
-        answer_s = (ANSWER_WITHIN_S + len(data) / limits.SLOWEST_UPLINK_BYTES_S) * 2 ** min(repeats, MOST_DOUBLINGS)
+        upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
+        answer_s = (ANSWER_WITHIN_S + upload_s) * 2 ** min(repeats, MOST_DOUBLINGS)
         self._answer_by, self._repeats, pacer = now + answer_s, repeats, self._links.pacer
         pacer.clear()
         if self.id is not None:
@@ -168,6 +182,8 @@ class Session:
         elif self._links.primary is not None:
             self._answer_by += pacer.wait_s()
             self._links.asking_bytes = len(data)
+            if not repeats:
+                self._uploaded_by = now + pacer.wait_s() + upload_s
             if len(data) > ANNOUNCED_BYTES:
                 pacer.send(encode(Alive()))
             pacer.queue(data)
@@ -208,8 +224,17 @@ class Session:
         if by_primary and self._answer_by is None:
             self._links.flowing = bool(tokens)
             self.draft.obey(ack)
+        elif by_primary and self._retry is None and not ack.tokens:
+            self._wait_on()
         if new:
             self._listener.advanced()
+
+    def _wait_on(self) -> None:
+        """An empty ack ahead of the admission is a sign of progress, so the request need not go up again."""
+        now = self._clock.time()
+        self._answer_by, self._links.asking_bytes = now + ANSWER_WITHIN_S, 0
+        self._stay_alive(now)
+        self._listener.progressed()
 
     def _complete(self, ack: Ack) -> None:
         if (end := ack.position + len(ack.tokens)) < len(self.tokens):

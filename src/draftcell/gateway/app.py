@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
 from draftcell.client import ClientError, RequestError, UnavailableError
+from draftcell.client.patience import awake_timeout
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
 from draftcell.gateway.answers import Answer, Json
@@ -182,7 +183,7 @@ async def _stream(http: web.Request, chunks: AsyncIterator[Json]) -> web.StreamR
     response = web.StreamResponse(headers=STREAM_HEADERS)
 
     async def send(data: bytes) -> None:
-        async with asyncio.timeout(READER_PATIENCE_S):
+        async with awake_timeout(READER_PATIENCE_S):
             await response.write(b"data: " + data + b"\n\n")
 
     with contextlib.suppress(ConnectionError, TimeoutError):

@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager
 from http import HTTPStatus
 
 from draftcell.client import Client, UnavailableError
+from draftcell.client.patience import awake_timeout
 from draftcell.gateway.errors import ApiError
 
 RETRY_BUSY_S = 1.0
@@ -32,7 +33,7 @@ class Pool:
             raise self._busy("its queue is full")
         self._waiting += 1
         try:
-            async with asyncio.timeout(self._wait_s):
+            async with awake_timeout(self._wait_s):
                 await self._free.acquire()
         except TimeoutError:
             raise self._busy(f"none came free in {self._wait_s:g} s") from None
