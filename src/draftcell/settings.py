@@ -39,6 +39,7 @@ class ModelSettings(Table, frozen=True, kw_only=True):
     name: Annotated[str, Meta(min_length=1, description="a model name or folder")] = "hash"  # or from Hugging Face
     max_batch: Annotated[int, Meta(ge=1, le=1024)] = 64
     seed: Annotated[int, Meta(ge=0)] = 1  # this and the costs are the stand-in's
+    replies: FileName | None = None  # recorded text, which it replays in place of the hash
     fixed_ms: Milliseconds = 30.0
     per_sequence_ms: Milliseconds = 0.0
     per_token_ms: Milliseconds = 0.0
@@ -113,6 +114,7 @@ class Fleet(Table, frozen=True, kw_only=True):
     model: ModelSettings = ModelSettings()
     control: ControlSettings = ControlSettings()
     prefixes: dict[Name, str] = field(default_factory=dict)  # system prompts, by name
+    corpus: FileName | None = None  # sample replies; without them the server makes no guesses
 
     def __post_init__(self) -> None:
         names = [server.name for server in self.servers]
@@ -189,6 +191,8 @@ def load_fleet(path: Path) -> Fleet:
         other_secret_files=others,
         tls=placed_tls(fleet.tls),
         records=records,
+        model=replace(fleet.model, replies=placed(fleet.model.replies)),
+        corpus=placed(fleet.corpus),
     )
 
 

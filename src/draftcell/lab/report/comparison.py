@@ -33,6 +33,8 @@ class Comparison(Struct):
 
     @classmethod
     def of(cls, scenario: Scenario) -> "Comparison":
+        if scenario.replies:
+            return cls({}, "No ceiling is known for recorded text.")
         phones, totals = draw_phones(scenario), Counter[str]()
         try:
             for cell in {phone.cell for phone in phones}:

@@ -12,10 +12,12 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import asdict, replace
 
 from draftcell.errors import UserError
+from draftcell.models.standin.recording import Recording, load_recording
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
 from draftcell.settings import (
     CellSettings,
     ControlSettings,
+    FileName,
     Fleet,
     Jitter,
     Milliseconds,
@@ -85,8 +87,10 @@ _SPREAD_RANGES = {
 }
 
 
-def points(spread: Spread) -> list[tuple[float, float]]:
+def points(spread: Spread | None) -> list[tuple[float, float]]:
     """Any spread as [percentile, value] points; none if it is not well formed."""
+    if spread is None:
+        return []
     if isinstance(spread, int | float):
         return [(0, spread), (100, spread)]
     pairs = [point for point in spread if not isinstance(point, int | float)]
@@ -98,7 +102,7 @@ def points(spread: Spread) -> list[tuple[float, float]]:
     return pairs if all(left[0] <= right[0] for left, right in pairwise(pairs)) else []
 
 
-def draw(spread: Spread, rng: random.Random) -> float:
+def draw(spread: Spread | None, rng: random.Random) -> float:
     """Always takes one number from `rng`, so that changing one spread leaves the other draws alone."""
     percentile = rng.random() * 100
     (x0, y0), (x1, y1) = next(pair for pair in pairwise(points(spread)) if percentile < pair[1][0])
@@ -144,12 +148,12 @@ class Group(Table, frozen=True, kw_only=True):
     stay_s: Spread | None = None
     move_s: Spread | None = None  # between moves to the next cell and back
     draft_tokens_s: Spread
-    agreement: Spread
+    agreement: Spread | None = None  # these three may be left out only with `replies`
+    prompt_bytes: Spread | None = None
+    reply_tokens: Spread | None = None
     agreement_drift: Annotated[float, Meta(ge=0, le=1)] = 0.0
     channel: Spread
     round_trip_ms: Spread
-    prompt_bytes: Spread
-    reply_tokens: Spread
     think_s: Spread = 0.0
     prefix: Name | None = None
     ranked: Annotated[int, Meta(ge=0, le=4)] = 0  # guesses a step; 0 is a plain drafter, with no confidences
@@ -188,6 +192,8 @@ class Scenario(Table, frozen=True, kw_only=True):
     standbys: Annotated[int, Meta(ge=1, le=4)] = 2
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
     station_round_trip_ms: Milliseconds = 0.0
+    replies: FileName | None = None  # recorded text, in place of the hash
+    corpus: FileName | None = None
     verifier: VerifierSpec
     uplink: UplinkSpec
     prefix_bytes: PrefixSizes = field(default_factory=dict)
@@ -201,6 +207,9 @@ class Scenario(Table, frozen=True, kw_only=True):
         if not 0 < sum(group.count * group.cells for group in self.phones) <= MOST_PHONES:
             raise ValueError(f"phones: the counts must add up to between 1 and {MOST_PHONES}")
         for index, group in enumerate(self.phones):
+            for key in () if self.replies else ("agreement", "prompt_bytes", "reply_tokens"):
+                if getattr(group, key) is None:
+                    raise ValueError(f"phones[{index}].{key}: missing; it must be {SPREAD_FORMS}")
             if group.prefix is not None and group.prefix not in self.prefix_bytes:
                 raise ValueError(f"phones[{index}].prefix: must be a name in [prefix_bytes], not {group.prefix!r}")
             if group.cell >= self.servers:
@@ -225,6 +234,10 @@ class Scenario(Table, frozen=True, kw_only=True):
     @property
     def phone_counts(self) -> Counter[int]:
         return sum((Counter({cell: group.count}) for cell, group in self.placed()), Counter[int]())
+
+    @property
+    def recording(self) -> Recording | None:
+        return load_recording(self.replies) if self.replies else None
 
     @property
     def prefixes(self) -> dict[str, str]:
@@ -265,7 +278,11 @@ def scenario_path(source: str | Path) -> Path:
 
 def load_scenario(source: str | Path, seed: int | None = None) -> Scenario:
     """Read a scenario, with another seed if one is given. Its random faults come back drawn, among `faults`."""
-    scenario = read_toml(scenario_path(source), Scenario)
+    scenario = read_toml(path := scenario_path(source), Scenario)
+    replies, corpus = (name and str(path.absolute().parent / name) for name in (scenario.replies, scenario.corpus))
+    scenario = replace(scenario, replies=replies, corpus=corpus)
+    if replies:
+        load_recording(replies)  # so that a bad file is reported before anything starts
     if seed is not None:
         if not 0 <= seed <= MOST_SEED:
             raise UserError(f"--seed: must be from 0 to {MOST_SEED}")
@@ -291,10 +308,11 @@ def _draw_faults(scenario: Scenario) -> Iterator[Fault]:
 def draw_phones(scenario: Scenario) -> list[PhoneSpec]:
     """Each phone draws from a generator of its own, so no policy or split over processes changes it."""
     places = (place for place in scenario.placed() for _ in range(place[1].count))
-    return [_draw_phone(phone, cell, group, scenario.seed) for phone, (cell, group) in enumerate(places)]
+    return [_draw_phone(phone, cell, group, scenario) for phone, (cell, group) in enumerate(places)]
 
 
-def _draw_phone(phone: int, cell: int, group: Group, seed: int) -> PhoneSpec:
+def _draw_phone(phone: int, cell: int, group: Group, scenario: Scenario) -> PhoneSpec:
+    seed, recording = scenario.seed, scenario.recording
     rng, optional = random.Random(f"{seed}/{phone}"), random.Random(f"{seed}/{phone}/optional")
     return PhoneSpec(
         phone=phone,
@@ -302,7 +320,7 @@ def _draw_phone(phone: int, cell: int, group: Group, seed: int) -> PhoneSpec:
         seed=rng.getrandbits(63),
         join_s=draw(group.join_s, rng),
         draft_tokens_s=draw(group.draft_tokens_s, rng),
-        agreement=draw(group.agreement, rng),
+        agreement=draw(recording.agreement if recording else group.agreement, rng),
         channel=draw(group.channel, rng),
         round_trip_ms=draw(group.round_trip_ms, rng),
         stay_s=None if group.stay_s is None else draw(group.stay_s, rng),
@@ -335,7 +353,8 @@ def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int]
         standbys=min(scenario.standbys, scenario.servers - 1),
         lend=scenario.lend,
         retention_s=scenario.retention_s,
-        model=ModelSettings(seed=scenario.seed, **asdict(verifier)),
+        model=ModelSettings(seed=scenario.seed, replies=scenario.replies, **asdict(verifier)),
         control=control,
         prefixes=scenario.prefixes,
+        corpus=scenario.corpus,
     )

@@ -109,7 +109,7 @@ def _prefill_s(scenario: Scenario, cell: int) -> float:
     return scenario.verifier.prefill_token_ms / 1000 * prompt_tokens / max(reply_tokens, 1)
 
 
-def _mean(spread: Spread) -> float:
+def _mean(spread: Spread | None) -> float:
     return sum((x1 - x0) * (y0 + y1) for (x0, y0), (x1, y1) in pairwise(points(spread))) / 200
 
 

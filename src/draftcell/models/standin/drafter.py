@@ -1,5 +1,6 @@
 """The stand-in drafter: it knows the hash target, errs as often as it is told to, and takes its time."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from hashlib import sha256
 
@@ -8,19 +9,15 @@ from draftcell.ports import Clock, Timer
 from draftcell.protocol.phone import Request
 
 
-class HashDrafter:
+class PacedDrafter(ABC):
+    """Owns the time that a simulated phone takes for each token of a chain."""
+
     tokenizer = TOKENIZER
 
-    def __init__(self, clock: Clock, model_seed: int, phone_seed: int, tokens_s: float, agreement: float) -> None:
-        self.agreement = agreement  # may be changed between replies
+    def __init__(self, clock: Clock, tokens_s: float) -> None:
         self._clock = clock
-        self._model_seed = model_seed
-        self._salt = phone_seed.to_bytes(8, "little")
         self._token_s = 1 / tokens_s
-        self._request: Request | None = None
-        self._final = (0, b"")  # the length of the reply at the last `begin`, and the target's state there
         self._emit: Callable[[int], object] = lambda token: None
-        self._state = b""
         self._position = 0
         self._limit = 0
         self._due = 0.0
@@ -28,11 +25,8 @@ class HashDrafter:
 
     def begin(self, request: Request, tokens: Sequence[int], emit: Callable[[int], object]) -> None:
         self.run_to(0)
-        length, state = self._final
-        if request is not self._request or length > len(tokens):
-            length, state = 0, first_state(self._model_seed, request)
-        self._request, self._emit = request, emit
-        self._final = self._position, self._state = len(tokens), advance(state, tokens[length:])
+        self._position, self._emit = len(tokens), emit
+        self._root(request, tokens)
 
     def run_to(self, position: int) -> None:
         self._limit = position
@@ -45,14 +39,44 @@ class HashDrafter:
             self._timer = None
 
     def _draft(self) -> None:
+        token = self._token(self._position)
+        self._position += 1
+        # Counting from when the token was due keeps a late timer from slowing the phone.
+        self._due += self._token_s
+        self._timer = self._clock.call_at(self._due, self._draft) if self._position < self._limit else None
+        self._emit(token)
+
+    @abstractmethod
+    def _root(self, request: Request, tokens: Sequence[int]) -> None:
+        """A chain begins after these tokens."""
+
+    @abstractmethod
+    def _token(self, position: int) -> int:
+        """The chain's next token."""
+
+
+class HashDrafter(PacedDrafter):
+    def __init__(self, clock: Clock, model_seed: int, phone_seed: int, tokens_s: float, agreement: float) -> None:
+        super().__init__(clock, tokens_s)
+        self.agreement = agreement  # may be changed between replies
+        self._model_seed = model_seed
+        self._salt = phone_seed.to_bytes(8, "little")
+        self._request: Request | None = None
+        self._final = (0, b"")  # the length of the reply at the last `begin`, and the target's state there
+        self._state = b""
+
+    def _root(self, request: Request, tokens: Sequence[int]) -> None:
+        length, state = self._final
+        if request is not self._request or length > len(tokens):
+            length, state = 0, first_state(self._model_seed, request)
+        self._request, self._state = request, advance(state, tokens[length:])
+        self._final = len(tokens), self._state
+
+    def _token(self, position: int) -> int:
         state = self._state
         token = next_token(state)
         luck = int.from_bytes(sha256(self._salt + state).digest()[:8], "little")
         if luck >= self.agreement * 2.0**64:
             token = (token + 1 + luck % (VOCABULARY - 1)) % VOCABULARY
         self._state = advance(state, (token,))
-        self._position += 1
-        # Counting from when the token was due keeps a late timer from slowing the phone.
-        self._due += self._token_s
-        self._timer = self._clock.call_at(self._due, self._draft) if self._position < self._limit else None
-        self._emit(token)
+        return token

@@ -1,4 +1,4 @@
-"""The stand-in target: a hash chain, and a verifier that makes a batch take as long as an accelerator would."""
+"""The stand-in target: a hash chain or a recording, and a verifier whose batches take as long as an accelerator's."""
 
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -10,6 +10,7 @@ from struct import Struct
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import CHAIN, NO_LIMIT, Job, Part, Verdict, Verified
 from draftcell.models.standin import cache as hashed_cache
+from draftcell.models.standin.recording import Ids, load_recording
 from draftcell.models.standin.words import END_TOKEN as END_TOKEN
 from draftcell.models.standin.words import VOCABULARY as VOCABULARY
 from draftcell.models.standin.words import Words
@@ -57,10 +58,20 @@ def _child(job: Job, parent: int, token: int) -> int | None:
     return None
 
 
+def _replay(job: Job, reply: list[int]) -> Verdict:
+    tokens: list[int] = []
+    node: int | None = -1
+    for token in reply[job.position : job.request.max_tokens]:
+        if node is None:
+            return Verdict(tokens, NOT_YET)
+        tokens.append(token)
+        node = _child(job, node, token)
+    return Verdict(tokens, Finish.END_TOKEN if tokens[-1] in Ids.end_tokens else Finish.LENGTH)
+
+
 class HashVerifier:
     patience_s = 0.7
     tokenizer = TOKENIZER
-    text = Words()
     context_tokens = NO_LIMIT
     obeys = frozenset({"top_p", "top_k", "ignore_eos"})  # it is certain of each token, so the first two change nothing
 
@@ -68,7 +79,9 @@ class HashVerifier:
         self.max_batch = settings.max_batch
         self.max_batch_tokens = settings.max_batch_tokens or NO_LIMIT
         self.cache_tokens = (settings.cache_tokens or NO_LIMIT) if settings.prefill_token_ms else 0
-        self.fingerprint = f"hash, seed {settings.seed}"
+        self._recording = load_recording(settings.replies) if settings.replies else None
+        self.fingerprint = "recorded text" if self._recording else f"hash, seed {settings.seed}"
+        self.text = Ids() if self._recording else Words()
         self._settings = settings
         self._clock = clock
         self._busy_until = 0.0
@@ -79,7 +92,8 @@ class HashVerifier:
         self._jitter = Random(f"jitter {settings.seed} {name}")  # so that no two servers draw alike
 
     def objection(self, request: Request) -> str:
-        return ""
+        unknown = self._recording is not None and request.prompt not in self._recording.lines
+        return "prompt must be one that was recorded" if unknown else ""
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         return hashed_cache.parts(session, request)
@@ -136,9 +150,11 @@ class HashVerifier:
         return verdict
 
     def _check_to_stop(self, job: Job) -> Verdict:
-        return cut_at_stop(job, self._check(job), Words().piece)
+        return cut_at_stop(job, self._check(job), self.text.piece)
 
     def _check(self, job: Job) -> Verdict:
+        if self._recording is not None:
+            return _replay(job, self._recording.lines[job.request.prompt].reply)
         position, state = self._states.get(job.session) or (0, b"")
         if not state or position > job.position:
             position, state = 0, first_state(self._settings.seed, job.request)

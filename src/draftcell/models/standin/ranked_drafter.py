@@ -1,6 +1,8 @@
 """The stand-in for a drafter's whole forward pass: a few ranked guesses, each with a confidence."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from functools import partial
 from hashlib import sha512
 from struct import Struct
 
@@ -18,31 +20,15 @@ WORD = 2.0**-32
 _words = Struct("<16I").unpack
 
 
-class RankedHashDrafter:
-    """Owns one phone's true agreement, bias and speed. Every draw is a hash of its seed and the text."""
+class PacedRankedDrafter(ABC):
+    """Owns the time that a simulated phone takes for each step."""
 
     tokenizer = TOKENIZER
 
-    def __init__(
-        self,
-        clock: Clock,
-        model_seed: int,
-        phone_seed: int,
-        tokens_s: float,
-        agreement: float,
-        guesses: int,
-        bias: float,
-    ) -> None:
-        self.agreement = agreement  # may be changed between replies
+    def __init__(self, clock: Clock, tokens_s: float) -> None:
         self._clock = clock
-        self._model_seed = model_seed
-        self._salt = phone_seed.to_bytes(8, "little")
         self._step_s = 1 / tokens_s
-        self._parts = (*RUNNERS_UP, 0.0)[:guesses]
-        self._bias = bias
-        self._request: Request | None = None
-        self._final = (0, b"")  # the length of the reply at the last step, and the target's state there
-        self._step: tuple[bytes, Callable[[Guesses], object]] | None = None
+        self._step: tuple[Callable[[], Guesses], Callable[[Guesses], object]] | None = None
         self._timer: Timer | None = None
         self._due = 0.0
         self._answering = False
@@ -51,13 +37,7 @@ class RankedHashDrafter:
         self, request: Request, tokens: Sequence[int], path: Sequence[int], done: Callable[[Guesses], object]
     ) -> None:
         self.abandon()
-        length, state = self._final
-        if request is not self._request or length > len(tokens):
-            self._request, length, state = request, 0, first_state(self._model_seed, request)
-        if length < len(tokens):
-            state = advance(state, tokens[length:])
-        self._final = len(tokens), state
-        self._step = advance(state, path), done
+        self._step = self._prepare(request, tokens, path), done
         # A step that follows another at once counts from when that was due, so a late timer does not slow the phone.
         self._due = (self._due if self._answering else self._clock.time()) + self._step_s
         self._answering = False
@@ -70,11 +50,47 @@ class RankedHashDrafter:
 
     def _answer(self) -> None:
         if self._step is not None:
-            state, done = self._step
+            guesses, done = self._step
             self._timer = self._step = None
             self._answering = True
-            done(self._guesses(state))
+            done(guesses())
             self._answering = False
+
+    @abstractmethod
+    def _prepare(self, request: Request, tokens: Sequence[int], path: Sequence[int]) -> Callable[[], Guesses]:
+        """The step's work, to be done only if it is not abandoned."""
+
+
+class RankedHashDrafter(PacedRankedDrafter):
+    """Owns one phone's true agreement and bias. Every draw is a hash of its seed and the text."""
+
+    def __init__(
+        self,
+        clock: Clock,
+        model_seed: int,
+        phone_seed: int,
+        tokens_s: float,
+        agreement: float,
+        guesses: int,
+        bias: float,
+    ) -> None:
+        super().__init__(clock, tokens_s)
+        self.agreement = agreement  # may be changed between replies
+        self._model_seed = model_seed
+        self._salt = phone_seed.to_bytes(8, "little")
+        self._parts = (*RUNNERS_UP, 0.0)[:guesses]
+        self._bias = bias
+        self._request: Request | None = None
+        self._final = (0, b"")  # the length of the reply at the last step, and the target's state there
+
+    def _prepare(self, request: Request, tokens: Sequence[int], path: Sequence[int]) -> Callable[[], Guesses]:
+        length, state = self._final
+        if request is not self._request or length > len(tokens):
+            self._request, length, state = request, 0, first_state(self._model_seed, request)
+        if length < len(tokens):
+            state = advance(state, tokens[length:])
+        self._final = len(tokens), state
+        return partial(self._guesses, advance(state, path))
 
     def _guesses(self, state: bytes) -> Guesses:
         digest = sha512(self._salt + state).digest()
