@@ -5,7 +5,20 @@ import random
 import msgspec
 import pytest
 
-from draftcell.lab.check.events import Ack, Admit, Ask, Batch, BatchJob, Fault, Prefix, Refuse, Repair, Shares, Stored
+from draftcell.lab.check.events import (
+    Ack,
+    Admit,
+    Ask,
+    Batch,
+    BatchJob,
+    Fault,
+    Move,
+    Prefix,
+    Refuse,
+    Repair,
+    Shares,
+    Stored,
+)
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.report.report import assess
 from draftcell.lab.scenario.spec import Scenario
@@ -133,6 +146,21 @@ def test_a_planted_violation_is_named(complaint):
 
 def test_a_lender_may_check():
     assert complaints(honest(after_six, cold=[6]), lend=True) == ""
+
+
+@pytest.mark.parametrize(
+    ("servers", "moves", "allowed"),
+    [
+        ([0], [1], True),  # where the sessions began
+        ([0, 1], [1], True),  # and where they are
+        ([0, 1, 2], [1], False),
+        ([0, 1], [1, 0], False),  # a cell that they only passed through
+    ],
+)
+def test_who_may_check_riders_who_have_moved(servers, moves, allowed):
+    history = honest(lambda second: servers[second % len(servers)] if second > 3 else 0, cold=range(19))
+    history += [Move(3.1 + n, phone, cell) for n, cell in enumerate(moves) for phone in (0, 1)]
+    assert ("riders who had moved" not in complaints(history)) == allowed
 
 
 def test_jitter_must_show_in_the_batch_times():

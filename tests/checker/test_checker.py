@@ -12,6 +12,8 @@ from draftcell.lab.check.events import Ack, Admit, Ask, Batch, Fault, Leave, Mov
 from draftcell.lab.check.replies import Reply
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.report.report import assess
+from draftcell.lab.report.summary import print_summary
+from draftcell.lab.report.times import Times
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.protocol.phone import Request
 from draftcell.tomlfile import write_toml
@@ -163,7 +165,8 @@ def fault(t, kind="kill", target="primary", cell=0, leads=()):
         ([fault(4.9)], 9.8, set()),  # the last ack was in flight
         ([fault(4)], 8, {"fair"}),  # the wait began after the phone had resumed
         ([fault(7.5)], 9, {"fair"}),  # the wait was too long before the fault
-        ([fault(5.5), fault(9)], 13.9, set()),
+        ([fault(5.5), fault(6.9)], 11.8, set()),
+        ([fault(5.5), fault(9)], 13.9, {"resume"}),  # and before the second
         ([fault(5.5, target="standby")], 7.5, {"fair"}),
         ([fault(5.5, cell=1)], 7.5, {"fair"}),
         ([fault(5.5, target="standby", cell=1, leads=[0])], 10.4, set()),
@@ -176,6 +179,49 @@ def fault(t, kind="kill", target="primary", cell=0, leads=()):
 )
 def test_how_waits_are_judged(faults, resumed_s, promises):
     assert broken(stalled(5, resumed_s) + faults) == promises
+
+
+def in_epochs(history, *from_s):
+    """Epoch 1 sends the acks, and a later one from each of these times."""
+    for event in history:
+        if isinstance(event, Ack):
+            event.epoch = 1 + sum(event.t >= t for t in from_s)
+    return history
+
+
+@pytest.mark.parametrize(
+    ("faults", "epochs_from_s", "resumed_s", "promises"),
+    [
+        ([fault(4, "pause")], [6], 8.9, set()),  # the old primary woke, and sent what it had saved
+        ([fault(4, "pause")], [6], 9.1, {"resume"}),
+        ([fault(4, "pause")], [], 8.9, {"fair"}),  # no later epoch
+        ([fault(4, "pause")], [10], 8.9, {"fair"}),  # the later epoch ended another wait
+        ([fault(4, "pause")], [4.5], 8.9, {"fair"}),  # the session had resumed
+        ([fault(4, "pause")], [4.5, 6], 8.9, {"fair"}),
+        ([fault(4, "pause", "standby")], [6], 8.9, {"fair"}),
+        ([fault(4, "drain")], [6], 8.9, {"fair"}),
+        ([], [6], 8.9, {"fair"}),
+    ],
+)
+def test_the_wait_for_a_later_epoch_is_covered(faults, epochs_from_s, resumed_s, promises):
+    assert broken(in_epochs(stalled(5, resumed_s), *epochs_from_s) + faults) == promises
+
+
+def test_new_primaries_are_counted_by_their_cause():
+    result = report([*in_epochs(honest(), 3, 6, 12), fault(5.5), fault(11, "drain")])
+    assert (result.takeovers, result.handovers, result.seats_mean) == (1, 2, 2)
+
+
+def test_unfinished_replies_count_as_no_quicker_than_they_were():
+    result = report(honest())
+    assert (result.reply_s.count, result.reply_s.p99, result.unfinished_replies) == (2, 20, 2)
+    assert Times.at_least([1.0] * 98, [30.0, 40.0]).p99 == 40
+    assert Times.at_least([1.0, 2.0, 3.0], [0.1] * 50) == Times(53, 2, 2, 3, 3)
+
+
+def test_no_verifier_is_said_to_be_more_than_fully_busy(capsys):
+    print_summary(report([*honest(), Batch(5, 1, 20, 1, 0), Batch(5, 2, 20, 1, 0)]))
+    assert "4.7% to 100.0% busy" in capsys.readouterr().out
 
 
 def test_resume_times_skip_acks_in_flight_and_split_by_channel():

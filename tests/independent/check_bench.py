@@ -15,7 +15,7 @@ FORMATS = {
     "ask": {"phone": int, "cell": int, "session": str, "prompt": str, "seed": int, "max_tokens": int},
     "admit": {"phone": int, "session": str},
     "refuse": {"phone": int, "session": str},
-    "ack": {"phone": int, "session": str, "position": int, "tokens": list},
+    "ack": {"phone": int, "session": str, "position": int, "tokens": list, "epoch": int},
     "leave": {"phone": int},
     "shares": {"cell": int, "epoch": int, "set": dict},
     "batch": {"server": int, "end": float | int, "sequences": int, "drafted": int},
@@ -36,6 +36,7 @@ class Session:
     cell: int
     answer: list = field(repr=False)
     held: int = 0
+    epoch: int = 0
     waiting_since: float | None = None
     admitted: bool = False
     stored: bool = False
@@ -50,6 +51,7 @@ class BenchCheck:
         self._goodput, self._batch_ends, self._slots = Counter(), {}, 0
         self._waits, self._allowances, self._faults = [], [], defaultdict(list)
         self._t, self._prefixes = float("-inf"), {None: ""}
+        self._epochs = Counter()
         for event in history:
             if self._well_formed(event) and event["event"] in FORMATS:
                 getattr(self, f"_on_{event['event']}")(event)
@@ -114,17 +116,20 @@ class BenchCheck:
             if self._scenario["warmup_s"] <= self._t <= self._scenario["duration_s"]:
                 self._goodput[session.cell] += end - session.held
             session.held = end
-            self._end_wait(session, done=end >= len(session.answer))
+            self._end_wait(session, done=end >= len(session.answer), epoch=event["epoch"])
+            session.epoch = max(session.epoch, event["epoch"])
+            self._epochs[session.cell] = max(self._epochs[session.cell], event["epoch"])
 
     def _on_leave(self, event):
         if session := self._current.get(event["phone"]):
             self._end_wait(session, done=True)
 
-    def _end_wait(self, session, done):
+    def _end_wait(self, session, done, epoch=0):
         if session.waiting_since is None:
             return
         if self._t - session.waiting_since > PROGRESS_S:
-            self._waits.append(Wait(session.waiting_since, self._t, PROGRESS_S, (session.cell,), str(session)))
+            epochs = session.epoch, epoch
+            self._waits.append(Wait(session.waiting_since, self._t, PROGRESS_S, (session.cell,), str(session), epochs))
         waited_ms = round((self._t - session.waiting_since) * 1000)
         self.counts["longest_wait_ms"] = max(self.counts["longest_wait_ms"], waited_ms)
         session.waiting_since = None if done else self._t
@@ -134,6 +139,7 @@ class BenchCheck:
 
     def _on_shares(self, event):
         self.shares.apply(event)
+        self._epochs[event["cell"]] = max(self._epochs[event["cell"]], event["epoch"])
 
     def _on_batch(self, event):
         verifier, server, sequences = self._scenario["verifier"], event["server"], event["sequences"]
@@ -156,8 +162,8 @@ class BenchCheck:
     def _on_fault(self, event):
         self._faults[event["kind"], event["cell"], event["target"]].append(self._t)
         if event["target"] == "primary" and event["kind"] not in FROM_REPAIR + HARMLESS:
-            self._allowances.append(primary_fault(event["cell"], self._t))
-        self._allowances += [primary_fault(cell, self._t) for cell in event.get("leads", ())]
+            self._allowances.append(primary_fault(event["cell"], self._t, self._epochs[event["cell"]]))
+        self._allowances += [primary_fault(cell, self._t, self._epochs[cell]) for cell in event.get("leads", ())]
 
     def _on_repair(self, event):
         if event["kind"] in FROM_REPAIR:

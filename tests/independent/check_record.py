@@ -82,6 +82,7 @@ class Want:
     cells: tuple
     expect: str | None
     admitted: bool = False
+    epoch: int = 0  # the latest that sent it a new token
 
 
 class RecordCheck:
@@ -177,7 +178,7 @@ class RecordCheck:
         # The phones' own view says who led. A cell between two primaries may be losing its next one.
         for cell, primary in self._primaries.items():
             if primary in event["servers"] or (primary is None and event["servers"]):
-                self._allowances.append(primary_fault(cell, self._t))
+                self._allowances.append(primary_fault(cell, self._t, self._newest_epoch[cell]))
 
     def _on_repair(self, event):
         if event["stops"]:
@@ -347,20 +348,20 @@ class RecordCheck:
         want = self._wants.get(session.phone)
         if want and want.ticket == ticket:
             if finish or want.why == "read_back":
-                self._stop_wanting(session.phone)
+                self._stop_wanting(session.phone, link.epoch)
             elif fresh:
-                self._progress(session.phone, want)
+                self._progress(session.phone, want, link.epoch)
 
-    def _progress(self, phone, want):
+    def _progress(self, phone, want, epoch=0):
         if self._t - want.since > PROGRESS_S:
             who = f"phone {phone} ticket {want.ticket} ({want.why}, cells {list(want.cells)})"
             cells = (*want.cells, MOVING) if len(want.cells) > 1 else want.cells
-            self._waits.append(Wait(want.since, self._t, want.limit_s, (*cells, own(phone)), who))
-        want.since, want.limit_s = self._t, PROGRESS_S
+            self._waits.append(Wait(want.since, self._t, want.limit_s, (*cells, own(phone)), who, (want.epoch, epoch)))
+        want.since, want.limit_s, want.epoch = self._t, PROGRESS_S, max(want.epoch, epoch)
         if want.admitted:
             want.cells = (want.cell,)
 
-    def _stop_wanting(self, phone):
+    def _stop_wanting(self, phone, epoch=0):
         if want := self._wants.pop(phone, None):
-            self._progress(phone, want)
+            self._progress(phone, want, epoch)
         self.shares.release(phone, self._t)

@@ -25,8 +25,8 @@ def ask(t, seed=2, **keys):
     return event(t, "ask", cell=0, prompt="Next train to Harrow?", seed=seed, max_tokens=5, **keys)
 
 
-def ack(t, start, end):
-    return event(t, "ack", position=start, tokens=TOKENS[start:end])
+def ack(t, start, end, epoch=2):
+    return event(t, "ack", position=start, tokens=TOKENS[start:end], epoch=epoch)
 
 
 def batch(t, end, sequences=1, drafted=2):
@@ -58,7 +58,13 @@ def test_the_good_run_holds():
     assert found({}) == set()
 
 
+def test_a_primary_that_wakes_may_send_what_it_saved():
+    assert found({"repeat": ack(4, 3, 4), "last": ack(7.9, 4, 5, epoch=3)}) == set()
+
+
 PLANTED = {
+    "a wait within the old epoch": ("progress", {"repeat": ack(4, 3, 4), "last": ack(7.9, 4, 5)}),
+    "a wait within the new epoch": ("progress", {"repeat": ack(4, 3, 4, epoch=3), "last": ack(7.9, 4, 5, epoch=3)}),
     "time goes back": ("order", {"repeat": ack(2, 0, 3)}),
     "a missing key": ("format", {"repeat": event(4, "ack", tokens=[])}),
     "a session that nobody asked for": ("format", {"repeat": ack(4, 0, 3) | {"session": "b"}}),

@@ -1,5 +1,6 @@
 """How long a phone may wait for its next token."""
 
+from math import inf
 from typing import NamedTuple
 
 from .record import Violation
@@ -7,7 +8,7 @@ from .record import Violation
 PROGRESS_S = 2
 RESUME_S = 5
 # Tokens that were already on their way may arrive this long after a fault.
-IN_FLIGHT_S = 0.5
+IN_FLIGHT_S = 0.25
 
 
 class Wait(NamedTuple):
@@ -16,19 +17,24 @@ class Wait(NamedTuple):
     limit_s: float
     cells: tuple
     who: str
+    epochs: tuple = (0, 0)  # of the session's new tokens before the wait, and of those that ended it
 
 
 class Allowance(NamedTuple):
-    """Waits in `cell` that are under way between `start` and `until` may last to `deadline`."""
+    """Waits in `cell` that are under way between `start` and `until` may last to `deadline`.
+
+    So may the wait for a session's first new token from an epoch after `epoch`.
+    """
 
     cell: int
     start: float
     until: float
     deadline: float
+    epoch: float = inf
 
 
-def primary_fault(cell, t):
-    return Allowance(cell, t, t + IN_FLIGHT_S, t + RESUME_S)
+def primary_fault(cell, t, epoch=inf):
+    return Allowance(cell, t, t + IN_FLIGHT_S, t + RESUME_S, epoch)
 
 
 def outage(cell, t, repaired_at, prefill_s=0):
@@ -42,7 +48,9 @@ def judge_waits(waits, allowances):
         if wait.end <= due:
             continue
         for allowance in allowances:
-            if allowance.cell in wait.cells and allowance.start <= due and wait.start <= allowance.until:
+            resumes = wait.epochs[0] <= allowance.epoch < wait.epochs[1] and wait.start <= allowance.deadline
+            covered = allowance.cell in wait.cells and (wait.start <= allowance.until or resumes)
+            if covered and allowance.start <= wait.start + wait.limit_s:
                 due, check = max(due, allowance.deadline), "resume"
         if wait.end > due:
             length_s, late_s = wait.end - wait.start, wait.end - due

@@ -67,6 +67,7 @@ class Checker:
             case events.Shares():
                 self._shares.apply(event)
                 self._primaries.shares(event)
+                self.waits.served(event.cell, event.epoch)
                 self.tally.cells_with_shares.add(event.cell)
             case events.Prefix():
                 self._prefix(event)
@@ -83,7 +84,6 @@ class Checker:
                 self.tally.left_s[event.phone] = event.t
             case events.Move():
                 self._move(event)
-                self._primaries.moved(event.phone)
             case events.Fault():
                 self.waits.fault(event)
                 self._caches.fault(event)
@@ -191,6 +191,7 @@ class Checker:
         if not (new := check_ack(reply, ack, self.verdicts)):
             return
         self._served_cells.add(reply.cell)
+        self.waits.served(reply.cell, ack.epoch)
         self._shares.served(reply.phone)
         self._batches.spend(ack.t, new)
         self.tally.shown(reply, ack.t, new, first)
@@ -198,11 +199,11 @@ class Checker:
             self._primaries.shown(reply, ack.t)
         if self._waiting.get(reply.phone) is reply:
             if reply.shown >= reply.length:
-                self._stop_waiting(reply.phone, ack.t)
+                self._stop_waiting(reply.phone, ack.t, ack.epoch)
                 self.tally.reply_times_s[reply.cell].append(ack.t - reply.asked_s)
             else:
-                self.waits.judge(reply, ack.t)
-        reply.progress_s = ack.t
+                self.waits.judge(reply, ack.t, ack.epoch)
+        reply.progress_s, reply.epoch = ack.t, max(reply.epoch, ack.epoch)
 
     def _move(self, move: events.Move) -> None:
         """The new cell has as long as a failover to take the session up."""
@@ -211,12 +212,13 @@ class Checker:
             self._shares.admit(move.phone, move.cell, move.t + RESUME_WITHIN_S, moved=True)
             self.tally.seat(reply.cell, move.t, -1)
             self.tally.seat(move.cell, move.t, 1)
-            reply.left_cell, reply.cell, reply.moved_s = reply.cell, move.cell, move.t
-        elif (reply := self._latest.get(move.phone)) and reply.admitted_s is None:
-            reply.cell = move.cell
+        elif not (reply := self._latest.get(move.phone)) or reply.admitted_s is not None:
+            return
+        reply.moves += ((move.t, reply.cell),)
+        reply.cell, reply.epoch = move.cell, 0
 
-    def _stop_waiting(self, phone: int, t: float) -> None:
+    def _stop_waiting(self, phone: int, t: float, epoch: int = 0) -> None:
         if reply := self._waiting.pop(phone, None):
-            self.waits.judge(reply, max(t, reply.progress_s))
+            self.waits.judge(reply, max(t, reply.progress_s), epoch)
             self._shares.release(phone, t)
             self.tally.seat(reply.cell, t, -1)

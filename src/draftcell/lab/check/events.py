@@ -53,6 +53,7 @@ class Ack(Base):
     session: str
     position: Annotated[int, Meta(ge=0)]
     tokens: list[int]
+    epoch: int = 0  # of the primary that sent it
 
 
 class Leave(Base):

@@ -15,7 +15,7 @@ class Primaries:
     """Owns, for each cell, the server that checks it now and how often that has changed.
 
     A history does not name primaries, but each needs an epoch of its own. A deposed one may go on checking until it
-    could have heard the news.
+    could have heard the news. Once a rider has moved, the primary of the cell where its session began may check it too.
     """
 
     def __init__(self, verdicts: Verdicts, waits: Waits, lend: bool, replies: Mapping[str, Reply]) -> None:
@@ -27,15 +27,13 @@ class Primaries:
         self._deposed_s: dict[tuple[int, int], float] = {}  # by cell and server
         self._terms: Counter[int] = Counter()
         self._epochs: defaultdict[int, set[int]] = defaultdict(set)
-        self._moved: set[int] = set()  # phones whose sessions two cells may rightly hold
+        self._checkers: defaultdict[int, set[int]] = defaultdict(set)  # by cell
+        self._checkers_of_moved: defaultdict[frozenset[int], set[int]] = defaultdict(set)  # by the cells that may
         self._acks: deque[tuple[float, str, int]] = deque()
         self._long_saved: dict[str, int] = {}
 
     def shares(self, shares: Shares) -> None:
         self._epochs[shares.cell].add(shares.epoch)
-
-    def moved(self, phone: int) -> None:
-        self._moved.add(phone)
 
     def shown(self, reply: Reply, t: float) -> None:
         self._acks.append((t, reply.session, reply.shown))
@@ -46,7 +44,10 @@ class Primaries:
         cells = set()
         for job in batch.jobs or ():
             reply = self._replies.get(job.name)
-            if job.position is None or reply is None or reply.phone in self._moved:
+            if job.position is None or reply is None:
+                continue
+            if reply.moves:
+                self._note_moved(reply, batch)
                 continue
             cells.add(reply.cell)
             if job.position < self._long_saved.get(job.name, 0) and not self._may_be_behind(batch):
@@ -60,6 +61,21 @@ class Primaries:
             if terms > max(epochs, 1) + len(self._waits.outages):  # a fault may end an epoch before the shaper sees it
                 what = f"{terms} servers in turn checked cell {cell}, which had {epochs} epochs and no lending"
                 self._verdicts.broken("bench", t, what)
+        for cells, servers in self._checkers_of_moved.items():
+            strangers = servers.difference(*(self._checkers[cell] for cell in cells))
+            unseen = sum(max(len(self._epochs[cell]), 1) - len(self._checkers[cell]) for cell in cells)
+            if len(strangers) > max(unseen + len(self._waits.outages), 0):
+                what = (
+                    f"servers {sorted(strangers)} checked riders who had moved, and led none of cells {sorted(cells)}"
+                )
+                self._verdicts.broken("bench", t, what)
+
+    def _note_moved(self, reply: Reply, batch: Batch) -> None:
+        """A cell that it only passed through has as long to hear the news as a deposed primary."""
+        behind = self._may_be_behind(batch)
+        left = (cell for moved_s, cell in reply.moves if behind or batch.t <= moved_s + RESUME_WITHIN_S)
+        if not self._lend:
+            self._checkers_of_moved[frozenset((reply.moves[0][1], reply.cell, *left))].add(batch.server)
 
     def _note_checker(self, cell: int, batch: Batch) -> None:
         current = self._current.get(cell)
@@ -71,6 +87,7 @@ class Primaries:
         if current is not None:
             self._deposed_s[cell, current] = batch.t
         self._current[cell] = batch.server
+        self._checkers[cell].add(batch.server)
         self._terms[cell] += 1
 
     def _may_be_behind(self, batch: Batch) -> bool:

@@ -2,7 +2,6 @@
 
 from array import array
 from hashlib import sha256
-from math import inf
 
 from draftcell.lab.check.events import Ack, Ask, Stored
 from draftcell.lab.check.verdicts import Verdicts
@@ -19,21 +18,22 @@ class Reply:
     """One session as its phone saw it, beside what the target alone would produce."""
 
     __slots__ = (
-        "_state", "_target", "admitted_s", "asked_s", "cell", "left_cell", "length", "moved_s",
+        "_state", "_target", "admitted_s", "asked_s", "cell", "epoch", "length", "moves",
         "phone", "prefix", "progress_s", "prompt_tokens", "session", "shown", "stored", "wrong",
     )  # fmt: skip
 
     def __init__(self, ask: Ask, model_seed: int, prefix_text: str = "") -> None:
         self.session = ask.session
         self.phone = ask.phone
-        self.cell = self.left_cell = ask.cell
+        self.cell = ask.cell
         self.prefix = ask.prefix
         self.prompt_tokens = text_tokens(ask.prompt)
         self.asked_s = ask.t
         self.admitted_s: float | None = None
         self.progress_s = ask.t  # when the current wait began
         self.shown = 0
-        self.moved_s = -inf
+        self.epoch = 0  # the latest in this cell to have sent it a new token
+        self.moves: tuple[tuple[float, int], ...] = ()  # when its rider moved, and from which cell
         self.stored: int | None = None
         self.length = ask.max_tokens  # until an end token turns up
         self.wrong: dict[int, int] = {}  # by position, the tokens shown that were not the target's

@@ -1,7 +1,13 @@
-"""Resume and the 2 seconds of fair: how long admitted phones went without a new token."""
+"""Resume and the 2 seconds of fair: how long admitted phones went without a new token.
 
-from collections import defaultdict
+A wait may end up to 5 s after a fault of its primary, unless it had passed 2 s when the fault came. That covers a wait
+in progress at the fault or begun within 0.25 s of it, and the one that ends with the session's first new token from a
+later epoch: a primary that wakes loses nothing by sending what it has saved. A move is such a fault for its rider.
+"""
+
+from collections import Counter, defaultdict
 from math import inf
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -43,6 +49,14 @@ class Outage(Struct):
         return self.fault.kind in FROM_REPAIR or (self.fault.target == "primary" and self.fault.kind not in HARMLESS)
 
 
+class Stroke(NamedTuple):
+    """An outage as one cell met it."""
+
+    outage: Outage
+    earns_time: bool
+    epoch: int  # the cell's at the fault
+
+
 class Waits:
     def __init__(
         self, verdicts: Verdicts, cells: list[int], baseline: bool, clock_slack_s: float, from_s: float
@@ -52,11 +66,14 @@ class Waits:
         self.longest_s: defaultdict[int, float] = defaultdict(float)  # by cell
         self.longest_without_fault_s = 0.0
         self.excused = 0  # a baseline's waits of over 2 s
+        self.takeovers: Counter[int] = Counter()  # these two by cell
+        self.handovers: Counter[int] = Counter()
         self._verdicts = verdicts
         self._cells = cells
         self._baseline = baseline
         self._slack_s = clock_slack_s
-        self._by_cell: defaultdict[int, list[tuple[Outage, bool]]] = defaultdict(list)  # and whether it earns time
+        self._by_cell: defaultdict[int, list[Stroke]] = defaultdict(list)
+        self._epochs: dict[int, int] = {}  # by cell
 
     def fault(self, fault: Fault) -> None:
         outage = Outage(fault, inf if fault.kind in FROM_REPAIR else fault.t)
@@ -64,7 +81,7 @@ class Waits:
         others = self._cells if fault.kind in ("power_cut", "blackout") else fault.leads
         for cell in {fault.cell, *others}:
             earns_time = outage.earns_time or (cell in others and fault.kind not in HARMLESS)
-            self._by_cell[cell].append((outage, earns_time))
+            self._by_cell[cell].append(Stroke(outage, earns_time, self._epochs.get(cell, 0)))
 
     def repair(self, repair: Repair) -> None:
         for outage in self.outages:
@@ -77,35 +94,45 @@ class Waits:
 
     def cut_off_s(self, cell: int, start_s: float, end_s: float) -> float:
         """The longest that the cell's phones were dropped by a fault that overlaps this span."""
-        dropped = (outage for outage, _ in self._by_cell[cell] if outage.fault.kind in CUTS_PHONES)
+        dropped = (outage for outage, _, _ in self._by_cell[cell] if outage.fault.kind in CUTS_PHONES)
         spans = ((outage.fault.t, outage.counted_from_s) for outage in dropped)
         return max((up - down for down, up in spans if down <= end_s and start_s <= up + RESUME_WITHIN_S), default=0)
 
-    def _move_by_s(self, reply: Reply) -> float:
-        """A wait is saved by a move only if it was not yet too long in the cell that the rider left."""
-        deadline_s = reply.progress_s + LONGEST_WAIT_S
-        for outage, earns_time in self._by_cell[reply.left_cell]:
-            if earns_time and reply.progress_s - IN_FLIGHT_S <= outage.fault.t <= deadline_s:
-                deadline_s = max(deadline_s, outage.counted_from_s + RESUME_WITHIN_S)
-        return deadline_s
+    def served(self, cell: int, epoch: int) -> None:
+        """A primary of this epoch was seen at work. The first new one after a fault of the primary is its takeover."""
+        if epoch <= (last := self._epochs.get(cell, 0)):
+            return
+        self._epochs[cell] = epoch
+        if last:
+            struck = any(stroke.earns_time and stroke.epoch == last for stroke in self._by_cell[cell])
+            (self.takeovers if struck else self.handovers)[cell] += 1
 
-    def judge(self, reply: Reply, end_s: float) -> None:
-        """The reply's wait is over: new tokens came, the phone left or the run ended."""
-        start_s = reply.progress_s
-        wait_s, deadline_s = end_s - start_s, start_s + LONGEST_WAIT_S
-        if interrupted := start_s <= reply.moved_s <= self._move_by_s(reply):
-            deadline_s = reply.moved_s + RESUME_WITHIN_S
-        for outage, earns_time in self._by_cell[reply.cell]:
-            began_before = start_s <= outage.fault.t + IN_FLIGHT_S + self._slack_s
+    def judge(self, reply: Reply, end_s: float, epoch: int = 0) -> None:
+        """The reply's wait is over: new tokens came from `epoch`, the phone left or the run ended."""
+        start_s, slack_s = reply.progress_s, self._slack_s
+        wait_s = end_s - start_s
+        excuses = []  # when each fault came, and from when its 5 s count
+        for moved_s, left in reply.moves:
+            if start_s <= moved_s + IN_FLIGHT_S:
+                excuses.append((moved_s, moved_s))
+                excuses += [
+                    (outage.fault.t - slack_s, outage.counted_from_s + slack_s)
+                    for outage, earns_time, _ in self._by_cell[left]
+                    if earns_time and start_s - IN_FLIGHT_S - slack_s <= outage.fault.t <= moved_s
+                ]
+        for outage, earns_time, struck_epoch in self._by_cell[reply.cell]:
+            began_before = start_s <= outage.fault.t + IN_FLIGHT_S + slack_s
+            resumes = reply.epoch <= struck_epoch < epoch and start_s <= outage.counted_from_s + RESUME_WITHIN_S
             if wait_s > outage.longest_wait_s and (began_before or end_s <= outage.repaired_s + RESUME_WITHIN_S):
                 outage.longest_wait_s = wait_s
-            if not began_before:
-                continue
-            outage.waits.append(Wait(reply.phone, start_s, end_s))
-            # A wait that was already too long when the fault came is not saved by it.
-            if earns_time and (self._baseline or outage.fault.t <= deadline_s + self._slack_s):
-                deadline_s = max(deadline_s, outage.counted_from_s + RESUME_WITHIN_S + self._slack_s)
-                interrupted = True
+            if began_before:
+                outage.waits.append(Wait(reply.phone, start_s, end_s))
+            if earns_time and (began_before or resumes):
+                excuses.append((outage.fault.t - slack_s, outage.counted_from_s + slack_s))
+        deadline_s, interrupted = start_s + LONGEST_WAIT_S, False
+        for came_s, counted_from_s in excuses:
+            if self._baseline or came_s <= start_s + LONGEST_WAIT_S:
+                deadline_s, interrupted = max(deadline_s, counted_from_s + RESUME_WITHIN_S), True
         if wait_s > self.longest_s[reply.cell]:
             self.longest_s[reply.cell] = wait_s
         if wait_s > self.longest_without_fault_s and not interrupted:

@@ -76,8 +76,8 @@ class Rider(Listener):
         self._note("refuse", session=self._session, retry_s=retry_s)
 
     def acked(self, position: int, tokens: list[int]) -> None:
-        now = self._clock.time()
-        self._record(now, "ack", phone=self._spec.phone, session=self._session, position=position, tokens=tokens)
+        epoch = self.phone.links.epoch if self.phone else 0
+        self._note("ack", session=self._session, position=position, tokens=tokens, epoch=epoch)
 
     def ended(self, error: ClientError | None) -> None:
         pause_s = draw(self._spec.group.think_s, self._rng)

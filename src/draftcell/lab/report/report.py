@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import accumulate
+from itertools import accumulate, chain
 from math import ceil, inf
 from pathlib import Path
 from typing import Any
@@ -20,6 +20,7 @@ from draftcell.lab.report.tally import WINDOW_S, Work
 from draftcell.lab.report.times import Times
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario
 
+READING_TOKENS_S = 5.0
 LEAST_STAY_S = 2.0  # a phone that was there for less of the measured time has no rate to speak of
 
 
@@ -49,6 +50,8 @@ class CellReport(Struct):
     seats_least: int  # admitted phones, looked at every second after the warm-up
     seats_mean: float
     seats_most: int
+    takeovers: int
+    handovers: int
 
 
 class VerifierReport(Struct):
@@ -74,12 +77,18 @@ class Report(Struct, kw_only=True):
     goodput_tokens_s: float
     goodput_before_fault_tokens_s: float | None
     slowest_5_percent_tokens_s: float  # the 5th percentile of the phones' rates
+    median_tokens_s: float
+    under_5_tokens_s: float  # as a share of the phones
+    seats_mean: float
+    takeovers: int  # new epochs that followed a fault of the primary
+    handovers: int  # all other new epochs
     longest_wait_s: float
     longest_wait_without_fault_s: float
     baseline_waits_over_2_s: int  # which only a baseline is allowed
     first_token_s: Times  # from the first attempt
     first_token_outside_faults_s: Times
     reply_s: Times
+    unfinished_replies: int
     sessions: int
     refusals: int
     refusals_before_fault: int
@@ -108,20 +117,28 @@ def assess(history: Iterable[Event], scenario: Scenario, policy: str, clock_slac
     for phone in phones:
         by_cell[phone.cell].append(phone)
     calm_s = _first_tokens_outside_faults_s(checker)
-    cells = [_cell(cell, by_cell[cell], calm_s[cell], checker) for cell in scenario.cells]
+    unfinished_s = _unfinished_s(checker)
+    cells = [_cell(cell, by_cell[cell], calm_s[cell], unfinished_s[cell], checker) for cell in scenario.cells]
+    rates = _rates(phones)
     faults = fault_reports(waits.outages, checker.phones)
     return Report(
         held=all(verdict.held for verdict in verdicts.values()),
         policy=policy,
         goodput_tokens_s=round(tally.cell_tokens.total() / _measured_s(scenario), 2),
         goodput_before_fault_tokens_s=_before_fault(tally.tokens_before_fault.total(), checker),
-        slowest_5_percent_tokens_s=_slowest(phones),
+        slowest_5_percent_tokens_s=_percentile(rates, 5),
+        median_tokens_s=_percentile(rates, 50),
+        under_5_tokens_s=round(sum(rate < READING_TOKENS_S for rate in rates) / max(len(rates), 1), 4),
+        seats_mean=round(sum(cell.seats_mean for cell in cells), 1),
+        takeovers=waits.takeovers.total(),
+        handovers=waits.handovers.total(),
         longest_wait_s=round(max(waits.longest_s.values(), default=0), 4),
         longest_wait_without_fault_s=round(waits.longest_without_fault_s, 4),
         baseline_waits_over_2_s=waits.excused,
         first_token_s=Times.of([end - start for spans in tally.first_tokens_s.values() for start, end in spans]),
         first_token_outside_faults_s=Times.of([time for times in calm_s.values() for time in times]),
-        reply_s=Times.of([time for times in tally.reply_times_s.values() for time in times]),
+        reply_s=Times.at_least([*chain(*tally.reply_times_s.values())], [*chain(*unfinished_s.values())]),
+        unfinished_replies=sum(map(len, unfinished_s.values())),
         sessions=len(checker.replies),
         refusals=tally.refusals.total(),
         refusals_before_fault=tally.refusals_before_fault.total(),
@@ -174,6 +191,16 @@ def _first_tokens_outside_faults_s(checker: Checker) -> defaultdict[int, list[fl
     return times_s
 
 
+def _unfinished_s(checker: Checker) -> defaultdict[int, list[float]]:
+    """By cell, how long each reply had run when its phone left or the run ended."""
+    times_s = defaultdict(list)
+    for reply in checker.replies.values():
+        if reply.shown < reply.length:
+            end_s = min(checker.tally.left_s.get(reply.phone, inf), checker.scenario.duration_s)
+            times_s[reply.cell].append(max(end_s - reply.asked_s, 0))
+    return times_s
+
+
 def _lateness(loads: list[Load]) -> Times | None:
     """The worst of each figure over the processes."""
     rows = [(load.late_mean_ms, load.late_p50_ms, load.late_p99_ms, load.late_max_ms) for load in loads]
@@ -181,9 +208,12 @@ def _lateness(loads: list[Load]) -> Times | None:
     return Times(sum(load.probes for load in loads), *worst_s) if loads else None
 
 
-def _slowest(phones: list[PhoneReport]) -> float:
-    rates = [phone.tokens_s for phone in phones if phone.tokens_s is not None]
-    return round(float(np.percentile(rates, 5)), 3) if rates else 0.0
+def _rates(phones: list[PhoneReport]) -> list[float]:
+    return [phone.tokens_s for phone in phones if phone.tokens_s is not None]
+
+
+def _percentile(rates: list[float], percent: int) -> float:
+    return round(float(np.percentile(rates, percent)), 3) if rates else 0.0
 
 
 def _phone(spec: PhoneSpec, checker: Checker) -> PhoneReport:
@@ -202,7 +232,9 @@ def _phone(spec: PhoneSpec, checker: Checker) -> PhoneReport:
     )
 
 
-def _cell(cell: int, phones: list[PhoneReport], calm_s: list[float], checker: Checker) -> CellReport:
+def _cell(
+    cell: int, phones: list[PhoneReport], calm_s: list[float], unfinished_s: list[float], checker: Checker
+) -> CellReport:
     tally = checker.tally
     seats = list(accumulate(tally.seat_changes[cell]))
     seats = seats[ceil(checker.scenario.warmup_s) :] or seats[-1:]
@@ -211,16 +243,18 @@ def _cell(cell: int, phones: list[PhoneReport], calm_s: list[float], checker: Ch
         goodput_tokens_s=round(tally.cell_tokens[cell] / _measured_s(checker.scenario), 2),
         goodput_before_fault_tokens_s=_before_fault(tally.tokens_before_fault[cell], checker),
         phones=len(phones),
-        slowest_5_percent_tokens_s=_slowest(phones),
+        slowest_5_percent_tokens_s=_percentile(_rates(phones), 5),
         longest_wait_s=round(checker.waits.longest_s[cell], 4),
         first_token_s=Times.of([end - start for start, end in tally.first_tokens_s[cell]]),
         first_token_outside_faults_s=Times.of(calm_s),
-        reply_s=Times.of(tally.reply_times_s[cell]),
+        reply_s=Times.at_least(tally.reply_times_s[cell], unfinished_s),
         refusals=sum(phone.refusals for phone in phones),
         refusals_before_fault=tally.refusals_before_fault[cell],
         seats_least=min(seats),
         seats_mean=round(sum(seats) / len(seats), 1),
         seats_most=max(seats),
+        takeovers=checker.waits.takeovers[cell],
+        handovers=checker.waits.handovers[cell],
     )
 
 

@@ -47,20 +47,24 @@ def _figures(report: Report) -> Table:
         worst, mean = report.worst_cell, report.goodput_tokens_s / len(report.cells)
         table.add_row("Worst cell", f"{worst.goodput_tokens_s:,.0f} tokens/s in cell {worst.cell}; mean {mean:,.0f}")
     table.add_row("Slowest 5%", f"{report.slowest_5_percent_tokens_s:.2f} tokens/s")
+    table.add_row("Median phone", f"{report.median_tokens_s:.2f} tokens/s; {report.under_5_tokens_s:.0%} are under 5")
     calm = f" ({report.longest_wait_without_fault_s:.2f} s outside failovers)" if report.faults else ""
     table.add_row("Longest wait", f"{report.longest_wait_s:.2f} s{calm}")
     calm = f" ({report.first_token_outside_faults_s.p99:.2f} s outside faults)" if report.faults else ""
     table.add_row("First token", _times(report.first_token_s) + calm)
-    table.add_row("Whole reply", _times(report.reply_s))
-    seats = sum(cell.seats_mean for cell in report.cells)
-    table.add_row(
-        "Phones", f"{len(report.phones):,}; {seats:,.0f} seated on average, {report.refused_phones:,} refused"
-    )
+    table.add_row("Whole reply", f"{_times(report.reply_s)}, counting {report.unfinished_replies:,} unfinished")
+    seats = f"{report.seats_mean:,.0f} seated on average, {report.refused_phones:,} refused"
+    table.add_row("Phones", f"{len(report.phones):,}; {seats}")
+    table.add_row("New primaries", f"{report.takeovers:,} after a fault, {report.handovers:,} by handover")
     if used := [verifier for verifier in report.verifiers if verifier.batches]:
-        busy = sum(verifier.busy for verifier in used) / len(report.cells)  # a cell moves from verifier to verifier
+        loads = [verifier.busy for verifier in used]
+        busy = f"{min(loads):.1%} to {max(loads):.1%}" if len(used) > 1 else f"{loads[0]:.1%}"
         fill = fmean([each.batch_fill for each in used], [each.batches for each in used])
         drafted = fmean([each.drafted_per_sequence for each in used], [each.batches * each.batch_fill for each in used])
-        table.add_row("Verifier", f"{busy:.1%} busy, batches {fill:.1%} full, {drafted:.1f} drafted tokens a sequence")
+        table.add_row(
+            f"{len(used)} verifiers" if len(used) > 1 else "Verifier",
+            f"{busy} busy, batches {fill:.1%} full, {drafted:.1f} drafted tokens a sequence",
+        )
     if report.processes:
         hottest = max(report.processes, key=lambda process: process.cpu_percent)
         usage = f"{hottest.name}: {hottest.cpu_percent:.0f}% of a core, {hottest.peak_memory_mb:.0f} MB"

@@ -21,3 +21,19 @@ class Times(Struct):
             return cls()
         figures = np.mean(values), *np.percentile(values, [50, 99, 100])
         return cls(len(values), *(round(float(figure), 4) for figure in figures))
+
+    @classmethod
+    def at_least(cls, ended: Sequence[float], unfinished: Sequence[float]) -> "Times":
+        """Kaplan and Meier's estimate: what was cut off counts as one of those that ran longer.
+
+        Leaving it out would drop the slowest, and counting it as ended would add many that had only just begun.
+        """
+        if not unfinished:
+            return cls.of(ended)
+        values = np.array([*ended, *unfinished])
+        order = np.argsort(values, kind="stable")
+        values, running = values[order], np.cumprod(1 - (order < len(ended)) / np.arange(len(order), 0, -1))
+        running[-1] = 0  # nothing is known beyond the longest
+        weights = -np.diff(running, prepend=1)
+        figures = values @ weights, *np.percentile(values, [50, 99, 100], weights=weights, method="inverted_cdf")
+        return cls(len(values), *(round(float(figure), 4) for figure in figures))
