@@ -17,11 +17,11 @@ CHAT = [ChatMessage("user", QUESTION), ChatMessage("assistant", "Yes"), ChatMess
 def shared_text(sim, name, messages):
     prefix, prompt = chat_blocks(Words(), messages)
     session = Probe(sim, name=name).ask(wire.Request(prompt, 1, 1, prefix=prefix))
-    request = sim.primary().node.cells[0].context.copy.table.get(session).head.request
+    request = sim.primary().node.cells[0].context.copy.table.get(session).head.request.laid_out()
     return "".join(request.prefix[: request.public])
 
 
-@pytest.mark.parametrize("system", [[], [ChatMessage("system", "You help riders.")]])
+@pytest.mark.parametrize("system", [[], [ChatMessage("system", "You help riders. " * 20)]])
 def test_what_a_rider_said_is_never_shared_however_many_repeat_it(system):
     sim = running(1)
     shared = [shared_text(sim, name, system + CHAT) for name in "abcde"]
@@ -31,7 +31,7 @@ def test_what_a_rider_said_is_never_shared_however_many_repeat_it(system):
 
 @pytest.mark.parametrize("gone", ["erased", "expired"])
 def test_a_session_that_is_gone_does_not_help_to_make_its_first_block_common(gone):
-    sim, chat = running(1, retention_s=15), [ChatMessage("system", "The rider lives at 12 Elm Road."), CHAT[2]]
+    sim, chat = running(1, retention_s=15), [ChatMessage("system", "The rider lives at 12 Elm Road. " * 10), CHAT[2]]
     shared_text(sim, "rider", chat)
     if gone == "erased":
         sim.watch.short_copies = True

@@ -173,11 +173,11 @@ def test_a_verifier_shares_only_named_or_common_first_blocks_among_riders():
     def keys(name, *prefix):
         probe = Probe(sim, name=name)
         session = probe.ask(wire.Request("?", 1, 1, prefix=prefix, owner="a", public=9))
-        return [part.key for part in verifier.parts(session, table.get(session).head.request)[:-1]]
+        return [part.key for part in verifier.parts(session, table.get(session).head.request.laid_out())[:-1]]
 
-    (a_first, a_second), (b_first, b_second) = keys("a", SYSTEM, "private"), keys("b", SYSTEM, "private")
+    (a_first, a_second), (b_first, b_second) = (keys(name, SYSTEM, "private " * 40) for name in "ab")
     assert a_first == b_first and a_second != b_second
-    firsts = [keys(name, "An app's own system prompt")[0] for name in "abcde"]
+    firsts = [keys(name, "An app's own system prompt. " * 10)[0] for name in "abcde"]
     assert len(set(firsts)) == 4 and firsts[3] == firsts[4]
 
 

@@ -26,14 +26,14 @@ def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Too
     if messages and messages[0].role == "system":
         cuts.update(_cut(start, whole) for start in system_blocks(text, messages[0].content, tools))
     if not any(cuts):
-        openings = (_rendered(text, [ChatMessage("user", word)], tools) for word in "ab")
+        openings = (rendered(text, [ChatMessage("user", word)], tools) for word in "ab")
         cuts.add(min(common_length(opening, whole) for opening in openings) or min(len(whole), 1))
     so_far = sha256(msgspec.json.encode((text.tokenizer, tools)))
     for place, message in enumerate(messages):
         so_far.update(msgspec.json.encode(message))
         if place and message.role == "assistant" and len(cuts) < MAX_BLOCKS:
             key = so_far.digest()
-            _cuts[key] = _cuts.pop(key, 0) or _cut(_rendered(text, messages[:place], tools), whole)
+            _cuts[key] = _cuts.pop(key, 0) or _cut(rendered(text, messages[:place], tools), whole)
             cuts.add(min(_cuts[key], len(whole)))
     while len(_cuts) > CUTS_KEPT:
         _cuts.popitem(last=False)
@@ -43,7 +43,7 @@ def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Too
 
 def system_blocks(text: Text, system: str, tools: Sequence[Tool] = ()) -> tuple[str, ...]:
     """What every chat with this system prompt begins with; nothing if the model cannot have such a chat."""
-    chats = [_rendered(text, [ChatMessage("system", system), ChatMessage("user", word)], tools) for word in "ab"]
+    chats = [rendered(text, [ChatMessage("system", system), ChatMessage("user", word)], tools) for word in "ab"]
     return (block,) if (block := chats[0][: common_length(*chats)]) else ()
 
 
@@ -58,7 +58,7 @@ def _cut(start: str, whole: str) -> int:
     return len(start) if whole.startswith(start) else common_length(start, whole)
 
 
-def _rendered(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> str:
+def rendered(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> str:
     try:
         return text.chat_prompt(messages, tools)
     except UserError:

@@ -2,6 +2,7 @@
 
 import hashlib
 from enum import IntEnum
+from itertools import pairwise
 from typing import Annotated
 
 import msgspec
@@ -38,6 +39,13 @@ class Decoding(Struct, array_like=True, frozen=True, forbid_unknown_fields=True,
     grammar: str = ""  # in llguidance's Lark syntax
 
 
+class Layout(Struct, array_like=True, frozen=True, gc=False):
+    """The blocks that a verifier is given, where they are not those that the phone sent."""
+
+    ends: tuple[int, ...]  # in characters
+    public: int
+
+
 class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
     """All that a reply depends on, besides the model."""
 
@@ -48,9 +56,10 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     stop: Annotated[tuple[StopString, ...], Meta(max_length=limits.MAX_STOPS)] = ()
     prefix: tuple[str, ...] = ()  # blocks of text before the prompt, which other requests may begin with too
     decoding: Decoding | None = None
-    # The server sets these two. A verifier shares the first `public` blocks among all phones, and the rest with none.
+    # The server sets the rest. A verifier shares the first `public` blocks among all phones, and the others with none.
     owner: str = ""
     public: int = 0
+    layout: Layout | None = None
 
     @property
     def text(self) -> str:
@@ -60,6 +69,16 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     @property
     def blocks(self) -> tuple[str, ...]:
         return (*self.prefix, self.prompt)
+
+    def laid_out(self) -> "Request":
+        """The same text, in the blocks that the server chose."""
+        if self.layout is None:
+            return self
+        text = self.text
+        *prefix, prompt = (text[start:end] for start, end in pairwise((0, *self.layout.ends, None)))
+        return msgspec.structs.replace(
+            self, prefix=tuple(prefix), prompt=prompt, public=self.layout.public, layout=None
+        )
 
     def salt(self, block: int) -> bytes:
         """What a cache must mix into that block's key."""

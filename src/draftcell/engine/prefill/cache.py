@@ -49,7 +49,7 @@ class Cache:
         self._reserved = 0
 
     def open(self, session: bytes, request: Request, tokens: "array[int] | None" = None) -> Text:
-        entry = self._entries.get(session)
+        entry, request = self._entries.get(session), request.laid_out()
         if entry is None:
             *shared, own = self._verifier.parts(session, request)
             for part in shared:

@@ -1,17 +1,20 @@
 """Turns what a phone sent into a whole request, from text that the cell already has."""
 
 import zlib
+from bisect import bisect_right
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from hashlib import sha256
+from itertools import accumulate, takewhile
 
 from msgspec.structs import replace
 
 from draftcell.engine.seating.account import DECODED_TOKEN_S, MESSAGE_S, READ_BYTE_S, REQUEST_S, STORED_BYTE_S
 from draftcell.engine.seating.prefixes import NamedPrefixes
+from draftcell.models import layout
 from draftcell.models.text import Text, reply_text
-from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_QUOTES
-from draftcell.protocol.phone import Ask, Blocks, Compose, Named, Passage, Request, Said, encode, session_id
+from draftcell.protocol.limits import MAX_BLOCKS, MAX_PROMPT_BYTES, MAX_QUOTES
+from draftcell.protocol.phone import Ask, Blocks, Compose, Layout, Named, Passage, Request, Said, encode, session_id
 from draftcell.sessions.table import Session, Table
 
 COMMON_AFTER = 3  # other phones with the same first block, after which it is no longer any one rider's
@@ -32,6 +35,7 @@ class Composer:
         self._table = table
         self._text = text
         self._named = named
+        self._turn_end = layout.turn_end(text)
         self._senders: OrderedDict[bytes, dict[str, bytes]] = OrderedDict()  # of a first block, and their sessions
 
     def session_id(self, phone: str, request: Request) -> bytes:
@@ -54,7 +58,7 @@ class Composer:
             charge(max(added, 0) * (STORED_BYTE_S - READ_BYTE_S))
             request = replace(request, prefix=tuple(blocks[:-1]), prompt=blocks[-1])
         charge(len(request.prefix) * MESSAGE_S)
-        return replace(request, owner=phone if request.prefix else "", public=self._public(phone, request))
+        return self._lay_out(phone, request)
 
     def _blocks(self, phone: str, ask: Compose, stored: dict[str, str], charge: Charge) -> Iterator[str]:
         """The prefix's blocks and then the prompt. Those quoted whole are added to `stored`."""
@@ -103,12 +107,21 @@ class Composer:
             raise MissingTextError("this phone has no such session, or it has expired")
         return session
 
-    def _public(self, phone: str, request: Request) -> int:
-        """How many blocks a verifier may share with other riders, whose first tokens would then come sooner."""
-        named = self._named().blocks
-        count = next((place for place, block in enumerate(request.prefix) if block not in named), len(request.prefix))
-        if count or not request.prefix:
-            return count
+    def _lay_out(self, phone: str, request: Request) -> Request:
+        """A verifier may share the public parts with other riders, whose first tokens would then come sooner."""
+        named, text, ends = self._named(), request.text, list(accumulate(map(len, request.prefix)))
+        start = named.leading(text)
+        shared = ends[: len(list(takewhile(named.blocks.__contains__, request.prefix)))]
+        if not shared and any(layout.spaced(ends[:1], start)) and self._common(phone, request):
+            shared = ends[:1]
+        public = [*filter(None, [start]), *layout.spaced(shared, start)][:MAX_BLOCKS]
+        cuts = [*public, *layout.private_cuts(text, public, ends, self._turn_end)]
+        blocks = bisect_right(ends, max(public, default=0))
+        chosen = None if (cuts, len(public)) == (ends, blocks) else Layout(tuple(cuts), len(public))
+        return replace(request, owner=phone if ends or cuts else "", public=blocks, layout=chosen)
+
+    def _common(self, phone: str, request: Request) -> bool:
+        """Whether enough phones have sent the request's first block."""
         key = sha256(request.prefix[0].encode()).digest()
         senders = self._senders[key] = self._senders.pop(key, {})
         if len(self._senders) > FIRST_BLOCKS_KEPT:
@@ -118,4 +131,4 @@ class Composer:
             for name in [name for name, session in senders.items() if self._table.get(session) is None]:
                 del senders[name]
             senders[phone] = self.session_id(phone, request)
-        return int(len(senders) > COMMON_AFTER)
+        return len(senders) > COMMON_AFTER

@@ -1,7 +1,8 @@
-"""The operator's named prefixes, as a server offers them to phones."""
+"""The operator's named prefixes, as a server offers them to phones and finds them in requests."""
 
 from hashlib import sha256
 
+from draftcell.models import layout
 from draftcell.models.chats import system_blocks
 from draftcell.models.text import Text
 from draftcell.protocol.phone import Prefixes, encode
@@ -19,3 +20,10 @@ class NamedPrefixes:
         self.message = encode(Prefixes(self.version, texts))
         # Each text alone, and as a chat's system turn. Equal blocks then share one string.
         self.blocks = {block: block for named in texts.values() for block in (named, *system_blocks(text, named))}
+        trimmed = {each for named in texts.values() for each in (named.rstrip(), named.strip())}
+        chats = {opening + named for opening in layout.system_openings(text) for named in trimmed}
+        self._starts = sorted({*texts.values(), *chats}, key=len, reverse=True)
+
+    def leading(self, text: str) -> int:
+        """How much of the text's start is a named prefix, with what a chat template puts before it."""
+        return next((len(start) for start in self._starts if text.startswith(start)), 0)
