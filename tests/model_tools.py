@@ -55,6 +55,14 @@ class Bench:
 
         return self.runner.run(verify())
 
+    def vet(self, request):
+        async def vet():
+            done = asyncio.get_running_loop().create_future()
+            self.verifier.vet(request, lambda reason, seconds: done.set_result(reason))
+            return await done
+
+        return self.runner.run(vet())
+
     def batch(self, drafts):
         """Verify a draft for each session, commit, and return the new tokens of each."""
         jobs = [Job(s.id, s.request, s.tokens, len(s.tokens), list(draft)) for s, draft in drafts.items()]

@@ -57,7 +57,7 @@ def is_trip(text):
 def test_a_reply_is_the_same_whatever_drafts_it_and_wherever_it_resumes(runner, tiny, rules):
     rng, other = random.Random(1), Bench(runner, tiny.name)
     requests = [Request("Next train?", seed, 120, 3.0 * (seed % 2), decoding=rules) for seed in range(4)]
-    assert not any(map(tiny.verifier.objection, requests))
+    assert not any(map(tiny.vet, requests))
     replies = {request: tiny.alone(request) for request in requests}
 
     def draft(session):
@@ -150,14 +150,14 @@ def test_a_grammar_that_outgrows_its_limits_cuts_the_reply_at_the_same_place_aft
     ids=range(5),
 )
 def test_a_grammar_that_cannot_be_enforced_is_refused_with_the_reason(tiny, grammar, reason):
-    said = tiny.verifier.objection(Request("x", 1, 5, decoding=Decoding(grammar=grammar)))
+    said = tiny.vet(Request("x", 1, 5, decoding=Decoding(grammar=grammar)))
     assert said.startswith("grammar is not supported") and reason in said
 
 
 @pytest.mark.parametrize(("strict", "required"), [(None, False), (False, False), (False, True)])
 def test_a_tool_that_is_only_best_effort_may_have_any_keyword(tiny, strict, required):
     grammar = tool_grammar([Tool("a", "", {"properties": {"b": {"uniqueItems": True}}}, strict)], required=required)
-    assert not tiny.verifier.objection(Request("x", 1, 5, decoding=Decoding(grammar=grammar)))
+    assert not tiny.vet(Request("x", 1, 5, decoding=Decoding(grammar=grammar)))
 
 
 def test_a_drafter_guesses_only_what_the_grammar_allows(tiny):

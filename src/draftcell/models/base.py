@@ -64,6 +64,7 @@ class Verifier(Protocol):
     max_batch: int
     max_batch_tokens: int  # sequences, drafted tokens and prefilled tokens together
     cache_tokens: int  # 0 if it has no cache, and can check any session at once
+    cache_sequences: int  # the most keys that its cache holds text under, shared parts among them
     context_tokens: int  # a reply ends when the whole text is this long
     obeys: frozenset[str]  # the fields of `Decoding` that it applies; the server refuses a request that uses another
     fingerprint: str  # equal on two servers only if they give the same replies
@@ -77,7 +78,13 @@ class Verifier(Protocol):
         """A batch that is overdue by this much means that the verifier has hung."""
 
     def objection(self, request: Request) -> str:
-        """Why this model cannot answer the request, or nothing if it can."""
+        """Why this model cannot answer the request, as far as it knows without delay; or nothing."""
+
+    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
+        """Give `done` the whole objection to a new request, and the seconds that finding it took.
+
+        Work that has no small bound is done elsewhere, so `done` may come at once or later.
+        """
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """How it would cache the request: the parts that others may share, in order, then the rest under `session`.

@@ -9,6 +9,8 @@ from collections.abc import Sequence
 from itertools import groupby
 from typing import Any, NamedTuple
 
+from draftcell.errors import UserError
+from draftcell.models.schemas import enforceable, repeatable_keys
 from draftcell.models.text import ChatMessage, Tool, ToolCall
 
 OPEN = "<tool_call>"
@@ -26,8 +28,18 @@ Its result comes in <tool_response> tags. Then answer the user in plain words.""
 
 # With one way to space JSON, a model cannot fill its reply with blanks, and no argument can contain CLOSE.
 _SPACING = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
+# With one way to spell a key, a further property cannot pass for a named one, as "\u0061" could for "a".
+_SPELLING = {"json_allowed_escapes": 'nrbtf\\"'}
 _HEAD = re.compile(rf'\n?{OPEN}\n\{{"name": ("(?:[^"\\]|\\.)*"), "arguments": ')
 _OPEN_ENDED = {"additionalProperties", "patternProperties", "allOf", "anyOf", "oneOf", "$ref"}
+
+
+class SchemaError(UserError):
+    """A schema that must be enforced in full cannot be."""
+
+    def __init__(self, tool: str, field: str) -> None:
+        super().__init__(f"{tool and f'{tool}: '}{field}: a key could be written twice to meet it")
+        self.tool = tool
 
 
 def described(tool: Tool) -> dict[str, Any]:
@@ -77,7 +89,8 @@ def tool_grammar(
     choices = " | ".join(f"{_json(_head(tool.name))} tool{number}" for number, tool in enumerate(tools))
     rules.append(f"call: ({choices}) {_json(CLOSE)}")
     for number, tool in enumerate(tools):
-        rules.append(f"tool{number}: {_json_rule(_arguments(tool), required if tool.strict is None else tool.strict)}")
+        strict = required if tool.strict is None else tool.strict
+        rules.append(f"tool{number}: {_json_rule(_arguments(tool), strict, tool.name)}")
     return "\n".join(rules) + "\n"
 
 
@@ -167,8 +180,13 @@ def _arguments(tool: Tool) -> dict[str, Any]:
     return schema | {"additionalProperties": False} if closable and not _OPEN_ENDED & schema.keys() else schema
 
 
-def _json_rule(schema: dict[str, Any], strict: bool) -> str:
-    return f"%json {_json(schema | {'x-guidance': _SPACING if strict else _SPACING | {'lenient': True}})}"
+def _json_rule(schema: dict[str, Any], strict: bool, tool: str = "") -> str:
+    """A server that refuses the schema calls it by its title."""
+    if strict and (field := repeatable_keys(schema)):
+        raise SchemaError(tool, field)
+    options = _SPACING | _SPELLING | ({} if strict else {"lenient": True})
+    titled = {"title": tool} if tool else {}
+    return "%json " + _json(enforceable(schema, strict) | titled | {"x-guidance": options})
 
 
 def _json(value: object) -> str:

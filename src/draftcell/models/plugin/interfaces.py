@@ -21,6 +21,7 @@ class BlockingVerifier(ABC):
     end_tokens: frozenset[int] = frozenset()
     context_tokens: int = NO_LIMIT  # of a prompt and its reply together
     cache_tokens: int = 0  # 0 if it has no cache, and can check any session at once
+    cache_sequences: int = NO_LIMIT  # the most keys that the cache holds text under, shared parts among them
     max_batch_tokens: int = NO_LIMIT  # sequences, drafted tokens and prefilled tokens together
     obeys: frozenset[str] = frozenset()  # of `top_p`, `top_k`, `min_tokens` and `grammar`
     patience_s: float = 0.7  # a batch that is overdue by this much makes the server hand its cells over
@@ -58,6 +59,10 @@ class Engine(ABC):
 
     def objection(self, request: Request) -> str:
         """Why the model cannot answer the request, or nothing if it can. The server waits for this and for `parts`."""
+        return ""
+
+    def slow_objection(self, request: Request) -> str:
+        """The same, for work such as trying a grammar. It is asked once, on a thread, of a new request with one."""
         return ""
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:

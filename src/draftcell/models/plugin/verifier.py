@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
-from draftcell.models.base import Job, Part, Verdict, Verified
+from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verified
 from draftcell.models.plugin.find import describe, find_engine, loading
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.models.plugin.recovery import CANARY, CANARY_KEY, Supervisor, Work
@@ -21,6 +22,7 @@ from draftcell.settings import ModelSettings
 MOST_BLAMED = 256
 LOOK_EVERY_S = 1.0
 BLAMED = "the engine keeps failing on this request, and answers others"
+UNREADABLE = "the engine cannot read this request"
 
 log = logging.getLogger(__name__)
 
@@ -40,9 +42,10 @@ class PluginVerifier:
         self._traits = traits = self._supervisor.traits
         self.text = self._engine.text
         self.tokenizer = self.text.tokenizer
-        self.max_batch = settings.max_batch
+        self.max_batch = min(settings.max_batch, traits.cache_sequences)
         self.max_batch_tokens = traits.max_batch_tokens
         self.cache_tokens = traits.cache_tokens
+        self.cache_sequences = traits.cache_sequences if traits.cache_tokens else NO_LIMIT
         self.context_tokens = traits.context_tokens
         self.patience_s = traits.patience_s
         self.obeys = traits.obeys | {"ignore_eos"}
@@ -51,6 +54,7 @@ class PluginVerifier:
         self._clock = clock
         self._loop = asyncio.get_running_loop()
         self._thread = ThreadPoolExecutor(1, "engine")
+        self._reader = ThreadPoolExecutor(1, "grammars")
         self._watching = self._loop.create_task(self._watch()) if forgiving else None
 
     def close(self) -> None:
@@ -67,10 +71,29 @@ class PluginVerifier:
             tokens = 0 if reason else sum(part.tokens for part in self.parts(b"", request))
         except Exception as error:
             log.warning("the engine cannot read a request: %s", describe(error))
-            return "the engine cannot read this request"
+            return UNREADABLE
         if tokens >= self.context_tokens:
             return f"the prompt has {tokens} tokens, and prompt and reply must fit in {self.context_tokens}"
         return reason
+
+    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
+        began = time.monotonic()
+        reason = self.objection(request)
+        quick_s = time.monotonic() - began
+
+        def read() -> tuple[str, float]:
+            began = time.monotonic()
+            try:
+                reason = self._engine.slow_objection(request)
+            except Exception as error:
+                log.warning("the engine cannot read a grammar: %s", describe(error))
+                reason = UNREADABLE
+            return reason, quick_s + time.monotonic() - began
+
+        if reason or request.decoding is None or not request.decoding.grammar:
+            done(reason, quick_s)
+        else:
+            self._loop.run_in_executor(self._reader, read).add_done_callback(lambda work: done(*work.result()))
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         if not (parts := tuple(self._parts(session, request))) or parts[-1].key != session:

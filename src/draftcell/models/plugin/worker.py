@@ -19,6 +19,8 @@ from draftcell.models.plugin.interfaces import BlockingVerifier, EngineError
 from draftcell.protocol.phone import Request, encode
 from draftcell.settings import ModelSettings
 
+LEAST_SEQUENCES = 8
+
 
 class Traits(Struct, frozen=True):
     """The verifier's attributes."""
@@ -28,6 +30,7 @@ class Traits(Struct, frozen=True):
     end_tokens: frozenset[int]
     context_tokens: Annotated[int, Meta(ge=16)]
     cache_tokens: Annotated[int, Meta(ge=0)]
+    cache_sequences: Annotated[int, Meta(ge=LEAST_SEQUENCES)]
     max_batch_tokens: Annotated[int, Meta(ge=2)]
     obeys: frozenset[str]
     patience_s: Annotated[float, Meta(gt=0)]

@@ -1,6 +1,7 @@
 """The work of one batch, on the model's thread: all of its prefill and all of its checks in one pass."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,6 +9,7 @@ import numpy as np
 from draftcell.models.base import Job, Verdict
 from draftcell.models.real.cache import NO_IDS, Floats, KvCache, Span
 from draftcell.models.real.choice import Chooser
+from draftcell.models.real.grammars import CostlyGrammarError
 from draftcell.models.real.model import Model
 from draftcell.models.real.prompts import Prompt
 from draftcell.models.text import stops_of
@@ -24,7 +26,10 @@ class _Check:
 
 
 def run_batch(model: Model, cache: KvCache, chooser: Chooser, jobs: Sequence[tuple[Job, Prompt]]) -> list[Verdict]:
-    """What a job needs and the cache lacks is computed too, so a lost cache costs time and changes no answer."""
+    """What a job needs and the cache lacks is computed too, so a lost cache costs time and changes no answer.
+
+    A check yields no token if its grammar has become too costly.
+    """
     spans: list[Span] = []
     checks: dict[int, _Check] = {}
     # Rows with the same prefix go side by side, where attention reads it once for all of them.
@@ -33,10 +38,12 @@ def run_batch(model: Model, cache: KvCache, chooser: Chooser, jobs: Sequence[tup
         if check := _plan(model, cache, job, prompt, spans):
             checks[number] = check
         elif job.tokens and (replied := job.cached + job.prefill - len(prompt.own)) > 0:
-            chooser.follow(job.session, job.request, job.tokens[:replied])
+            with suppress(CostlyGrammarError):
+                chooser.follow(job.session, job.request, job.tokens[:replied])
     verdicts = [Verdict([], Finish.NOT_YET) for _ in jobs]
     for (number, check), logits in zip(checks.items(), model.run(cache, spans), strict=True):
-        verdicts[number] = _judge(model, cache, chooser, jobs[number][0], check, logits)
+        with suppress(CostlyGrammarError):
+            verdicts[number] = _judge(model, cache, chooser, jobs[number][0], check, logits)
     cache.settle()
     return verdicts
 

@@ -1,24 +1,32 @@
 """Which tokens a grammar allows next, by llguidance."""
 
-import re
+import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import lru_cache
+from threading import Lock
 
 import numpy as np
-from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
+from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 from numpy.typing import NDArray
 
 from draftcell.models.chats import common_length
+from draftcell.models.real.grammar_trial import COMPILE_WITHIN_S, LIMITS, explained, try_grammar
 from draftcell.models.real.tokenizer import RealText
 
 # Without this, llguidance allows only its tokenizer's own split of forced text. With it, any token whose bytes fit
 # is allowed, so a mask follows from the reply's text alone.
 OPTIONS = '\n%llguidance {"no_forcing": true}\n'
-# Phones write the grammars, so the memory and the time that one may take are bounded.
-LIMITS = LLParserLimits(
-    max_lexer_states=50_000, initial_lexer_fuel=250_000, max_grammar_size=50_000, verbose_errors=False
-)
 VERDICTS_KEPT = 256
+SPARES_KEPT = 64
+# The limits count steps, and a step of an ambiguous grammar can take 0.4 s. So each reply also has an allowance of
+# CPU, which each token adds this much to. Free text takes a tenth of it with 49,000 ids, and half with 250,000.
+MASK_S = 0.004
+ALLOWANCE_S = COMPILE_WITHIN_S
+
+
+class CostlyGrammarError(Exception):
+    """A reply's grammar has used up its allowance. Time differs between servers, so no token may follow from it."""
 
 
 class Grammars:
@@ -28,18 +36,32 @@ class Grammars:
         tokens = _Vocabulary(text, vocabulary)
         self._can_end = bool(tokens.end_tokens)
         self._tokenizer = LLTokenizer(TokenizerWrapper(tokens), eos_token=tokens.end_tokens or None)
-        self.problem = lru_cache(VERDICTS_KEPT)(self._problem)
+        self._try = lru_cache(VERDICTS_KEPT)(try_grammar)
+        self._spares: deque[tuple[str, LLMatcher]] = deque(maxlen=SPARES_KEPT)
+        self._spares_lock = Lock()
 
-    def _problem(self, grammar: str) -> str:
-        """Why the grammar cannot be obeyed; empty if it can."""
+    def prepare(self, grammar: str) -> str:
+        """Compile it for a reply that is to come, or say why it cannot be obeyed. Blocks, on any thread."""
         if not self._can_end:
             return "the model has no end token"
         if "%llguidance" in grammar:
             return "it may not set llguidance's options"
-        return re.sub(r"^at \d+\(\d+\): (?=failed)", "", self.compile(grammar).get_error().partition("\n")[0])[:300]
+        if problem := self._try(grammar):
+            return problem
+        if (matcher := self._compile(grammar)).is_error():
+            return explained(grammar, matcher.get_error())
+        with self._spares_lock:
+            self._spares.append((grammar, matcher))
+        return ""
 
     def compile(self, grammar: str) -> LLMatcher:
         """Once for each reply. Even a deep copy shares its lexer, so one reply could use up another's limits."""
+        with self._spares_lock:
+            if spare := next((each for each in self._spares if each[0] == grammar), None):
+                self._spares.remove(spare)
+        return spare[1] if spare else self._compile(grammar)
+
+    def _compile(self, grammar: str) -> LLMatcher:
         return LLMatcher(self._tokenizer, grammar + OPTIONS, log_level=0, limits=LIMITS)
 
 
@@ -53,6 +75,7 @@ class Match:
         self._matcher = start()
         self._tokens: list[int] = []
         self._mask: bytes | None = None  # after those tokens
+        self._allowance_s = ALLOWANCE_S
 
     def allowed(self, reply: Sequence[int]) -> NDArray[np.bool_]:
         """For each token, whether it may follow `reply`. None may, if llguidance has reached one of its limits."""
@@ -77,7 +100,11 @@ class Match:
 
     def _next_mask(self) -> bytes:
         if self._mask is None:
+            if self._exact and self._allowance_s < 0:
+                raise CostlyGrammarError
+            began = time.thread_time()
             self._mask = self._matcher.compute_logit_bias()
+            self._allowance_s = min(self._allowance_s + MASK_S - (time.thread_time() - began), ALLOWANCE_S)
         return self._mask
 
 

@@ -3,7 +3,7 @@
 import json
 import re
 import secrets
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from functools import cached_property
 from operator import itemgetter
@@ -61,21 +61,23 @@ class Markers:
         """
         tokenizer, true_ids = self._aliased if ESCAPE in prompt else (self._tokenizer, {})
         if ESCAPE in prompt:
-            markers = self._find(prompt)
-            places = [len(self._with_aliases(prompt[:place], markers)) for place in places]
-            prompt = self._with_aliases(prompt, markers)
-        encoding = tokenizer.encode(prompt, add_special_tokens=False)
+            prompt, places = self._with_aliases(prompt, places)
+        [encoding] = tokenizer.encode_batch([prompt], add_special_tokens=False)  # which lets other threads run
         offsets = encoding.offsets if places else []
         tokens = [true_ids.get(token, token) for token in encoding.ids] if true_ids else encoding.ids
         return tokens, [bisect_left(offsets, place, key=itemgetter(1)) for place in places]
 
-    def _with_aliases(self, text: str, markers: list[tuple[int, int, int]]) -> str:
-        parts, done = [], 0
-        for number, start, end in markers:
-            if end <= len(text):
-                parts += [_ESCAPED.sub(r"\1", text[done:start]), self._alias(number)]
-                done = end
-        return "".join(parts) + _ESCAPED.sub(r"\1", text[done:])
+    def _with_aliases(self, text: str, places: Sequence[int]) -> tuple[str, list[int]]:
+        """The text with aliases for its markers and without its escapes, and where the places have moved to."""
+        edits = [(start, end, self._alias(number)) for number, start, end in self._find(text)]
+        edits += [(escape.start(), escape.end(), escape[1]) for escape in _ESCAPED.finditer(text)]
+        parts, ends, shifts = [], [0], [0]
+        for start, end, new in sorted(edits):
+            parts += [text[ends[-1] : start], new]
+            ends.append(end)
+            shifts.append(shifts[-1] + len(new) - (end - start))
+        moved = [place + shifts[bisect_right(ends, place) - 1] for place in places]
+        return "".join(parts) + text[ends[-1] :], moved
 
     def _find(self, text: str) -> list[tuple[int, int, int]]:
         """The id, start and end of each marker that is not escaped."""

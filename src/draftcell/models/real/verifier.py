@@ -2,12 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
-from draftcell.models.base import Job, Part, Verified
+from draftcell.models.base import NO_LIMIT, Job, Part, Verified
 from draftcell.models.real.batches import run_batch
 from draftcell.models.real.cache import KvCache
 from draftcell.models.real.choice import Chooser
@@ -21,12 +23,15 @@ from draftcell.settings import ModelSettings
 PATIENCE_S = 0.7
 SLOW_PATIENCE_S = 4.0  # a pass that is only slow ends sooner than a successor could prefill every session again
 STILL_S = 0.5
+COSTLY_KEPT = 256
+BAD_GRAMMAR = "grammar is not supported as it is: {}"
 
 
 class RealVerifier:
     """Owns a KV cache, and runs the batches that it is given on the model's thread, in order. It decides nothing."""
 
     obeys = frozenset(Decoding.__struct_fields__)
+    cache_sequences = NO_LIMIT
 
     def __init__(self, model: Model, settings: ModelSettings, clock: Clock) -> None:
         self.max_batch = settings.max_batch
@@ -45,6 +50,9 @@ class RealVerifier:
         self._cache = self._empty_cache()
         self._chooser = Chooser(model.text, model.vocabulary, exact=True)
         self._prompt = lru_cache(2 * MAX_SEATS)(partial(split_prompt, model.text))
+        self._costly: deque[Request] = deque(maxlen=COSTLY_KEPT)
+        # Apart, so that a request with no grammar never waits for another's.
+        self._readers = {False: ThreadPoolExecutor(1, "prompts"), True: ThreadPoolExecutor(1, "grammars")}
 
     @property
     def patience_s(self) -> float:
@@ -59,22 +67,25 @@ class RealVerifier:
         rules = request.decoding or Decoding()
         if rules.min_tokens and self.text.stop_strings:
             return "min_tokens is not supported by a model that has stop strings of its own"
-        if rules.grammar and (problem := self._chooser.grammars.problem(rules.grammar)):
-            return f"grammar is not supported as it is: {problem}"
-        return ""
+        return BAD_GRAMMAR.format("it takes too long to follow") if request in self._costly else ""
+
+    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
+        grammar = request.decoding.grammar if request.decoding else ""
+
+        def read() -> tuple[str, float]:
+            began = time.monotonic()
+            self._prompt(request)
+            return grammar and self._chooser.grammars.prepare(grammar), time.monotonic() - began
+
+        def answer(work: asyncio.Future[tuple[str, float]]) -> None:
+            problem, seconds = work.result()
+            done(BAD_GRAMMAR.format(problem) if problem else self.objection(request), seconds)
+
+        self._loop.run_in_executor(self._readers[bool(grammar)], read).add_done_callback(answer)
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         prompt = self._prompt(request)
         return *(Part(key, len(tokens)) for key, tokens in prompt.shared.items()), Part(session, len(prompt.own))
-
-    def reserve(self, session: bytes, request: Request) -> bool:
-        return True
-
-    def expect(self, session: bytes, request: Request, position: int) -> None:
-        pass
-
-    def rebuild_s(self, sessions: Iterable[bytes]) -> float:
-        return 0.0
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         """If the model raises, so does a callback on the server's thread, and the batch is never answered."""
@@ -86,7 +97,13 @@ class RealVerifier:
             for job in jobs
         ]
         work = self._loop.run_in_executor(self._model.thread, self._verify, copies)
-        work.add_done_callback(lambda work: done(work.result()))
+
+        def answer(work: asyncio.Future[Verified]) -> None:
+            answered = zip(jobs, work.result().verdicts, strict=True)
+            self._costly.extend(job.request for job, verdict in answered if job.check and not verdict.tokens)
+            done(work.result())
+
+        work.add_done_callback(answer)
 
     def forget(self, session: bytes) -> None:
         self._model.thread.submit(self._drop, session)
