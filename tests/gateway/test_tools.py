@@ -77,7 +77,13 @@ async def test_calls_come_whole_or_streamed_through_a_failover():
         (call_text(CALLS[0])[:50], False, {}, None, "length"),
         ('{"a": "<tool_call>"}', True, {"response_format": {"type": "json_object"}}, '{"a": "<tool_call>"}', "stop"),
         (call_text(CALLS[0]), True, {"response_format": {"type": "json_object"}}, None, "tool_calls"),
-        (call_text(CALLS[0]), True, {"tool_choice": "none"}, call_text(CALLS[0]), "stop"),
+        (call_text(CALLS[0]), True, {"tool_choice": "none"}, "", "stop"),
+        (f"Soon. {call_text(CALLS[0])} Or not.", True, {"tool_choice": "none"}, "Soon. ", "stop"),
+        ("Soon. <tool_response>\n12:04\n</tool_response>", True, {}, "Soon. ", "stop"),
+        (f"Soon.</tool_call> {call_text(CALLS[0])}", True, {}, "Soon.", "tool_calls"),
+        ("Soon. <tool_c", False, {}, "Soon. ", "length"),
+        *((text, False, {"tool_choice": "required"}, "", "length") for text in ("<", "<tool_", "<tool_call>\n")),
+        ("<tool", True, {"tool_choice": "required"}, "", "stop"),
     ],
 )
 @in_loop

@@ -10,6 +10,7 @@ from model_tools import Session
 
 from draftcell.client import Decoding, Request, Tool, json_grammar, tool_grammar
 from draftcell.errors import UserError
+from draftcell.gateway.bodies import ChatBody
 
 pytestmark = pytest.mark.models
 ZOD_EMAIL = r"^(?!\.)(?!.*\.\.)([A-Za-z0-9_'+\-\.]*)[A-Za-z0-9_+-]@([A-Za-z0-9][A-Za-z0-9\-]*\.)+[A-Za-z]{2,}$"
@@ -62,13 +63,14 @@ def takes(grammar, text):
 def test_a_grammar_that_is_slow_to_compile_is_refused_and_holds_up_no_other_request(tiny, grammar):
     async def vet_both():
         answers = asyncio.Queue()
-        for request in (asking(grammar), Request("Hello", 1, 5)):
+        for request in (asking(grammar), Request("Hello " * 2000, 1, 5)):
             tiny.verifier.vet(request, lambda *answer: answers.put_nowait(answer))
         assert answers.empty()
         return await answers.get(), await answers.get()
 
-    (plain, _), (slow, seconds) = tiny.runner.run(vet_both())
-    assert (plain, slow) == ("", "grammar is not supported as it is: it takes over 0.2 s to compile")
+    (long, _), (slow, seconds) = tiny.runner.run(vet_both())
+    assert long.startswith("the prompt has")
+    assert slow == "grammar is not supported as it is: it takes over 0.2 s to compile"
     assert seconds >= 0.2
 
 
@@ -109,7 +111,8 @@ def test_a_best_effort_tool_keeps_an_ordinary_pattern(pattern):
 
 def test_any_pattern_or_bounds_that_python_takes_compile_in_a_best_effort_tool():
     rng = random.Random(1)
-    pieces = [*r"ab.|()[]^$*+?{}-&~<", *r"\b \d \1 \w \. \< \/ \- \Z (?: (?= (?<! (?i) {2} {1,3} {,2} [^ a-z".split()]
+    pieces = [*"ab.|()[]^$*+?{}-&~<", r"\b", r"\d", r"\1", r"\w", r"\.", r"\<", r"\/", r"\-", r"\Z"]
+    pieces += ["(?:", "(?=", "(?<!", "(?i)", "{2}", "{1,3}", "{,2}", "[^", "a-z"]
     numbers = [0, 1, 0.1, 0.25, 1e-7, 1e-300, 2**31, 2**53, 2**63 - 1, 2**64, 3.4e38, 1.7e308]
     fields = [
         {"type": kind, "minimum": -low, "maximum": high}
@@ -143,3 +146,12 @@ def test_a_least_count_that_a_repeated_key_could_meet_is_refused_by_name():
     assert not compiler_error(booking(fares))
     one_more = json_grammar(fares | {"required": ["a"]})
     assert takes(one_more, '{"a": 1, "b": 2}') and not takes(one_more, '{"a": 1, "a": 2}')
+
+
+def test_a_model_that_has_seen_calls_and_may_make_none_is_held_to_words(tiny):
+    call = {"id": "a", "function": {"name": "fares", "arguments": "{}"}}
+    chat = [{"role": "assistant", "tool_calls": [call]}, {"role": "tool", "tool_call_id": "a", "content": "2.80"}]
+    grammar = ChatBody.parse(json.dumps({"messages": chat})).request(tiny.text, 9).decoding.grammar
+    assert not tiny.vet(asking(grammar))
+    assert all(takes(grammar, text) for text in ("", "It is < 3 pounds.\n"))
+    assert not any(takes(grammar, text) for text in ("<tool_call>", "\n<help_tool>", "Wait. <tool_call_2>"))

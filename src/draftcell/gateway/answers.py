@@ -57,7 +57,7 @@ class Answer:
         async for text in self._reply.text():
             for piece in [Piece(text)] if self._calls is None else self._calls.feed(text):
                 yield piece
-        for piece in [] if self._calls is None else self._calls.flush():
+        for piece in [] if self._calls is None else self._calls.flush(self._reply.finish == Finish.LENGTH):
             yield piece
 
     def _delta(self, piece: Piece) -> Json:

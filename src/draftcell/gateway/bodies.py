@@ -12,7 +12,7 @@ from draftcell.gateway.fields import acted_on
 from draftcell.gateway.messages import FunctionTool, Message, ResponseFormat, Strict, conversation, without_blanks
 from draftcell.models.chats import chat_blocks
 from draftcell.models.text import Text, Tool
-from draftcell.models.tools import CallReader, json_grammar, tool_grammar
+from draftcell.models.tools import WORDS_GRAMMAR, CallReader, SchemaError, json_grammar, tool_grammar
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import Decoding, Request
 
@@ -65,12 +65,18 @@ class Body(Strict, kw_only=True):
         schema = self.response_format.schema
         return "" if schema is None else json_grammar(schema)
 
-    def _request(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Request:
+    def _request(self, prefix: tuple[str, ...], prompt: str, max_tokens: int, otherwise: str = "") -> Request:
+        """`otherwise` is the grammar if the fields ask for none."""
         seed = secrets.randbits(63) if self.seed is None or self.seed == ANY_SEED else self.seed % 2**64
         stop = tuple(filter(None, [self.stop] if isinstance(self.stop, str) else self.stop))
         max_tokens = max_tokens if self.max_tokens is None else min(self.max_tokens, MAX_REPLY_TOKENS)
         top_k = 0 if self.top_k == -1 else self.top_k
-        decoding = Decoding(self.top_p, top_k, self.min_tokens, self.ignore_eos, self._grammar())
+        try:
+            grammar = self._grammar() or otherwise
+        except SchemaError as error:
+            name = "tools" if error.tool else "response_format"
+            raise bad_field(name, f"{name} is not supported as it is: {error}") from None
+        decoding = Decoding(self.top_p, top_k, self.min_tokens, self.ignore_eos, grammar)
         return Request(
             prompt, seed, max_tokens, self.temperature, stop, prefix, decoding if decoding != Decoding() else None
         )
@@ -91,13 +97,21 @@ class ChatBody(Body, kw_only=True):
         if self.tool_choice not in ("none", "auto") and not self._callable():
             raise bad_field("tool_choice", "tool_choice asks for a call, but of no function that is in tools")
         offered = [] if self.tool_choice == "none" else [tool.plain() for tool in self.tools]
-        return self._request(*chat_blocks(text, conversation(self.messages), offered), max_tokens)
+        can_hold = getattr(text, "takes_grammars", False) and not (self.min_tokens or self.ignore_eos)
+        words = WORDS_GRAMMAR if can_hold and self._shows_calls() else ""
+        return self._request(*chat_blocks(text, conversation(self.messages), offered), max_tokens, words)
 
     def grammar_field(self) -> str:
         return "tools" if self._callable() else super().grammar_field()
 
     def call_reader(self) -> CallReader | None:
-        return CallReader(text_may_lead=self.response_format.schema is None) if self._callable() else None
+        free = self.response_format.schema is None
+        if self._callable():
+            return CallReader(text_may_lead=free and self.tool_choice == "auto")
+        return CallReader(may_call=False) if free and (self.tools or self._shows_calls()) else None
+
+    def _shows_calls(self) -> bool:
+        return any(message.tool_calls for message in self.messages)
 
     def _callable(self) -> list[Tool]:
         choice = self.tool_choice

@@ -7,6 +7,8 @@ import asyncio
 from dataclasses import dataclass, field
 from random import Random
 
+from msgspec.structs import replace
+
 from draftcell.models.base import Job, Part, Verdict, Verified, Verifier
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_PROMPT_BYTES
 from draftcell.protocol.phone import Finish, Request
@@ -15,6 +17,10 @@ SENTENCE = "the next train to Harrow leaves from platform 4 , is it late ? où f
 WORDS = SENTENCE.split(" ")
 REQUESTS = 12
 LEAST_WORDS = 4
+MOST_PARTS = 3  # of a trial request
+BRIEF_PROMPT_TOKENS = 200
+BRIEF_REPLY_TOKENS = 20
+BRIEF_TEMPERATURE = 1.5
 
 
 class NonconformingError(Exception):
@@ -80,6 +86,17 @@ def make_requests(verifier: Verifier, seed: int, prompt_tokens: int, reply_token
     return requests
 
 
+async def try_briefly(verifier: Verifier) -> None:
+    """What a server asks of an engine before it serves. Rounding shows at near ties, so most replies are sampled."""
+    requests = [
+        replace(request, temperature=BRIEF_TEMPERATURE) if number % 4 else request
+        for number, request in enumerate(make_requests(verifier, 0, BRIEF_PROMPT_TOKENS, BRIEF_REPLY_TOKENS))
+    ]
+    replies = await Examiner(verifier, ALONE, requests, None, 0).run()
+    for trial in (TRIALS[0], TRIALS[-1]):
+        await Examiner(verifier, trial, requests, replies, 0).run()
+
+
 class Examiner:
     """Owns one trial's sessions and its count of what is cached, as a server would."""
 
@@ -90,6 +107,7 @@ class Examiner:
         self._verifier = verifier
         self._trial = trial
         self._rng = Random(f"{seed} {trial.name}")
+        self._few_keys = verifier.cache_sequences < REQUESTS * MOST_PARTS
         self._held: dict[bytes, int] = {}
         self._cases = [
             Case(n, request, verifier.parts(self._rng.randbytes(12), request), references[n] if references else None)
@@ -100,7 +118,7 @@ class Examiner:
     async def run(self) -> list[Verdict]:
         """The whole replies. Raises at the first token that differs from the reference."""
         rng, verifier = self._rng, self._verifier
-        while cases := [case for case in self._cases if not case.finish]:
+        while cases := [case for case in self._cases if not case.finish][: verifier.cache_sequences // MOST_PARTS]:
             size = rng.randint(1, min(len(cases), verifier.max_batch)) if self._trial.mixed else 1
             room, batch = verifier.max_batch_tokens, dict[bytes, tuple[Case, Job]]()
             for case in rng.sample(cases, size) if self._trial.mixed else cases[:1]:
@@ -180,8 +198,8 @@ class Examiner:
             self._drop(case)
 
     def _drop(self, case: Case) -> None:
-        """Its own text, and in a trial of losses any shared part that no cached text follows."""
-        for part in reversed(case.parts if self._trial.losses else case.parts[-1:]):
+        """Its own text, and in a trial of losses or with few keys any shared part that no cached text follows."""
+        for part in reversed(case.parts if self._trial.losses or self._few_keys else case.parts[-1:]):
             others = (other.parts for other in self._cases if part in other.parts[:-1])
             if any(later.key in self._held for parts in others for later in parts[parts.index(part) + 1 :]):
                 return

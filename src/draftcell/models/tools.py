@@ -15,6 +15,11 @@ from draftcell.models.text import ChatMessage, Tool, ToolCall
 
 OPEN = "<tool_call>"
 CLOSE = "}\n</tool_call>"
+MARKERS = (OPEN, "</tool_call>", "<tool_response>", "</tool_response>")
+# For a model that has seen calls and may make none. Denied only the markers, it writes <tool_call_2> or <help_tool>.
+WORDS_GRAMMAR = r"""start: WORDS
+WORDS: /\s*([^<\s](?s:.*))?/ & ~/(?s:.*)<\/?tool_(?s:.*)/
+"""
 OFFER = """You can call these functions:
 <tools>
 {tools}
@@ -105,8 +110,12 @@ class Piece(NamedTuple):
 class CallReader:
     """Splits a reply that obeys `tool_grammar` into its text and its calls, as it grows."""
 
-    def __init__(self, *, text_may_lead: bool = True) -> None:
-        """`text_may_lead` is false if the grammar had an `answer`, whose strings may spell anything."""
+    def __init__(self, *, text_may_lead: bool = True, may_call: bool = True) -> None:
+        """`text_may_lead` is false if a call is required, or for an `answer`, whose strings may spell anything.
+
+        Text ends at any marker, since what follows a stray one is a call that is not allowed or a made-up result.
+        """
+        self._may_call = may_call
         self.calls: list[ToolCall] = []
         self._text_may_lead = text_may_lead
         self._step = self._read_text
@@ -127,18 +136,25 @@ class CallReader:
             if self._step == step:
                 return pieces
 
-    def flush(self) -> list[Piece]:
-        """Text that was held back in case it began a call. What is left of an unfinished call is dropped."""
-        return [Piece(self._held)] if self._held and self._step == self._read_text else []
+    def flush(self, cut_short: bool = False) -> list[Piece]:
+        """Text that was held back in case it began a marker, unless the reply was `cut_short` and it still may."""
+        is_text = self._step == self._read_text and self._text_may_lead and not cut_short
+        return [Piece(self._held)] if self._held and is_text else []
 
     def _read_text(self) -> Piece:
         if not (self._text_may_lead or OPEN.startswith(self._held[: len(OPEN)])):
             self._step = self._read_answer
             return Piece("")
-        text = self._take_until(OPEN)
-        if self._held.startswith(OPEN):
-            self._step = self._read_head
+        text = self._take_until(*MARKERS)
+        if self._held.startswith(MARKERS):
+            self._step = self._skip
         return Piece(text)
+
+    def _skip(self) -> Piece:
+        self._take_until(OPEN)
+        if self._may_call and self._held.startswith(OPEN):
+            self._step = self._read_head
+        return Piece("")
 
     def _read_answer(self) -> Piece:
         text, self._held = self._held, ""
@@ -158,12 +174,12 @@ class CallReader:
             self._held, self._step = self._held.removeprefix(CLOSE), self._read_head
         return Piece(text, len(self.calls) - 1)
 
-    def _take_until(self, marker: str) -> str:
-        """What comes before the marker, or before an end that could still grow into it."""
+    def _take_until(self, *markers: str) -> str:
+        """What comes before the first marker, or before an end that could still grow into one."""
         held = self._held
-        if (at := held.find(marker)) < 0:
-            starts = range(max(len(held) - len(marker), 0), len(held) + 1)
-            at = next(start for start in starts if marker.startswith(held[start:]))
+        starts = range(max(len(held) - max(map(len, markers)), 0), len(held) + 1)
+        undecided = next(start for start in starts if any(marker.startswith(held[start:]) for marker in markers))
+        at = min((held.index(marker) for marker in markers if marker in held), default=undecided)
         self._held = held[at:]
         return held[:at]
 

@@ -24,11 +24,12 @@ DECODED_TOKEN_S = 2e-6
 class Account:
     """Owns the time at which one phone will have paid for its work so far."""
 
-    __slots__ = ("_charged", "_reply", "answer_at", "links", "paid_at")
+    __slots__ = ("_charged", "_reply", "answer_at", "links", "paid_at", "vetting")
 
     def __init__(self) -> None:
         self.paid_at = 0.0
         self.answer_at = 0.0  # its next request waits until then
+        self.vetting = False  # and until the verifier has looked at its last one
         self.links = 0
         self._reply: Sized = ()  # that its seat last held
         self._charged = 0  # of that reply's tokens

@@ -13,6 +13,7 @@ from draftcell.models.base import NO_LIMIT, Job, Part, Verified
 from draftcell.models.real.batches import run_batch
 from draftcell.models.real.cache import KvCache
 from draftcell.models.real.choice import Chooser
+from draftcell.models.real.markers import ESCAPE
 from draftcell.models.real.model import PASS_TOKENS, Model
 from draftcell.models.real.prompts import Prompt, split_prompt
 from draftcell.ports import Clock
@@ -24,6 +25,7 @@ PATIENCE_S = 0.7
 SLOW_PATIENCE_S = 4.0  # a pass that is only slow ends sooner than a successor could prefill every session again
 STILL_S = 0.5
 COSTLY_KEPT = 256
+SHORT_CHARS = 8192  # tokenised in 4 ms, which is less than a wait for the next tick
 BAD_GRAMMAR = "grammar is not supported as it is: {}"
 
 
@@ -50,6 +52,7 @@ class RealVerifier:
         self._cache = self._empty_cache()
         self._chooser = Chooser(model.text, model.vocabulary, exact=True)
         self._prompt = lru_cache(2 * MAX_SEATS)(partial(split_prompt, model.text))
+        model.text.count(ESCAPE)  # the first escape builds a second tokenizer, which would stall the server
         self._costly: deque[Request] = deque(maxlen=COSTLY_KEPT)
         # Apart, so that a request with no grammar never waits for another's.
         self._readers = {False: ThreadPoolExecutor(1, "prompts"), True: ThreadPoolExecutor(1, "grammars")}
@@ -77,11 +80,14 @@ class RealVerifier:
             self._prompt(request)
             return grammar and self._chooser.grammars.prepare(grammar), time.monotonic() - began
 
-        def answer(work: asyncio.Future[tuple[str, float]]) -> None:
-            problem, seconds = work.result()
+        def answer(problem: str, seconds: float) -> None:
             done(BAD_GRAMMAR.format(problem) if problem else self.objection(request), seconds)
 
-        self._loop.run_in_executor(self._readers[bool(grammar)], read).add_done_callback(answer)
+        if grammar or len(request.text) > SHORT_CHARS:
+            work = self._loop.run_in_executor(self._readers[bool(grammar)], read)
+            work.add_done_callback(lambda work: answer(*work.result()))
+        else:
+            answer(*read())
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         prompt = self._prompt(request)

@@ -72,7 +72,7 @@ def _replay(job: Job, reply: list[int]) -> Verdict:
 class HashVerifier:
     patience_s = 0.7
     tokenizer = TOKENIZER
-    context_tokens = NO_LIMIT
+    context_tokens = cache_sequences = NO_LIMIT
     obeys = frozenset({"top_p", "top_k", "ignore_eos"})  # it is certain of each token, so the first two change nothing
 
     def __init__(self, settings: ModelSettings, clock: Clock, name: str = "") -> None:
@@ -94,6 +94,9 @@ class HashVerifier:
     def objection(self, request: Request) -> str:
         unknown = self._recording is not None and request.prompt not in self._recording.lines
         return "prompt must be one that was recorded" if unknown else ""
+
+    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
+        done(self.objection(request), 0.0)
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         return hashed_cache.parts(session, request)

@@ -1,0 +1,34 @@
+"""New requests while the verifier looks them over, which it may do off the loop."""
+
+from collections import deque
+from collections.abc import Iterator
+
+from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.models.base import Verifier
+from draftcell.protocol.phone import Ask, Request
+
+
+class Vetting:
+    """Owns the asks that wait for the verifier's word. A phone pays for the work, even if it has not waited."""
+
+    def __init__(self, verifier: Verifier) -> None:
+        self.asks: dict[PhoneConnection, Ask] = {}  # one that is taken out gets no answer
+        self._verifier = verifier
+        self._finished: deque[tuple[PhoneConnection, Ask, Request, str, float]] = deque()
+
+    def start(self, connection: PhoneConnection, ask: Ask, request: Request) -> None:
+        def done(reason: str, seconds: float) -> None:
+            connection.account.vetting = False
+            self._finished.append((connection, ask, request, reason, seconds))
+
+        self.asks[connection], connection.account.vetting = ask, True
+        self._verifier.vet(request, done)
+
+    def finished(self, now: float) -> Iterator[tuple[PhoneConnection, Ask, Request, str]]:
+        """Each with the verifier's objection, if it has one."""
+        while self._finished:
+            connection, ask, request, reason, seconds = self._finished.popleft()
+            connection.account.charge(seconds, now)
+            if self.asks.get(connection) is ask:
+                del self.asks[connection]
+                yield connection, ask, request, reason
