@@ -22,7 +22,7 @@ class Vetting:
             self._finished.append((connection, ask, request, reason, seconds))
 
         self.asks[connection], connection.account.vetting = ask, True
-        self._verifier.vet(request, done)
+        self._verifier.vet(request.laid_out(), done)
 
     def finished(self, now: float) -> Iterator[tuple[PhoneConnection, Ask, Request, str]]:
         """Each with the verifier's objection, if it has one."""
