@@ -3,6 +3,7 @@ import random
 import pytest
 
 from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.seating.capacity import sessions
 
 
 def test_the_three_costs_are_learnt():
@@ -29,10 +30,10 @@ def test_seats_follow_the_measured_speed(max_batch, fixed_s, per_sequence_s, lea
     cost = VerifierCost(max_batch)
     for sequences in range(1, max_batch + 1):
         cost.observe(sequences, 0, fixed_s + per_sequence_s * sequences)
-    assert least <= cost.seats() <= most
+    assert least <= sessions(cost) <= most
 
 
 def test_one_small_batch_does_not_vouch_for_full_ones():
     cost = VerifierCost(64)
     cost.observe(1, 0, 0.1)
-    assert cost.seats() <= 12
+    assert sessions(cost) <= 12

@@ -8,10 +8,8 @@ import pytest
 
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.estimates.crowd import FLOOR, Crowd, Uplink
-from draftcell.control.flow.auction import Auction
 from draftcell.control.flow.options import MOST_SHARES, Options, Terms
 from draftcell.control.rivals.grouping import LENGTHS, LONGEST_CYCLE_S, WINDOWS_S, Timetabler
-from draftcell.protocol.limits import MAX_SEATS
 
 LONGEST = 12
 
@@ -60,26 +58,6 @@ def test_no_other_share_pays_better_than_the_one_demanded(token_bytes, uplink_pr
 
     every = [surplus(np.full(300, share)) for share in np.geomspace(FLOOR, MOST_SHARES / 300, 200)]
     assert (surplus(options.demand(uplink_price)) >= np.max(every, axis=0) - 1e-6).all()
-
-
-@pytest.mark.parametrize("seed", range(20))
-def test_a_wave_of_deadlines_is_met_even_if_others_would_take_every_spare_slot(seed):
-    rng, auction, slots = np.random.default_rng(seed), Auction(), 8
-    batches = np.sort(rng.integers(0, 12, 90))
-    batches = np.maximum(batches, np.arange(90) // slots)  # by which each seat must be picked, as can just be done
-    auction.latest_at[:90] = batches * 0.03 + 1e-6
-    for batch in range(13):
-        forced = auction.overdue(batch * 0.03, slots, slots / 0.03, among=np.ones(MAX_SEATS, dtype=bool))
-        assert len(forced) <= slots
-        assert (batches[forced] + 1 >= batch).all()
-        auction.withdraw(forced)
-    assert np.isinf(auction.latest_at).all()
-
-
-def test_nobody_is_forced_while_there_is_time():
-    auction = Auction()
-    auction.latest_at[:100] = 1.0
-    assert len(auction.overdue(0.0, 8, 200, among=np.ones(MAX_SEATS, dtype=bool))) == 0
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -6,6 +6,7 @@ import pytest
 from simulated import events, flowing, running
 
 from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.seating.capacity import sessions
 from draftcell.protocol.limits import MAX_ADMITTED
 
 LONG_REPLIES = {"reply_tokens": 3000, "join_s": [0, 2]}
@@ -16,10 +17,10 @@ def test_riders_who_move_into_a_full_cell_resume_at_once(riders):
     groups = {"cell": 1, "count": riders + 1, **LONG_REPLIES}, {"cell": 0, "count": 1010, **LONG_REPLIES}
     sim = running(*groups, max_batch=64, fixed_ms=30, for_s=5)
     assert MAX_ADMITTED - 25 < sim.primary().status(0).phones <= MAX_ADMITTED - 20  # a few replies end early
-    sessions = {phone: sim.riders[phone].phone.session for phone in range(riders)}
+    replies = {phone: sim.riders[phone].phone.session for phone in range(riders)}
 
     def under_way():
-        going = {phone for phone, session in sessions.items() if not session.over}
+        going = {phone for phone, session in replies.items() if not session.over}
         assert len(going) > 0.9 * riders
         return going
 
@@ -58,7 +59,7 @@ def test_seats_fall_without_a_cliff_once_one_batch_is_all_that_fits(per_sequence
         cost = VerifierCost(64)
         for sequences in [1, 64] * 200:
             cost.observe(sequences, 0, fixed_s + per_sequence_s * sequences)
-        return cost.seats()
+        return sessions(cost)
 
     counts = [seats(fixed_ms / 1000) for fixed_ms in range(620, 2000, 20)]
     assert max(more - fewer for more, fewer in pairwise(counts)) <= 4

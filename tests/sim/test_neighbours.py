@@ -83,7 +83,7 @@ def test_an_heir_that_is_kept_busy_by_a_recovery_does_not_count_as_stalling():
     for cell in (0, 1):
         sim.faults.inject("isolate", cell=cell)
     heir = sim.machines["s2"]
-    sim.run_until(heir.node.resources.prefill.rushed, 2, "the recovery")
+    sim.run_until(heir.node.resources.prefill.recovering, 2, "the recovery")
     for _ in range(14):
         heir.process.pause()
         sim.run_for(0.1)

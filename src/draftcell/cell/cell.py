@@ -42,6 +42,7 @@ class Cell:
         self._relayed = RelayedPhones(context, resources.listener)
         self._times_unreached = 0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
+        self._planned = False  # a healthy primary has asked this server to take over
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool] = (None, False)
         self._status = self._current_status()
@@ -113,7 +114,7 @@ class Cell:
         runner = resources.loop.runner
         healthy = runner.measured and not runner.hung(now) and self.context.copy.stalled_s(now) < STALLED_DISK_S
         healthy = healthy and not (self.unreached or resources.pace.stalling(now) or resources.pace.resting(now))
-        room = max(0, resources.cost.seats() - resources.seats())
+        room = resources.room()
         cold = resources.prefill.needed and resources.lender.texts.cold.get(self.settings.id, True)
         return Condition(healthy, resources.draining, resources.seats(), len(self.connections), room, cold)
 
@@ -149,6 +150,8 @@ class Cell:
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         service, now = self.service, self.context.clock.time()
+        if isinstance(message, peer.Handover):
+            self._planned = not message.unhealthy
         if isinstance(message, peer.Fetch):
             self._answer(sender, message, final=False)
             if service is not None and self.serving:
@@ -253,6 +256,7 @@ class Cell:
 
     def begin(self, primary: Primary) -> None:
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
+        self.service.session_manager.planned, self._planned = self._planned, False
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
         for phone in self.connections:
             self._locate(phone)

@@ -67,7 +67,7 @@ class Node:
         offers = Offers(cost, verifier.max_batch_tokens, clock, self._send)
         lender = self.lender = Lender(prefill, offers, cost, clock, self._send)
         runner = BatchRunner(verifier, prefill, cost, clock, on_batch)
-        loop = BatchLoop(BatchPlanner(verifier, prefill, lender), runner, lender, clock)
+        loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, clock)
         prefixes = NamedPrefixes({}, verifier.text)
         self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, prefixes, self._listener)
         self._probes = Probes(self.cells, network)
@@ -207,7 +207,7 @@ class Node:
     def _tick(self) -> None:
         now = self._clock.time()
         late_s = now - self._ticked_at - self._tick_s
-        if late_s > RUSHED_TICK_S or (late_s > LATE_TICK_S and not self.resources.prefill.rushed()):
+        if late_s > RUSHED_TICK_S or (late_s > LATE_TICK_S and not self.resources.prefill.recovering()):
             self.resources.pace.stalled(now, late_s)
         elapsed_s, self._ticked_at = min(now - self._ticked_at, LONGEST_TICK_S), now
         self._tick_s = CALM_TICK_S if self._calm(now) else TICK_S

@@ -21,6 +21,7 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.recovery.guard import RecoveryGuard, Surroundings
 from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.scheduler import CellScheduler
+from draftcell.engine.seating import capacity
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer
 from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
@@ -69,8 +70,16 @@ class Resources:
     def seats(self) -> int:
         return sum(len(scheduler.seats) for scheduler in self.loop.schedulers)
 
-    def has_other_cells(self) -> bool:
-        return len(self.fleet.cells) > 1
+    def sessions(self) -> int:
+        """The seats whose turns this server's own verifier gives."""
+        return self.seats() - sum(scheduler.placement.away for scheduler in self.loop.schedulers)
+
+    def room(self) -> int:
+        """For the sessions of a cell that moves here."""
+        return max(capacity.sessions(self.cost, after_loss=True) - self.sessions(), 0)
+
+    def shape(self) -> tuple[int, int, bool]:
+        return len(self.fleet.servers), len(self.fleet.cells), self.fleet.lend
 
     def holders(self, cell: int) -> list[str]:
         return next((self.fleet.candidates(settings) for settings in self.fleet.cells if settings.id == cell), [])
@@ -115,9 +124,7 @@ class Service:
             Contests(links.__getitem__),
             composer,
             self.guard,
-            Capacity(
-                controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.has_other_cells
-            ),
+            Capacity(controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.shape),
         )
         self._progress = Progress(seats, placement, self.helpers)
         self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
@@ -234,7 +241,7 @@ class Service:
         return Surroundings(standbys, lenders, me == self._home, others_s, sessions, self._resources.draining)
 
     def _seats_elsewhere(self) -> int:
-        return self._resources.seats() - len(self.scheduler.seats)
+        return self._resources.sessions() - len(self.scheduler.seats)
 
     def _shares_applied(self) -> None:
         self.session_manager.start_shared(self._context.clock.time())

@@ -5,7 +5,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from draftcell.control.estimates.crowd import Flags, Floats
+from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.protocol.phone import Alive, Draft, Order
 from draftcell.sessions.drafts import HeldDraft
 
@@ -19,7 +19,8 @@ class Room(Struct, gc=False):
     verifier: int = OWN_VERIFIER  # each lender has a number of its own
     drafted_tokens: int = 2**31  # the most that may be checked; a lender limits this to protect its own riders
     seats: Flags | None = None  # the only ones that this verifier can check, if it cannot check all
-    due: bool = False  # take as many of those as there are slots, the longest wait first
+    due: bool = False  # leave the policy no choice: take `first`, or else the longest waits among those seats
+    first: Ints | None = None  # seats that are due, which take the first slots
 
 
 class Outcome(Struct, gc=False):
@@ -63,8 +64,11 @@ class Controller(Protocol):
     def most_seats(self) -> int:
         """How many phones the uplink can keep the promises for, given those that are seated."""
 
-    def linking(self, now: float) -> bool:
-        """Whether the uplink is so thin that phones which were lately seated may still lack their spare links."""
+    def seats_at_floor(self) -> int:
+        """How many phones may be seated, if the operator wants each of them to have the rate floor."""
+
+    def floor_tokens_s(self) -> float:
+        """The rate floor that is in force."""
 
     def excused_s(self, seat: int) -> float:
         """How much longer than usual the phone may be silent, since its message may still be on the way."""
@@ -74,6 +78,9 @@ class Controller(Protocol):
 
     def waits_s(self, now: float) -> Floats:
         """By seat, the time since its last turn. It is negative for a seat that is in a batch or wants no turn."""
+
+    def pace_s(self) -> tuple[float, float]:
+        """The wait between turns that it finds cheap, and the longest. Both are endless under a baseline."""
 
     def pick(self, now: float, room: Room) -> list[tuple[int, int]]:
         """Seats for the next batch, each with how many of its held tokens to check. None is already in a batch."""

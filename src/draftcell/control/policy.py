@@ -5,9 +5,10 @@ from collections.abc import Mapping
 from itertools import chain
 
 import numpy as np
+from msgspec.structs import replace
 
 from draftcell.control.base import Outcome, Room
-from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, VerifierCost
 from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, Uplink, fill_uplink, one_by_one
 from draftcell.control.estimates.phones import Estimates
 from draftcell.control.estimates.reserves import Reserves
@@ -19,12 +20,12 @@ from draftcell.sessions.drafts import HeldDraft
 from draftcell.settings import CellSettings, ControlSettings
 
 EQUALISE_EVERY_S = 0.25
-LONGEST_WAIT_S = 1.3  # leaves room within the promised 2 s to replace a standby
-FAILED_OVER_S, RESUMED_S = 0.02, 0.3  # after such a wait a session goes first, on a new seat and on an old one
 
 
 class Policy(ABC):
     """Owns what is known of each seat: its draft, its estimates, its share and its last turn."""
+
+    keeps_promise = True  # a baseline that waits for drafts, however long they take, is left as it was published
 
     def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
         self.settings = settings
@@ -72,7 +73,8 @@ class Policy(ABC):
         # The wait is the phone's word, so it cannot reach back beyond a turn that this server gave it.
         new_here = self.served_at[seat] == -np.inf
         self.served_at[seat] = max(self.served_at[seat], now - waited_s)
-        return self._first_order(seat, now, now - self.served_at[seat] > (FAILED_OVER_S if new_here else RESUMED_S))
+        kept_s = self.cost.batch_s() if new_here else RESERVE_S / 2
+        return self._first_order(seat, now, now - self.served_at[seat] > kept_s)
 
     def stop(self, seat: int, now: float) -> None:
         self.active[seat] = self.waiting[seat] = False
@@ -107,8 +109,11 @@ class Policy(ABC):
     def most_seats(self) -> int:
         return self.reserves.most_seats
 
-    def linking(self, now: float) -> bool:
-        return now < self._seated_at + self.reserves.linking_s
+    def seats_at_floor(self) -> int:
+        return MAX_SEATS
+
+    def floor_tokens_s(self) -> float:
+        return self.settings.floor_tokens_s
 
     def excused_s(self, seat: int) -> float:
         return self.uploads.excused_s(seat) if self.active[seat] else self.reserves.reconnecting_s(seat)
@@ -119,11 +124,14 @@ class Policy(ABC):
     def waits_s(self, now: float) -> Floats:
         return np.where(self.waiting, now - self.served_at, -1.0)
 
+    def pace_s(self) -> tuple[float, float]:
+        return (LONGEST_WAIT_S, LONGEST_WAIT_S) if self.keeps_promise else (np.inf, np.inf)
+
     def pick(self, now: float, room: Room) -> list[tuple[int, int]]:
         waiting = self.waiting
         if room.seats is not None:
             self.waiting = waiting & room.seats
-        seats, lengths = self._call(now, room) if room.due else self._choose(now, room)
+        seats, lengths = self._call(now, room) if room.due else self._fill(now, room)
         self.waiting = waiting
         self.waiting[seats] = False
         if not len(seats):
@@ -165,9 +173,18 @@ class Policy(ABC):
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         """Waiting seats for a batch, and how many of each one's held tokens to check."""
 
+    def _fill(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        """The seats that are due, and the policy's choice for the slots that they leave."""
+        if room.first is None or not len(room.first):
+            return self._choose(now, room)
+        seats, lengths = self._call(now, room)
+        self.waiting[seats] = False
+        more, their_lengths = self._choose(now, replace(room, slots=room.slots - len(seats)))
+        return np.concatenate([seats, more]), np.concatenate([lengths, their_lengths])
+
     def _call(self, now: float, room: Room) -> tuple[Ints, Ints]:
         """Like `_choose`, for turns that are due whatever the policy would prefer."""
-        seats = self._longest_waiting(np.flatnonzero(self.waiting), room.slots)
+        seats = self._longest_waiting(np.flatnonzero(self.waiting), room.slots) if room.first is None else room.first
         return seats, self.held[seats]
 
     @abstractmethod

@@ -77,7 +77,8 @@ class BatchLoop:
 
     def _step(self) -> None:
         """Plan, and verify."""
-        batch = self._planner.plan(self._clock.time(), self.schedulers, queued=bool(self.runner.batches))
+        now = self._clock.time()
+        batch = self._planner.plan(now, max(self.runner.due_at, now), self.schedulers, bool(self.runner.batches))
         if batch is not None:
             self.runner.submit(batch.jobs, batch.reserved, partial(self._verified, batch))
             self._lender.offer(self.runner.due_at, self.running())

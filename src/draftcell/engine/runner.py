@@ -87,6 +87,8 @@ class BatchRunner:
                 self._on_batch(jobs, verified)
             then(verified)
 
+        if len(jobs) == self._cost.max_batch and self.measured:
+            self._cost.delayed(self._clock.time() - self.due_at)
         predicted_s = self.last_s = self._cost.predict(len(jobs), drafted, prefilled)
         self.due_at = max(self.due_at, self._clock.time()) + self.last_s
         self.batches += 1

@@ -2,15 +2,13 @@
 
 from functools import partial
 
-import numpy as np
-
 from draftcell.control.base import Controller, Outcome, Room
-from draftcell.control.estimates.crowd import Flags, Floats
+from draftcell.control.estimates.crowd import Flags
 from draftcell.engine.acks import Acks
+from draftcell.engine.deadlines import Deadlines
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.prefill.cache import Space
-from draftcell.engine.prefill.pace import DUE_AFTER_S
 from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.seating.seat import READY, Seat
 from draftcell.engine.seating.seats import Seats
@@ -21,7 +19,6 @@ from draftcell.replication.primary import Primary
 from draftcell.sessions.table import Session, Table
 
 UNSAVED_S = 1.0  # with a write held this long, more batches would only pile up
-HURRIED_S = 0.15  # after the last call to hurry
 
 Turn = tuple[Seat, Job]
 
@@ -48,8 +45,7 @@ class CellScheduler:
         self.running = 0  # sessions
         self.meter = meter
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
-        self.leaving_until = 0.0  # a handover is near
-        self._hurried_until = 0.0
+        self.deadlines = Deadlines(controller)
         self._acks = Acks(outbox)
         self._table = table
         self._verifier = verifier
@@ -59,7 +55,7 @@ class CellScheduler:
         """The sessions that this server's own verifier checks."""
         return len(self.placement.texts) - self.placement.away if self.placement.texts else self.running
 
-    def start(self, seat: Seat, now: float, waited_s: float) -> None:
+    def start(self, seat: Seat, now: float, waited_s: float, excused_s: float = 0.0) -> None:
         """Admit the seat's session, show the phone all that it lacks, and give it turns."""
         connection, session = seat.connection, seat.session
         if connection is None or session is None:
@@ -72,6 +68,7 @@ class CellScheduler:
             self.running += 1
             self.meter.started(seat.number, now, len(session.tokens))
             remaining = session.head.request.max_tokens - len(session.tokens)
+            self.deadlines.started(seat.number, excused_s)
             order = self.controller.start(seat.number, now, remaining, waited_s)
         self.outbox.post(connection, Admit(seat.ticket, session.id))
         self._acks.write(seat, order, now, stamp(now))
@@ -116,34 +113,26 @@ class CellScheduler:
             held.add(draft, seat.session.tokens)
             controller.drafted(number, now, held.steps, draft, size)
 
-    def ready(self, now: float) -> int:
-        primary = self.primary
-        if not self.running or not primary.serving(now) or primary.held_s(now) > UNSAVED_S:
-            return 0
-        if now < self._hurried_until:
-            return int(np.count_nonzero(self.waits_at_home_s(now) >= 0))
-        return self.controller.ready(now)
+    def serving(self, now: float) -> bool:
+        """It has sessions, and their tokens could be saved."""
+        return self.running > 0 and self.primary.serving(now) and self.primary.held_s(now) <= UNSAVED_S
 
-    def waits_at_home_s(self, now: float) -> Floats:
-        """Like the controller's waits, but only of the seats that this verifier can check."""
-        waits_s, ready = self.controller.waits_s(now), self.placement.ready_at_home()
-        return waits_s if ready is None else np.where(ready, waits_s, -1.0)
+    def ready(self, now: float) -> int:
+        return self.controller.ready(now) if self.serving(now) else 0
 
     def longest_wait_s(self, now: float) -> float:
         """Since a running session's last ack went out."""
         acked_at = self.meter.served_at
         return now - min((acked_at[seat.number] for seat in self.seats.by_number.values() if seat.running), default=now)
 
-    def checkable(self, now: float) -> Flags | None:
-        """The seats that may have a turn at home, or None for all."""
+    def checkable(self) -> Flags | None:
+        """The seats that the policy may choose for a turn at home, or None for all."""
         if not self.placement.prefill.needed:
             return None
-        if (growing := self.placement.may_grow()) is None:
-            return self.placement.ready_at_home()
-        return self.waits_at_home_s(now) >= np.where(growing, 0.0, DUE_AFTER_S)
+        growing = self.placement.may_grow()
+        return self.placement.ready if growing is None else self.placement.ready & growing
 
     def take_at_home(self, room: Room, space: Space) -> list[Turn]:
-        room.due |= space.now < self._hurried_until
         turns, placement = self.take(space.now, room), self.placement
         if not placement.prefill.needed:
             space.slots -= len(turns)
@@ -169,10 +158,6 @@ class CellScheduler:
             seat.verify(job)
             turns.append((seat, job))
         return turns
-
-    def hurry(self, now: float) -> None:
-        """Give every session a turn soon, the longest wait first, whatever the policy would prefer."""
-        self._hurried_until = now + HURRIED_S
 
     def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict]) -> None:
         """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""
@@ -200,8 +185,9 @@ class CellScheduler:
             else:
                 seat.settle()
         if outcomes:
+            self.deadlines.served(numbers := [seat.number for seat in gained])
             if self.placement.texts:
-                self.placement.served([seat.number for seat in gained], now)
+                self.placement.served(numbers, now)
             self.outbox.when_saved(partial(self.meter.acknowledged, now, outcomes))
             self.outbox.time_save(self.controller.saved)
             self._acks.gained(gained, self.controller.verified(now, outcomes), now)

@@ -7,7 +7,7 @@ from draftcell.cell.handover.trouble import STALLED_DISK_S
 from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Peers
 from draftcell.cell.service import Resources, Service
-from draftcell.control.estimates.cost import SLACK_FROM_S
+from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.engine.recovery.guard import MOST_COLD_S
 from draftcell.engine.seating.connections import Denials
 from draftcell.ports import TOKEN_REFUSED
@@ -32,7 +32,7 @@ def of_server(resources: Resources, probes: Probes, now: float) -> Iterator[Conc
         yield Concern("stalls", f"the process is not running for {resources.pace.lost_share(now):.0%} of the time")
     if resources.loop.runner.slow:
         yield Concern("stalls", "the verifier's last batches took over twice as long as usual")
-    if (batch_s := resources.cost.predict(1, 0)) > SLACK_FROM_S:
+    if (batch_s := resources.cost.predict(1, 0)) > LONGEST_WAIT_S:
         yield Concern("room", f"a batch takes {batch_s:.1f} s, so even a standby's fault would break the 2 s")
     if probes.records_failure:
         yield Concern("records", f"no failover is possible, as the record store fails: {probes.records_failure}")

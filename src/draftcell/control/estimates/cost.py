@@ -2,14 +2,17 @@
 
 import numpy as np
 
+from draftcell.protocol.limits import PROMISED_WAIT_S
+
 MEMORY_BATCHES = 400
 REFIT_EVERY = 16
 GUESS_S = 0.03  # until the first batch ends
 LEAST_PREFILL_S = 1e-7
-ROUND_ROBIN_S = 1.2  # serving every seat once may take this long, which leaves slack for a fault
-LONGEST_BATCH_S = 0.8  # if a smaller batch would be quicker
-NEARLY = 1.1  # as quick as a batch of one
-SLACK_FROM_S, SLACK_TO_S = 1.4, 1.9  # batches between these leave ever less of the 2 s for a fault
+DELAY_SMOOTHING = 0.05
+
+RESERVE_S = 0.6  # of the promised wait, kept for a fault, such as a standby that falls silent
+LONGEST_WAIT_S = PROMISED_WAIT_S - RESERVE_S  # that anything is planned for
+TURNS_PART = 0.85  # of a verifier's time, the most that bare turns may need
 
 
 class VerifierCost:
@@ -26,7 +29,8 @@ class VerifierCost:
         self.prefill_token_s = LEAST_PREFILL_S
         self.busy_s = 0.0  # in all its batches so far
         self._batches = 0
-        self._largest = 0
+        self.largest = 0  # batch so far
+        self._delay_s = 0.0  # for which the verifier usually waits for this process, before a full batch
         self._fresh: list[tuple[int, int, int, int, float]] = []
         self._moments = np.zeros((5, 5))
 
@@ -34,27 +38,21 @@ class VerifierCost:
         self._fresh.append((1, sequences, drafted, prefilled, seconds))
         self._batches += 1
         self.busy_s += seconds
-        if len(self._fresh) >= REFIT_EVERY or self._batches < 4 * REFIT_EVERY or sequences > self._largest:
-            self._largest = max(self._largest, sequences)
+        if len(self._fresh) >= REFIT_EVERY or self._batches < 4 * REFIT_EVERY or sequences > self.largest:
+            self.largest = max(self.largest, sequences)
             self._refit()
 
     def predict(self, sequences: int, drafted: int, prefilled: int = 0) -> float:
         checks_s = self.fixed_s + self.per_sequence_s * sequences + self.per_token_s * drafted
         return checks_s + self.prefill_token_s * prefilled
 
-    def seats(self, round_s: float = ROUND_ROBIN_S) -> int:
-        """How many phones this verifier can keep the promises for.
+    def delayed(self, seconds: float) -> None:
+        """A full batch began this long after the last was due to end. A pause or an idle spell counts for little."""
+        self._delay_s += DELAY_SMOOTHING * (min(max(seconds, 0.0), self.batch_s()) - self._delay_s)
 
-        No batch is assumed to hold more than the largest yet run, so a cold burst cannot outrun the measurement.
-        """
-        if not self._largest:
-            return self.max_batch
-        size, longest_s = self._largest, max(LONGEST_BATCH_S, NEARLY * self.predict(1, 0))
-        while size > 1 and self.predict(size, 0) > longest_s:
-            size -= 1
-        batch_s = self.predict(size, 0)
-        slack = min((SLACK_TO_S - batch_s) / (SLACK_TO_S - SLACK_FROM_S), 1.0)
-        return max(1, int(size * slack)) * max(1, int(round_s / batch_s))
+    def batch_s(self, drafted: float = 0, sequences: int = 0) -> float:
+        """From one batch's end to the next's. Unless told otherwise, it is full and has no drafts."""
+        return self.predict(sequences or self.max_batch, int(drafted)) + self._delay_s
 
     def _refit(self) -> None:
         rows = np.array(self._fresh)

@@ -9,7 +9,6 @@ from draftcell.protocol.limits import MAX_ADMITTED
 # A WebSocket's opening, a hello and a resume; and the same with a TLS handshake and a signed token.
 PLAIN_RECONNECT, TLS_RECONNECT = (200, 3), (640, 5)  # bytes and packets
 RECONNECT_S = 3.0  # the rest of the promised 5 s is for a server to start, and for the turn that follows
-LINKING_S = 3 * RECONNECT_S  # for a newcomer on a thin uplink to be timed, and to open two spare links
 LARGEST_SHARE = 0.05
 SLACK = 0.08  # of a thin uplink, kept for phones that turn out weaker than was thought
 CAUTIOUS_CHANNEL = 0.25  # until a phone's first message has been timed
@@ -31,7 +30,6 @@ class Reserves:
         self.weakest_channel = self._perfect_share / LARGEST_SHARE
         self._newcomer = float(np.clip(self._perfect_share / CAUTIOUS_CHANNEL, FLOOR, LARGEST_SHARE))
         self.thin = self._newcomer > FLOOR
-        self.linking_s = LINKING_S if self.thin else 0.0
         self._seated_share = 1 - SLACK * self.thin
         self.most_seats = _whole_seats(self._seated_share / self._newcomer)
 

@@ -109,7 +109,7 @@ class Bidder:
             # The last token needs no draft, and until it comes the phone cannot start on its next reply.
             self._auction.bid(self._seat, now, self._whole_bid(now, 0, 0.0), plan.profit, self._paid_until)
         elif plan.probe and wanted and not held and not in_debt:
-            self._auction.set_aside(self._seat, now + PROBE_S)
+            self._auction.win_from(self._seat, now + PROBE_S)
         else:
             self.bid(now, held)
         return order

@@ -2,10 +2,9 @@
 
 import numpy as np
 
-from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
 from draftcell.control.estimates.crowd import FLOOR, Flags, Floats
 from draftcell.control.flow.options import Choice, Terms
-from draftcell.control.policy import LONGEST_WAIT_S
 
 PRICE_MEMORY_S = 1.0
 SUPPLY_MEMORY_S = 0.8
@@ -14,7 +13,7 @@ DEAREST_SLOT = 20.0
 SMOOTHING = 0.3
 QUEUE_BEATS = 0.3  # a draft's mean wait for a batch
 SLACK_S = 0.03  # between a draft's planned arrival and the last moment for its turn
-SHORTEST_WAIT_S, WAIT_ROUNDS = 0.6, 2.5
+QUICKEST_PACE_S, PACE_ROUNDS = 0.8, 1.75
 LEAST_TOKEN_PRICE = 0.004  # for the phone's battery, on a verifier that checks tokens for nothing
 PRECIOUS_FILLERS = 0.85  # the slot price below which fillers are too few
 TOLERABLE_IDLE = 0.03
@@ -48,7 +47,7 @@ class Market:
         self._token_cutoff = 0.0
         self._matched = 0.5  # drafted tokens, in a turn
         self._size = float(cost.max_batch)
-        self._wait_s = LONGEST_WAIT_S
+        self.pace_s = LONGEST_WAIT_S if padded else QUICKEST_PACE_S  # the longest wait that it plans for
         self._padded = padded
         self._busy_s = cost.busy_s
         self._hurry = 0.0  # the tokens a second that phones lose by sitting in batches
@@ -146,7 +145,7 @@ class Market:
         slots_s = max(self.slots_s, 0.3 * cost.max_batch / cost.predict(cost.max_batch, 0))
         # Where a turn for everyone comes cheap, shorter waits leave more time to ride out a fault.
         if not self._padded:
-            self._wait_s = min(SHORTEST_WAIT_S + WAIT_ROUNDS * len(active) / self.slots_s, LONGEST_WAIT_S)
+            self.pace_s = min(max(PACE_ROUNDS * int(active.sum()) / slots_s, QUICKEST_PACE_S), LONGEST_WAIT_S)
         affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / choice.tokens))
         self.floor_tokens_s += SMOOTHING * (min(self._wanted_floor, affordable) - self.floor_tokens_s)
         self.starved = not self._padded and STARVED_TOKENS * slots_s < self._wanted_floor * len(active)
@@ -156,5 +155,5 @@ class Market:
         self._derive()
 
     def _derive(self) -> None:
-        self.patience_s = self._wait_s - self.turn_s - 1.5 * self.beat_s  # from one turn's end to the next pick
+        self.patience_s = self.pace_s - self.turn_s - 1.5 * self.beat_s  # from one turn's end to the next pick
         self.floor_token_s = 1 / max(self.floor_tokens_s, 1e-3)

@@ -11,9 +11,9 @@ from itertools import compress
 import numpy as np
 
 from draftcell.control.base import OWN_VERIFIER, Outcome, Room
-from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, VerifierCost
 from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, fill_uplink
-from draftcell.control.flow.auction import Auction
+from draftcell.control.flow.auction import SURE, Auction
 from draftcell.control.flow.bidder import Bidder
 from draftcell.control.flow.grants import Grants
 from draftcell.control.flow.market import Market
@@ -29,7 +29,7 @@ PLAN_EVERY_S, STEADY_PLAN_EVERY_S, STILL_PLAN_EVERY_S = 0.25, 0.7, 1.5
 STEADY = 0.04  # the most that the slot price moves between plans, and the most new phones, as fractions
 SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
-LEND_WITHIN_S = 0.9  # a longer wait could not absorb a failed loan
+LEND_WITHIN_S = LONGEST_WAIT_S - RESERVE_S  # a longer wait could not absorb a failed loan
 MOVE_PRICE = 0.5  # tokens for moving a session to another verifier that has a cache, which must catch up
 NO_VERIFIER = -1
 FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
@@ -75,7 +75,7 @@ class Flow(Policy):
         super().returned(seats, now)
         for seat in seats:
             if self.waiting[seat]:
-                self._auction.latest_at[seat] = self.served_at[seat]
+                self._auction.win_from(seat, self.served_at[seat])
 
     def ready(self, now: float) -> int:
         count = int(np.count_nonzero(self.waiting))
@@ -84,21 +84,30 @@ class Flow(Policy):
             return min(count, self.cost.max_batch - 1)
         return count
 
+    def pace_s(self) -> tuple[float, float]:
+        return self.market.pace_s, LONGEST_WAIT_S
+
+    def floor_tokens_s(self) -> float:
+        return self.market.floor_tokens_s
+
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
         if outcomes:
             picked_at, self._batch = self._picked[outcomes[0].seat].tolist()
             self.market.turned(now - picked_at, sum([outcome.gained for outcome in outcomes]) / len(outcomes))
         return super().verified(now, outcomes)
 
+    def _fill(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        return self._choose(now, room)  # the price follows from the whole batch
+
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         market, auction, home = self.market, self._auction, room.verifier == OWN_VERIFIER
         rank = bids = auction.bids(now, market.slot_price)
         if room.seats is not None:
             bids[~room.seats] = -np.inf
-        if home:
-            bids[auction.overdue(now, room.slots, market.home_slots_s, self.waiting)] = np.inf
-        else:
-            bids[auction.latest_at < now + market.patience_s - LEND_WITHIN_S] = -np.inf
+        if room.first is not None:
+            bids[room.first] = np.inf
+        if not home:
+            bids[self.served_at < now - LEND_WITHIN_S] = -np.inf
         if room.seats is not None and (market.lending or not home):
             rank = bids - MOVE_PRICE * ((self._verifier != room.verifier) & (self._verifier != NO_VERIFIER))
         slots = min(room.slots, MAX_SEATS)
@@ -106,7 +115,7 @@ class Flow(Policy):
         if (cutoff := float(bids[seats].min(initial=np.inf))) <= market.least_price:
             cutoff = market.least_price
             seats = seats[bids[seats] > (cutoff if cutoff > FREE_SLOT else -np.inf)]
-        elif cutoff == np.inf and np.count_nonzero(self.waiting) <= slots:
+        elif cutoff >= SURE and np.count_nonzero(self.waiting) <= slots:
             cutoff = market.least_price  # all were due, but nobody was left out
         if len(seats):
             market.picked(now, len(seats), cutoff, home)
@@ -133,14 +142,14 @@ class Flow(Policy):
         return np.bincount(owners[: min(paying, most)], minlength=len(seats))
 
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
-        self._auction.latest_at[seat] = self.served_at[seat] + (0 if resumed else self.market.patience_s)
+        if resumed:
+            self._auction.win_from(seat, self.served_at[seat])
         self._verifier[seat] = NO_VERIFIER
         self.bidders[seat].started(now)
         return self._order(seat, now, 0, int(self.remaining[seat]))
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         seat = outcome.seat
-        self._auction.deadlines[seat] = now + self.market.patience_s
         self.bidders[seat].served(now, self._batch, outcome.checked, outcome.gained)
         order = self._order(seat, now, outcome.held, outcome.remaining)
         if self._grants.on and order.send_at and outcome.gained > outcome.checked > 0:

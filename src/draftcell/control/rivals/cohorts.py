@@ -3,9 +3,9 @@
 import numpy as np
 
 from draftcell.control.base import Outcome, Room
-from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
 from draftcell.control.estimates.crowd import FLOOR, Ints
-from draftcell.control.policy import LONGEST_WAIT_S, Policy
+from draftcell.control.policy import Policy
 from draftcell.control.rivals.grouping import Timetabler, groupings
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import NO_DRAFT, Draft, Order

@@ -16,6 +16,8 @@ from draftcell.settings import CellSettings, ControlSettings
 class Fifo(Policy):
     """Owns the queue of drafts that are whole."""
 
+    keeps_promise = False
+
     def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
         super().__init__(settings, cell, cost)
         self._length = length = settings.draft_length

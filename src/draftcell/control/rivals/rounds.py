@@ -144,6 +144,8 @@ class Rounds(Policy):
 class Naive(Rounds):
     """One fixed length, equal shares, and no deadline short of the time for which a silent phone keeps its seat."""
 
+    keeps_promise = False
+
     def _plan(self, now: float, seats: Ints, problem: Round) -> RoundPlan:
         return RoundPlan(SEAT_KEPT_S, np.full(len(seats), NAIVE_LENGTH), self.share[seats])
 

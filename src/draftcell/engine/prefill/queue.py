@@ -4,7 +4,7 @@ from operator import attrgetter
 
 from draftcell.engine.prefill.cache import Cache, Space
 from draftcell.engine.prefill.text import Rank, Text
-from draftcell.models.base import Job
+from draftcell.models.base import NO_LIMIT, Job
 
 
 class PrefillQueue:
@@ -25,9 +25,14 @@ class PrefillQueue:
     def holds(self, text: Text) -> bool:
         return text in self.waiting[text.rank]
 
-    def tokens(self, rank: Rank) -> int:
-        texts = self.waiting[rank]
-        return sum(map(Text.own_missing, texts)) + max(map(Text.shared_missing, texts), default=0)
+    def tokens(self, rank: Rank, enough: int = NO_LIMIT) -> int:
+        """What these texts lack. The count stops once it is past `enough`."""
+        own = shared = 0
+        for text in self.waiting[rank]:
+            own, shared = own + text.own_missing(), max(shared, text.shared_missing())
+            if own + shared > enough:
+                break
+        return own + shared
 
     def take(self, rank: Rank, most_tokens: int, most_slots: int, space: Space) -> list[Job]:
         waiting = self.waiting[rank]
@@ -36,8 +41,10 @@ class PrefillQueue:
         else:
             texts = sorted(waiting, key=Text.own_missing, reverse=True)
         jobs: list[Job] = []
+        kept = max(space.slots - most_slots, 0)
+        space.slots -= kept  # a text takes a slot for each of its parts
         for text in texts:
-            if most_tokens <= 0 or len(jobs) >= most_slots or not space.slots:
+            if most_tokens <= 0 or not space.slots:
                 break
             more = self._cache.prefill(text, most_tokens, space)
             jobs += more
@@ -46,4 +53,5 @@ class PrefillQueue:
                 del waiting[text]
             elif not more and text.entry.key not in space.keys:
                 break  # the cache is full
+        space.slots += kept
         return jobs

@@ -1,6 +1,6 @@
 """The parts that together describe one verifier's cache, for those who need them all."""
 
-from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
 from draftcell.engine.prefill.budget import CacheBudget
 from draftcell.engine.prefill.cache import Cache, Space
 from draftcell.engine.prefill.pace import PrefillPace
@@ -9,6 +9,7 @@ from draftcell.engine.prefill.text import Rank, Text
 from draftcell.models.base import Job, Verifier
 
 REFRESH_EVERY_S = 0.25
+PRESSING = Rank.URGENT, Rank.NEW, Rank.NEEDED
 
 
 class Prefill:
@@ -26,10 +27,16 @@ class Prefill:
         """Put a check in the batch. False if it does not fit."""
         return self.cache.check(text, job, most_prefill, space) if self.needed else space.add(job)
 
-    def rushed(self) -> bool:
+    def recovering(self) -> bool:
         """Phones are waiting for more prefill than can go beside the usual checks."""
-        waiting = self.queue.waiting[Rank.URGENT]
-        return bool(waiting) and self.queue.tokens(Rank.URGENT) > self.pace.tokens(self.pace.batch_s)
+        most = self.pace.tokens(self.pace.batch_s)
+        return bool(self.queue.waiting[Rank.URGENT]) and self.queue.tokens(Rank.URGENT, most) > most
+
+    def backlog(self) -> tuple[int, int]:
+        """How many texts cannot wait for an idle verifier, and their tokens as far as any deadline reaches."""
+        ranks, most = [rank for rank in PRESSING if self.queue.waiting[rank]], self.pace.tokens(LONGEST_WAIT_S)
+        tokens = [self.queue.tokens(rank, most if rank < Rank.NEEDED else self.pace.top_up) for rank in ranks]
+        return sum(len(self.queue.waiting[rank]) for rank in ranks), sum(tokens)
 
     def close(self, text: Text, now: float) -> None:
         self.queue.remove(text)

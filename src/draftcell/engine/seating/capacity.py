@@ -1,20 +1,46 @@
-"""How many phones a cell may seat, and when a new one may start."""
+"""The one test for admission: with this session added and a server lost, would every session keep its deadlines?
+
+A verifier keeps them while one bare turn for everyone fits in the longest wait, with a part left for prefill. A batch
+is timed from end to end, so this process's own delays count. With a server lost, the survivors carry its sessions, and
+may spend half of the reserve, since that is the fault that it is kept for. The same count says how many sessions a
+successor or a helper has room for.
+"""
 
 from collections.abc import Callable
 
 from draftcell.control.base import Controller
-from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, TURNS_PART, VerifierCost
 from draftcell.engine.runner import BatchRunner
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS
 
 KEPT_BACK = 50  # one seat in this many, for riders who come from other cells
-OVERFULL_ROUND_S = 1.45  # serving every seat once may take this long while resumes overfill the cell
-FIRST_TOKEN_S = 1.5
-BATCH_ENDING_S = 0.1
+
+
+def sessions(cost: VerifierCost, after_loss: bool = False) -> int:
+    """How many sessions a verifier can give their turns in time.
+
+    No batch is assumed to hold more than the largest yet run, so a cold burst cannot outrun the measurement. Where one
+    batch is all that fits, its sessions fall in a line to one as it eats through the reserve.
+    """
+    size = cost.largest or cost.max_batch
+    # A newcomer waits for the running batch and then its own, so batches are kept small if that makes them quicker.
+    while size > 1 and cost.batch_s(sequences=size) > max(LONGEST_WAIT_S / 2, cost.batch_s(sequences=1) / TURNS_PART):
+        size -= 1
+    batch_s = cost.batch_s(sequences=size)
+    round_s = TURNS_PART * (LONGEST_WAIT_S + after_loss * RESERVE_S / 2)
+    reserve_left = (TURNS_PART * RESERVE_S + LONGEST_WAIT_S - batch_s) / (TURNS_PART * RESERVE_S)
+    return max(int(size * min(reserve_left, 1.0)), 1) * max(int(round_s / batch_s), 1)
+
+
+def surviving(servers: int, cells: int, lend: bool) -> float:
+    """The part of its usual verifier time that a cell can count on, once a server is lost."""
+    if servers > cells:
+        return 1.0
+    return (servers - 1) / cells if lend else 1 / (cells // servers + 1)
 
 
 class Capacity:
-    """Owns the limits. The usual one is only for new sessions: one that resumes has been promised its tokens."""
+    """Owns one cell's limits. The usual one is only for new sessions: one that resumes has been promised its tokens."""
 
     def __init__(
         self,
@@ -22,30 +48,33 @@ class Capacity:
         cost: VerifierCost,
         runner: BatchRunner,
         elsewhere: Callable[[], int],
-        in_fleet: Callable[[], bool],
+        fleet: Callable[[], tuple[int, int, bool]],
     ) -> None:
-        """`elsewhere` counts the seats of the other cells that share the verifier."""
+        """`elsewhere` counts the other cells' sessions on this verifier. `fleet` gives the terms of `surviving`."""
         self._controller = controller
         self._cost = cost
         self._runner = runner
         self._elsewhere = elsewhere
-        self._in_fleet = in_fleet
+        self._fleet = fleet
 
     def for_new(self) -> int:
-        seats = min(self._controller.most_seats(), self._cost.seats() - self._elsewhere())
-        return seats - seats // KEPT_BACK if self._in_fleet() else seats
+        servers, cells, lend = self._fleet()
+        after_loss, elsewhere = sessions(self._cost, after_loss=True), self._elsewhere()
+        seats = min(sessions(self._cost), int(after_loss * surviving(servers, cells, lend)), after_loss - elsewhere)
+        seats = min(seats, self._controller.most_seats(), self._controller.seats_at_floor())
+        return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
 
     def for_resumes(self) -> int:
         """Tokens need no uplink, so this may be more than the uplink has shares for."""
         by_uplink = self._controller.most_seats() * MAX_SEATS // MAX_ADMITTED
-        return min(by_uplink, self._cost.seats(OVERFULL_ROUND_S) - self._elsewhere())
+        return min(by_uplink, sessions(self._cost, after_loss=True) - self._elsewhere())
 
     def in_time(self, now: float) -> bool:
         """A new session waits for the running batch and then its own. If both are slow, admit it as the first ends.
 
         A batch that is overdue may have hung.
         """
-        if self._runner.batches and now > self._runner.ends_at + BATCH_ENDING_S:
+        margin_s = (1 - TURNS_PART) * RESERVE_S
+        if self._runner.batches and now > self._runner.ends_at + margin_s:
             return False
-        left_s = self._runner.due_at - now
-        return left_s < BATCH_ENDING_S or left_s + self._cost.predict(self._cost.max_batch, 0) < FIRST_TOKEN_S
+        return self._runner.due_at - now < max(LONGEST_WAIT_S - self._cost.batch_s(), margin_s)

@@ -2,6 +2,7 @@
 
 from functools import partial
 from math import inf
+from typing import NamedTuple
 
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
@@ -14,7 +15,7 @@ from draftcell.engine.seating.contests import ASK_AGAIN_S, Contests
 from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.models.base import Verifier
-from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, SEAT_KEPT_S
+from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import MISSING_TEXT, Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode
 from draftcell.protocol.requests import objection, unobeyed
@@ -30,6 +31,14 @@ LONGEST_CLAIMED_WAIT_S = 5.0
 NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 ERASED = "an operator has erased this phone's sessions"
 OTHER_LINK = "another link holds this phone's seat; ask again to take it"
+
+
+class Start(NamedTuple):
+    """A session that has its seat, and waits for its share or its prefill."""
+
+    since: float
+    shaper_until: float
+    least_excused_s: float | None  # of its wait, which is excused whole; None if the 2 s cover all of it
 
 
 class SessionManager:
@@ -48,6 +57,7 @@ class SessionManager:
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
         self.closing = False  # new sessions are refused
+        self.planned = False  # the cell came here by a planned handover, which earns no extra time
         self._scheduler = scheduler
         self._seats = scheduler.seats
         self._table = table
@@ -61,7 +71,7 @@ class SessionManager:
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
-        self._starting: dict[Seat, tuple[float, float]] = {}  # since when, and until when the shaper is awaited
+        self._starting: dict[Seat, Start] = {}
         self._inherited = False
         self._review_at = 0.0
 
@@ -130,13 +140,17 @@ class SessionManager:
 
     def start_shared(self, now: float) -> None:
         """Start the sessions whose shares are in force and whose prompts are cached, so none waits once admitted."""
-        for seat, (since, until) in list(self._starting.items()):
-            if seat.share_serial > self._seats.table.applied and now <= until:
-                continue
-            seat.until = self._seats.served_s + SEAT_KEPT_S
-            if self._may_start(seat, now):
-                del self._starting[seat]
-                self._scheduler.start(seat, now, now - since)
+        for seat, start in list(self._starting.items()):
+            if seat.share_serial <= self._seats.table.applied or now > start.shaper_until:
+                seat.until = self._seats.served_s + SEAT_KEPT_S
+                self._try_start(seat, start, now)
+
+    def _try_start(self, seat: Seat, start: Start, now: float) -> bool:
+        if started := self._may_start(seat, now):
+            self._starting.pop(seat, None)
+            waited_s, least_s = now - start.since, start.least_excused_s
+            self._scheduler.start(seat, now, waited_s, 0.0 if least_s is None else max(waited_s, least_s))
+        return started
 
     def _may_start(self, seat: Seat, now: float) -> bool:
         begun = seat.session is not None and len(seat.session.tokens) > 0
@@ -323,6 +337,7 @@ class SessionManager:
             self._scheduler.outbox.post(holder, Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK))
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
         waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session)
+        least_excused_s = self._least_excused_s(seat, waited_s)
         self._vacate(seat, now)
         self._scheduler.expect(seat, session, now, new)
         self._scheduler.placement.claim(seat.number)
@@ -330,11 +345,16 @@ class SessionManager:
         connection.account.seated(session, resume.position, now)
         seats.end_request(seat)  # which another link may have announced
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
-        if seat.share_serial <= seats.table.applied and self._may_start(seat, now):
-            self._scheduler.start(seat, now, waited_s)
-        else:
+        start = Start(now - waited_s, now + within_s, least_excused_s)
+        if seat.share_serial > seats.table.applied or not self._try_start(seat, start, now):
             self._scheduler.touch(session)
-            self._starting[seat] = (now - waited_s, now + within_s)
+            self._starting[seat] = start
+
+    def _least_excused_s(self, seat: Seat, waited_s: float) -> float | None:
+        """A fault or a move earns a session more time for its first turn here. A planned handover earns it none."""
+        if seat.session is not None or not waited_s:
+            return None if seat.running else 0.0
+        return None if self.planned and seat.lost_at is not None else PROMISED_WAIT_S
 
     def _waited_s(self, resume: Resume, session: Session) -> float:
         if resume.position < len(session.tokens):

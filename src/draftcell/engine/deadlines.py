@@ -1,0 +1,90 @@
+"""The one rule for order: every session has a deadline, due turns go earliest first, and the rest is spare.
+
+A session's deadline is its last turn plus a wait. The longest wait is the promise less one reserve for faults. The pace
+is as much shorter as the cell's policy finds cheap, and eases to the longest while phones wait for a prefill.
+
+A batch cannot be cut short, so both questions are put before it starts: who is due, and how long may it take?
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from draftcell.control.base import Controller
+from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
+
+
+def due(left_s: Floats, slots: int, checks_s: float, chunk_s: float = 0.0, backlog_s: float = 0.0) -> int:
+    """How many must be in this batch, for all to be in time. Sessions that were served together fall due together.
+
+    `left_s` runs from the batch's start to each deadline, in rising order. Each batch has so many slots and takes
+    `checks_s`, and also a chunk of prefill while the backlog lasts.
+    """
+    batches = np.maximum(left_s / (checks_s + chunk_s), (left_s - backlog_s) / checks_s)
+    later = slots * np.maximum(np.floor(batches) - 1, 0)
+    return min(int((np.arange(1, len(left_s) + 1) - later).max(initial=0)), slots)
+
+
+def spare_s(left_s: Floats, slots: int, checks_s: float) -> float:
+    """How much longer than `checks_s` this batch may take, if it and those after it serve the earliest."""
+    firsts_s = left_s[::slots]
+    return float((firsts_s - checks_s * np.arange(1, len(firsts_s) + 1)).min(initial=np.inf))
+
+
+class Deadlines:
+    """Owns, for one cell, the part of each session's wait that the 2 s do not cover.
+
+    That is the wait to be admitted, or for a session that resumes, the wait through the fault. Such a session still
+    wants its turn at once, but only after those that would otherwise break the promise.
+    """
+
+    def __init__(self, controller: Controller) -> None:
+        self._controller = controller
+        self._excused_s = np.zeros(MAX_SEATS)
+
+    def started(self, seat: int, excused_s: float) -> None:
+        self._excused_s[seat] = excused_s
+
+    def served(self, seats: list[int]) -> None:
+        self._excused_s[seats] = 0.0
+
+    def left_s(self, now: float, among: Flags | None = None, eased: bool = False) -> tuple[Ints, Floats]:
+        """The seats that wait for a turn, and three rows of the time left: until each wants its turn, until it falls
+        behind the pace, and until it eats into the reserve."""
+        waits_s, (pace_s, longest_s) = self._controller.waits_s(now), self._controller.pace_s()
+        seats = np.flatnonzero(waits_s >= 0 if among is None else (waits_s >= 0) & among)
+        waits_s, excused_s, pace_s = waits_s[seats], self._excused_s[seats], longest_s if eased else pace_s
+        wanted_s = np.where(excused_s >= PROMISED_WAIT_S, 0.0, pace_s) - waits_s
+        return seats, np.array([wanted_s, pace_s + excused_s - waits_s, longest_s + excused_s - waits_s])
+
+
+class Line:
+    """The sessions of all cells that wait for one verifier's next batch, which starts after `delay_s`.
+
+    So many guests go ahead of them, and the sessions of a batch that is running come after.
+    """
+
+    def __init__(self, cells: Sequence[tuple[Ints, Floats]], delay_s: float, guests: int, running: int) -> None:
+        self._cells = np.repeat(np.arange(len(cells)), [len(seats) for seats, _ in cells])
+        self._seats = np.concatenate([np.zeros(0, np.int64), *(seats for seats, _ in cells)])
+        left_s = np.concatenate([np.zeros((3, 0)), *(left_s for _, left_s in cells)], axis=1) - delay_s
+        self._wanted_s, self._paced_s, self._promised_s = left_s
+        self._count, self._guests, self._running = len(cells), guests, running
+
+    def due(self, slots: int, checks_s: float, chunk_s: float, backlog_s: float) -> list[Ints]:
+        """Each cell's seats. If there are too few slots for all that want them, the promise comes before the pace."""
+        order = self._wanted_s.argsort()
+        places = order[: due(self._wanted_s[order], slots, checks_s, chunk_s, backlog_s)]
+        if len(places) == slots:
+            order = self._promised_s.argsort()
+            must = order[: due(self._promised_s[order], slots, checks_s)]
+            places = np.concatenate([must, np.setdiff1d(places, must, assume_unique=True)])[:slots]
+        seats, cells = self._seats[places], self._cells[places]
+        return [seats[cells == cell] for cell in range(self._count)]
+
+    def spare_s(self, slots: int, checks_s: float, paced: bool) -> float:
+        """Within the pace, or else within the longest wait."""
+        left_s = np.sort(self._paced_s if paced else self._promised_s)
+        left_s = np.concatenate([left_s[:1].repeat(self._guests), left_s, left_s[-1:].repeat(self._running)])
+        return spare_s(left_s, slots, checks_s)
