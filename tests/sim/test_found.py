@@ -291,8 +291,10 @@ def test_a_round_does_not_wait_for_a_draft_that_it_already_holds():
     request, probe = replace(LONG, max_tokens=4), Probe(sim)
     probe.ask(request)
     sim.run_for(0.1)
-    sim.primary().node.cells[0].service.scheduler.hurry(sim.primary().process.time() - 0.1)
+    controller = sim.primary().node.cells[0].service.scheduler.controller
+    controller.pace_s = lambda: (0.0, 0.0)
     sim.run_for(0.05)
+    del controller.pace_s
     probe.draft(0, target(request)[:3])
     sim.run_for(1)
     assert probe.tokens() == target(request)
