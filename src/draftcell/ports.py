@@ -19,6 +19,9 @@ class Clock(Protocol):
     def time(self) -> float:
         """Seconds on a clock that never jumps."""
 
+    def cpu_s(self) -> float:
+        """Seconds for which this process has computed."""
+
     def call_at(self, when: float, callback: Callable[[], object]) -> Timer:
         """Call back once, no earlier than `when`."""
 

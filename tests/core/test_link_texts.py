@@ -1,4 +1,3 @@
-import msgspec
 import pytest
 
 from draftcell.cell import link_texts
@@ -18,7 +17,7 @@ def test_a_block_crosses_a_link_once_until_both_ends_forget_it(monkeypatch):
     sender, receiver, sizes = LinkTexts(), LinkTexts(), []
     for turn in [*range(20), 0]:
         message = peer.Filled(0, 1, 1, [piece(Request(f"{turn:1000}", 1, 5, prefix=(SYSTEM, "+7", "12")))])
-        data = sender.encode(message, peer_unpacks=True)
+        data = sender.encode(message)
         assert receiver.decode(data) == message
         sizes.append(len(data))
     assert sizes[0] > 6000 and all(1000 < size < 1200 for size in sizes[1:])
@@ -26,17 +25,10 @@ def test_a_block_crosses_a_link_once_until_both_ends_forget_it(monkeypatch):
 
 def test_a_move_sends_no_block_twice():
     sender, message = LinkTexts(), peer.Fetched(0, bytes(12), "ada", piece(Request("?", 1, 5, prefix=(SYSTEM,))), True)
-    first, second = (sender.encode(message, peer_unpacks=False) for _ in range(2))
+    _, second = (sender.encode(message) for _ in range(2))
     assert len(second) < 200
     with pytest.raises(ValueError, match="never sent"):
         LinkTexts().decode(second)
-    with pytest.raises(msgspec.DecodeError):
-        peer.messages.decode(first)  # as a server would that knows of no prefix, and so would drop it
-
-
-def test_a_server_that_cannot_unpack_is_sent_plain_requests_as_they_are():
-    message = peer.Filled(0, 1, 1, [piece(Request("Next train?", 1, 5))])
-    assert peer.messages.decode(LinkTexts().encode(message, peer_unpacks=False)) == message
 
 
 def test_short_prompts_do_not_push_a_shared_prefix_out(monkeypatch):
@@ -44,6 +36,6 @@ def test_short_prompts_do_not_push_a_shared_prefix_out(monkeypatch):
     sender, receiver = LinkTexts(), LinkTexts()
     shared = Request("=+1", 1, 5, prefix=(SYSTEM,))
     for request in [shared, *(Request(f"{number:300}", 1, 5) for number in range(100)), shared]:
-        data = sender.encode(message := peer.Filled(0, 1, 1, [piece(request)]), peer_unpacks=True)
+        data = sender.encode(message := peer.Filled(0, 1, 1, [piece(request)]))
         assert receiver.decode(data) == message
     assert len(data) < 200

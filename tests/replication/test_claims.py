@@ -13,8 +13,8 @@ RECOVERING = Record(6, 10, A2, (Member("b", NO_PROCESS), Member("c", NO_PROCESS)
 LATER = Record(5, 10, A, (C,))
 
 
-def says(*, lost=True, whole=True, known=None, seats=0, healthy=True):
-    return Witness(0, 0, known, lost, whole, Condition(healthy, False, seats, 0))
+def says(*, lost=True, whole=True, known=None, seats=0, healthy=True, cells=0):
+    return Witness(0, 0, known, lost, whole, Condition(healthy, False, seats, 0, cells=cells))
 
 
 LOST, HEARS, WIPED = says(), says(lost=False), says(whole=False)
@@ -30,6 +30,8 @@ def verdict(me, answers, stored=RECORD, waited_s=0.0, **keys):
         (B, {B: LOST, C: LOST}, {}, "bac", 0),
         (C, {B: says(seats=9), C: LOST}, {}, "cab", 0),
         (C, {B: says(healthy=False), C: says(seats=9)}, {}, "cab", 0),
+        (C, {B: says(cells=1), C: says(seats=9)}, {}, "cab", 0),
+        (B, {B: LOST, D: LOST}, {"stored": replace(RECORD, reserve=D), "waited_s": 0.11}, "bac", 0),
         (C, {B: LOST, C: LOST}, {"waited_s": 0.4}, "cab", 0),
         (B, {B: LOST, A2: LOST}, {}, "bac", 0),
         (B, {B: LOST, D: LOST}, {"waited_s": 0.4}, "bac", 0),
@@ -52,6 +54,8 @@ def test_a_claim(me, answers, keys, names, quorum):
         (B, {B: LOST}, {"waited_s": 60}, "no other server confirms"),
         (B, {B: LOST, C: HEARS, D: LOST}, {"waited_s": 60}, "no other server confirms"),
         (B, {B: LOST, D: LOST}, {}, "no other server confirms"),
+        (B, {B: LOST, D: LOST}, {"waited_s": 0.11}, "no other server confirms"),
+        (B, {B: says(cells=1), C: says(seats=9)}, {}, "c is better placed"),
         (B, {A: HEARS, B: LOST, C: LOST}, {"waited_s": 60}, "a still leads"),
         (B, {B: HEARS, C: LOST}, {"waited_s": 60}, ""),
         (B, {B: WIPED, C: LOST}, {"waited_s": 60, "emptied": True}, "has dropped its copy"),

@@ -31,7 +31,7 @@ def mustered(candidates="abcde", far=None, **states):
     )
     for name, state in states.items():
         follower = in_sync.followers[name] = Follower(name, NOW)
-        usual = {"member": Member(name, 1), "stage": Stage.IN_STEP, "in_step_at": 0.0, "skippable": True}
+        usual = {"member": Member(name, 1), "stage": Stage.IN_STEP, "in_step_at": 0.0}
         vars(follower).update(usual | state)
         if "owes_s" in state:
             follower.owe(RELEASED + 1, NOW - state["owes_s"])
@@ -75,7 +75,6 @@ def test_whom_to_list(states, listed):
         ({"b": CURRENT, "c": SILENT, "candidates": "abc"}, True, Member("c", NO_PROCESS)),
         ({"b": CURRENT, "c": CURRENT, "d": CURRENT}, True, D),
         ({"b": CURRENT, "c": CURRENT, "d": SILENT, "e": CATCHING_UP}, True, Member("e", 1)),
-        ({"b": CURRENT, "c": CURRENT | {"skippable": False}, "d": CURRENT}, False, None),
     ],
 )
 def test_which_reserve_to_name(keys, skips, reserve):

@@ -9,7 +9,7 @@ from draftcell.protocol import peer
 from draftcell.protocol.peer import Excerpt, PeerMessage, Piece
 from draftcell.protocol.phone import Request
 
-PACKED = b"\xc1"  # starts a message whose requests are packed; MessagePack never uses it, so an older server refuses it
+PACKED = b"\xc1"  # starts a message whose requests are packed; MessagePack never uses it
 KEPT_CHARS = 16 << 20
 ENTRY_CHARS = 200  # what an entry costs besides its text
 SHORT_PROMPT_CHARS = 512  # these are not kept, or every link would fill up with text that saves almost nothing
@@ -25,10 +25,9 @@ class LinkTexts:
         self._numbers: dict[str, int] = {}
         self._count = self._chars = 0
 
-    def encode(self, message: PeerMessage, peer_unpacks: bool) -> bytes:
-        """A request with a prefix is packed for any peer, since one that cannot unpack would drop the prefix."""
+    def encode(self, message: PeerMessage) -> bytes:
         for request in _requests(message):
-            if request.prefix or (peer_unpacks and len(request.prompt) >= SHORT_PROMPT_CHARS):
+            if request.prefix or len(request.prompt) >= SHORT_PROMPT_CHARS:
                 return PACKED + peer.encode(_map_requests(message, self._pack_request))
         return peer.encode(message)
 

@@ -16,15 +16,12 @@ from draftcell.ports import Clock, Link, Network, Receiver
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.context import logger
+from draftcell.replication.timing import GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.settings import Fleet
 
-REDIAL_S = 0.09
-ECHO_EVERY_S = 0.3
-ECHO_AGAIN_S = 0.01
-ECHO_WITHIN_S = 2.0  # after that, a new connection gets through sooner than TCP's backed-off retries
-POKE_AFTER_S = 0.2  # a machine that lost power and is back closes a link only when it is sent something
+REDIAL_S = 0.9 * HEARTBEAT_S  # so that each of a primary's calls may dial
+POKE_AFTER_S = 2 * HEARTBEAT_S  # a machine that lost power and is back closes a link only when it is sent something
 HANDSHAKE_TRIPS = 3  # TCP, TLS and WebSocket
-OPENING_S = 2.0  # for those, while the round trip is unknown
 IDLE_S = 30.0
 MOST_UNECHOED = 50_000
 POKE = peer.encode(None)
@@ -102,10 +99,10 @@ class Peers:
         self.their_settings.pop(name, None)
 
     def send(self, name: str, message: PeerMessage) -> None:
-        """The message is dropped if the server cannot be reached, or if it is about relays and may go to 0.1.0."""
+        """The message is dropped if the server cannot be reached."""
         outbound = self.outbound.get(name) or self._dial(name)
-        if outbound is not None and (outbound.start or not isinstance(message, peer.AboutRelays)):
-            outbound.send(outbound.texts.encode(message, peer_unpacks=outbound.start != 0))
+        if outbound is not None:
+            outbound.send(outbound.texts.encode(message))
 
     def accept(self, link: Link) -> Receiver:
         return Inbound(self, link)
@@ -149,14 +146,15 @@ class Outbound:
         self.link = network.dial(url, self)
 
     def patience_s(self) -> float:
+        """After that, a new connection gets through sooner than TCP's backed-off retries."""
         if not self.expecting:
             return IDLE_S
         round_trip_s = self._peers.round_trips.seconds(self._name)
-        opening_s = 0.0 if self._echoed else HANDSHAKE_TRIPS * round_trip_s or OPENING_S
-        return ECHO_WITHIN_S + round_trip_s + opening_s
+        opening_s = 0.0 if self._echoed else HANDSHAKE_TRIPS * round_trip_s or GIVE_UP_S
+        return GIVE_UP_S + round_trip_s + opening_s
 
     def send(self, data: bytes) -> None:
-        if not self.expecting and self.quiet_s > 2 * ECHO_EVERY_S:
+        if not self.expecting and self.quiet_s > 2 * LATE_S:
             self.expecting, self.quiet_s = True, 0.0
         self._sent_at.append(self._peers.clock.time())
         self.link.send(data)
@@ -213,7 +211,7 @@ class Inbound:
             return
         if now >= self._echo_at:
             # After a stall this answers an old message, which would pass for distance. So a fresh one is echoed too.
-            self._echo_at = now + (ECHO_AGAIN_S if now > self._echo_at + ECHO_EVERY_S else ECHO_EVERY_S)
+            self._echo_at = now + (HEARTBEAT_S / 10 if now > self._echo_at + LATE_S else LATE_S)
             news, self._told = None if self._told is peers.settings else peers.settings, peers.settings
             self.link.send(peer.encode(peer.Echo(self._received, news, peers.greeting.sender.start)))
         if not isinstance(message, peer.Greeting):

@@ -20,6 +20,9 @@ class RealClock:
     def time(self) -> float:
         return time.monotonic() + self.offset_s
 
+    def cpu_s(self) -> float:
+        return time.process_time()
+
     def call_at(self, when: float, callback: Callable[[], object]) -> Timer:
         return RealTimer(self, when, callback)
 

@@ -72,6 +72,8 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     phones: int  # of this cell, that have a link to it
     room: int | None = None  # further sessions that it could serve in time
     cold: bool = False  # another standby's cache holds much more of the cell's text
+    lag_s: float = 0.0  # the most that its host or its disk has lately added to a wait
+    cells: int = 0  # others that it leads, or is about to inherit
 
     @property
     def willing(self) -> bool:
@@ -116,7 +118,7 @@ class Join(Step):
     """The epoch and its primary are on the standby's disk."""
 
     condition: Condition
-    skippable: bool = False  # it honours `Record.skips`
+    skippable: bool = True  # read only by servers of the last release
 
 
 class Compare(Step):
@@ -180,7 +182,9 @@ class Decline(Step):
 class Handover(Step):
     reason: str
     unhealthy: bool = False  # so the successor should not wait for the sender to become its standby
-    failing_s: float = 0.0  # for this long, it has served only some of its phones
+    lag_s: float = 0.0  # the sender's, if that is the reason. A successor whose own is no better stays out.
+    cooldown_s: float = 0.0  # the cell's
+    forced: bool = False  # it is neither a drain nor the return home
 
 
 class Prepare(Step):

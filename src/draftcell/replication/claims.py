@@ -14,12 +14,8 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import NO_PROCESS, Member, Record, Witness
+from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 
-YIELD_S = 0.3  # to a better placed standby, and before a server outside the cell counts as a witness
-UNWILLING_S = 1.0
-ALL_DISKS_S = 0.7  # that a recovery waits for every disk before it makes do with enough
-YIELD_RECOVERY_S = 1.5
-BEHIND_S = 2  # a disk that is older by more would have much to fetch before it could serve
 WHOLE_COPIES = 2  # so that one wiped or rolled-back disk loses nothing
 
 
@@ -98,25 +94,30 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
             return f"{record.primary.name} still leads"
         # Where acks may have skipped this server, it could do nothing without another that the record names.
         named = [member.name for member in (record.primary, *record.backers) if member != poll.me]
+        # If no member answers, the reserve knows as much. Any other server shows that this one is not cut off.
         witnesses = [
             member.name
             for member, witness in others.items()
-            if witness.lost and (member.name in record.names or (not members and poll.waited_s > YIELD_S))
+            if witness.lost
+            and (
+                member.name in record.names
+                or (not members and poll.waited_s > (HEARTBEAT_S if member == record.reserve else LATE_S))
+            )
         ]
         if witnesses and record.skips and not set(witnesses) & set(named):
             return f"acks may have skipped this server, so a takeover needs the disk of {' or '.join(named)}"
         if not witnesses:
             return f"no other server confirms that {record.primary.name} is lost"
 
-        def rank(member: Member) -> tuple[bool, bool, int, int]:
+        def rank(member: Member) -> tuple[bool, bool, int, int, int]:
             condition = poll.answers[member].condition
-            return not condition.willing, condition.cold, condition.seats, record.members.index(member)
+            return not condition.willing, condition.cold, condition.cells, condition.seats, record.members.index(member)
 
         best = min((member for member in poll.answers if member in record.members), key=rank)
-        if best != poll.me and poll.waited_s < (UNWILLING_S if rank(poll.me)[0] else YIELD_S):
+        if best != poll.me and poll.waited_s < (ABSENT_S if rank(poll.me)[0] else LATE_S):
             return f"{best.name} is better placed to take over"
         unheard = poll.silent([member.name for member in record.standbys])
-        if unheard and poll.answers[poll.me].condition.cold and poll.waited_s < YIELD_S:
+        if unheard and poll.answers[poll.me].condition.cold and poll.waited_s < LATE_S:
             return f"{unheard[0]} may have the sessions' text cached"
         reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
     listed = tuple(member for member in record.members if member != poll.me)
@@ -132,16 +133,17 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     disks = {member: witness for member, witness in poll.answers.items() if member.name in record.names}
     quorum = max(WHOLE_COPIES, record.quorum)
     silent = poll.silent(record.names)
-    if silent and (sum(witness.whole for witness in disks.values()) < quorum or poll.waited_s < ALL_DISKS_S):
+    if silent and (sum(witness.whole for witness in disks.values()) < quorum or poll.waited_s < ANSWER_S):
         return f"every listed process is gone, and recovery needs the disk of {' or '.join(silent)}"
     latest = max(witness.clock for witness in disks.values())
 
     def rank(member: Member) -> tuple[bool, bool, bool, int]:
+        """A disk that is far behind would have much to fetch before it could serve."""
         disk = disks[member]
-        return not disk.whole, latest - disk.clock > BEHIND_S, disk.condition.draining, record.names.index(member.name)
+        return not disk.whole, latest - disk.clock > GIVE_UP_S, disk.condition.draining, record.names.index(member.name)
 
     best = min(disks, key=rank)
-    if best != poll.me and poll.waited_s < YIELD_RECOVERY_S:
+    if best != poll.me and poll.waited_s < FRESH_S:
         return f"{best.name} is better placed to recover the cell"
     return _recovery(poll, record, quorum, "every listed process is gone")
 

@@ -11,8 +11,8 @@ from draftcell.protocol.peer import Condition, Member, PeerMessage, Record
 from draftcell.replication.marks import Marks
 from draftcell.replication.service_time import ServiceTime
 from draftcell.replication.session_log import SessionLog
-
-LONGEST_ROUND_TRIP_S = 1.0  # that timers allow for
+from draftcell.replication.silence import Silence
+from draftcell.replication.timing import ABSENT_S
 
 logger = logging.getLogger("draftcell")
 
@@ -33,10 +33,11 @@ class Context:
     condition: Callable[[], Condition]
     round_trip_s: Callable[[str], float] = lambda name: 0.0  # to another server, as measured; 0 until it has answered
     service_time: ServiceTime = field(default_factory=ServiceTime)
+    silence: Silence = field(default_factory=Silence)
 
     def longest_round_trip_s(self, names: Iterable[str]) -> float:
         """What a timer that waits for these servers adds."""
-        return min(max(map(self.round_trip_s, names), default=0.0), LONGEST_ROUND_TRIP_S)
+        return min(max(map(self.round_trip_s, names), default=0.0), ABSENT_S)
 
     def log(self, sentence: str) -> None:
         logger.info("%s, cell %d: %s", self.me.name, self.cell, sentence)

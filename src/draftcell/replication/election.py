@@ -3,15 +3,10 @@
 from collections.abc import Callable
 
 from draftcell.protocol.peer import Member, PreVote, Record, Witness
-from draftcell.replication.claims import YIELD_S, Claim, Poll, decide
+from draftcell.replication.claims import Claim, Poll, decide
 from draftcell.replication.context import Context, stored_value
 from draftcell.replication.marks import Marks
-
-QUICK_POLL_S = 0.06
-POLL_S = 0.25
-SPARE_POLL_S, POLLED_SPARE_S = 5.0, 0.5
-ANSWERS_KEPT_S = 0.5
-EXPLAIN_AFTER_S = 3.0
+from draftcell.replication.timing import ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S, SETTLE_S
 
 
 class Election:
@@ -40,6 +35,8 @@ class Election:
         self._answers: dict[str, tuple[float, Member, Witness]] = {}
         self._current = False  # `stored` is from the latest read
         self._busy = False
+        self._refusal = ""  # of the last swap. A store that is over its quota still answers reads.
+        self.claiming = False
         self.explained = ""
 
     def tick(self, now: float) -> None:
@@ -56,12 +53,17 @@ class Election:
         current = self._current and not self._busy and now < self._poll_at
         return now - self.spare_since if current and self.spare_since is not None else 0.0
 
+    @property
+    def alone(self) -> bool:
+        """No other standby has answered, so the cell would fall to this one."""
+        return self.stored is None or not any(member.name in self._answers for member in self.stored.standbys)
+
     def hurry(self) -> None:
         self._poll_at = 0.0
 
     def polled(self, now: float) -> None:
         """Another server seeks a primary. If a late swap has listed this spare, that server is waiting for it."""
-        self._poll_at = min(self._poll_at, now + POLLED_SPARE_S)
+        self._poll_at = min(self._poll_at, now + ANSWER_S)
 
     def witnessed(self, sender: Member, witness: Witness) -> None:
         asked_at = witness.poll / 1000
@@ -75,7 +77,7 @@ class Election:
         seen = self.stored or self._first_known
         if record is not None and (seen is None or record.epoch > seen.epoch):
             # A new primary needs a moment to call, and what was said of the old one no longer counts.
-            self._began_at, self.handover = now + YIELD_S, ""
+            self._began_at, self.handover, self._refusal = now + LATE_S, "", ""
             self._answers.clear()
         self.stored, self._value, self._busy, self._current = record, value, False, True
         known = context.copy.record
@@ -84,14 +86,15 @@ class Election:
         if context.me.name not in names and not self.recover:
             self.spare_since = self.spare_since or now
             self.waiting_for = ""
-            self._poll_at = now + SPARE_POLL_S
+            self._poll_at = now + SETTLE_S
             return
         if self.spare_since is not None:
             self.spare_since, self._began_at = None, now
         waited_s = now - self._began_at
-        self._poll_at = now + (QUICK_POLL_S if waited_s < EXPLAIN_AFTER_S else POLL_S)
-        if waited_s > YIELD_S or self.recover:
-            names = [*names, *(member.name for member in (newest.backers if newest else ())), *context.candidates]
+        self._poll_at = now + (HEARTBEAT_S / 2 if waited_s < GIVE_UP_S else LATE_S)
+        names = [*names, *(member.name for member in (newest.backers if newest else ()))]
+        if waited_s > LATE_S or self.recover:
+            names += context.candidates
         for name in dict.fromkeys(names):
             if name != context.me.name:
                 context.send(name, PreVote(context.cell, int(now * 1000)))
@@ -104,7 +107,7 @@ class Election:
         answers = {
             member: witness
             for asked_at, member, witness in self._answers.values()
-            if now - asked_at < ANSWERS_KEPT_S + context.longest_round_trip_s([member.name])
+            if now - asked_at < ANSWER_S + context.longest_round_trip_s([member.name])
         }
         answers[context.me] = self._testify(0)
         waited_s = now - self._began_at - context.longest_round_trip_s(self.stored.names if self.stored else ())
@@ -115,25 +118,31 @@ class Election:
         if isinstance(verdict, Claim):
             self._claim(verdict)
         else:
-            self._wait_for(verdict, now)
+            self._wait_for(self._refusal or verdict, now)
 
     def _claim(self, claim: Claim) -> None:
         def answered(landed: bool) -> None:
-            self._busy = self._current = False
+            self._busy = self._current = self.claiming = False
+            self._refusal = ""
             if landed:
                 self._won(claim, marks)
 
-        self._busy, context, marks = True, self._context, Marks.read(self._value)
-        context.records.swap(context.cell, self._value, stored_value(claim.record, marks), answered, self._failed)
+        def refused(reason: str) -> None:
+            self._failed(reason)
+            self.claiming, self._refusal = False, self.waiting_for
+
+        self._busy = self.claiming = True
+        context, marks = self._context, Marks.read(self._value)
+        context.records.swap(context.cell, self._value, stored_value(claim.record, marks), answered, refused)
 
     def _failed(self, reason: str) -> None:
         now = self._context.clock.time()
         self._busy = self._current = False
-        self._poll_at = now + POLL_S
+        self._poll_at = now + LATE_S
         self._wait_for(f"the record store does not answer ({reason})", now)
 
     def _wait_for(self, reason: str, now: float) -> None:
         self.waiting_for = reason
-        if reason and reason != self.explained and now - self._began_at > EXPLAIN_AFTER_S:
+        if reason and reason != self.explained and now - self._began_at > GIVE_UP_S:
             self.explained = reason
             self._context.log(f"waiting: {reason}")

@@ -24,7 +24,6 @@ class Follower:
         self.name = name
         self.member: Member | None = None  # the process that answered
         self.condition: Condition | None = None
-        self.skippable = False
         self.stage = Stage.CALLING
         self.sync = 0
         self.call_at = now

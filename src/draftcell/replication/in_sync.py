@@ -12,12 +12,8 @@ from msgspec.structs import replace
 from draftcell.protocol.peer import NO_PROCESS, Member, Record
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
+from draftcell.replication.timing import ABSENT_S, FRESH_S, GIVE_UP_S, LATE_S
 
-ANSWER_WITHIN_S = 1.0  # or the next candidate is called as well
-LATE_S = 0.3  # behind another follower
-RECENT_S = 1.5
-STEADY_S = 2.0  # that an unhealthy follower must keep up before acks wait for it again
-DOUBTED_S = 1.0
 CATCH_UP_TRIPS = 4
 RESERVES = 1
 
@@ -59,7 +55,7 @@ class InSyncSet:
         for name in context.candidates:
             if name != context.me.name and len(self._answering) < context.standbys + RESERVES:
                 follower = follow(name)
-                patience_s = ANSWER_WITHIN_S + context.longest_round_trip_s([name])
+                patience_s = ABSENT_S + context.longest_round_trip_s([name])
                 if follower.stage != Stage.CALLING or now - follower.heard_at <= patience_s:
                     (leaving if follower.draining else self._answering).append(follower)
         self._judge(now)
@@ -88,7 +84,7 @@ class InSyncSet:
             others = [member for member in kept if member.name not in self.preferred and not fit[member].draining]
             kept = [member for member in kept if member.name in self.preferred] + others[:spare]
         standbys = record.standbys if set(kept) == set(record.standbys) else tuple(kept)
-        skips = self._context.standbys > 1 and all(fit[member].skippable for member in kept)
+        skips = self._context.standbys > 1
         reserve = self._reserve([self._context.me, *kept], record.reserve) if skips else None
         return replace(record, standbys=standbys, quorum=0, skips=skips, reserve=reserve)
 
@@ -96,7 +92,7 @@ class InSyncSet:
         """Lateness is judged against another follower, so a primary that is cut off or was paused evicts nobody."""
         trip_s = {name: self._context.longest_round_trip_s([name]) for name in self.followers}
         followers = self.followers.values()
-        confirming = [f for f in followers if f.confirming and now - f.fresh_at < RECENT_S + trip_s[f.name]]
+        confirming = [f for f in followers if f.confirming and now - f.fresh_at < FRESH_S + trip_s[f.name]]
         freshest = max((follower.fresh_at for follower in confirming), default=-inf)
         nearest_s = min((trip_s[follower.name] for follower in confirming), default=0.0)
         # At the start of an epoch all catch up together, and one is late only by as much as it trails the first.
@@ -105,7 +101,7 @@ class InSyncSet:
         def late(follower: Follower) -> bool:
             if follower.lost_at is not None:
                 return freshest > follower.lost_at
-            if now < follower.absent_at + DOUBTED_S and follower.condition and not follower.condition.healthy:
+            if now < follower.absent_at + ABSENT_S and follower.condition and not follower.condition.healthy:
                 return any(other is not follower for other in confirming)  # it answered between two stalls
             farther_s = max(0.0, trip_s[follower.name] - nearest_s) * (1 if follower.confirming else CATCH_UP_TRIPS)
             return freshest - max(follower.owes_since, first_in_step_at) > LATE_S + farther_s
@@ -114,7 +110,7 @@ class InSyncSet:
         for name in self.late:
             self.followers[name].late_at = now
         unhealthy = (f for f in followers if f.condition is not None and not f.condition.healthy)
-        self._unsteady = [follower.name for follower in unhealthy if now - follower.late_at < STEADY_S]
+        self._unsteady = [follower.name for follower in unhealthy if now - follower.late_at < GIVE_UP_S]
 
     def _restarted(self, member: Member) -> bool:
         return self.followers[member.name].member not in (member, None)

@@ -2,8 +2,7 @@
 
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.context import Context
-
-STRAGGLER_S = 0.3  # that it waits for further disks once it has enough
+from draftcell.replication.timing import LATE_S
 
 
 class Inheritance:
@@ -33,7 +32,7 @@ class Inheritance:
         context, missing = self._context, self.awaited
         if missing and not self._certain:
             enough = sum(self._whole.values()) >= self._record.quorum and len(self._whole) > 1
-            if merging or not enough or now - self._began_at < STRAGGLER_S + context.longest_round_trip_s(missing):
+            if merging or not enough or now - self._began_at < LATE_S + context.longest_round_trip_s(missing):
                 return
             self.doubted = missing
         if not self._certain:

@@ -7,10 +7,8 @@ from msgspec.structs import replace
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.context import Context, stored_value
 from draftcell.replication.marks import Marks
+from draftcell.replication.timing import HEARTBEAT_S, SETTLE_S
 from draftcell.sessions.table import Erasures
-
-AUDIT_EVERY_S = 5.0
-RETRY_S = 0.1
 
 
 class Membership:
@@ -44,7 +42,7 @@ class Membership:
         self._stale = False  # the stored value is unknown, and must be read before the next swap
         self._busy = False
         self._retry_at = 0.0
-        self._audit_at = context.clock.time() + AUDIT_EVERY_S
+        self._audit_at = context.clock.time() + SETTLE_S
 
     @property
     def binding(self) -> list[Record]:
@@ -64,7 +62,7 @@ class Membership:
             self._erasures, self._wanted_marks = table.erasures, self._wanted_marks.updated(table)
         if self._stale or now >= self._audit_at:
             self._busy = True
-            self._audit_at = now + AUDIT_EVERY_S
+            self._audit_at = now + SETTLE_S
             self._context.read_record(self._read, self._failed)
         elif wanted and (self.possible, self._stored_record, self.marks) != ([wanted], wanted, self._wanted_marks):
             self._swap(self._numbered(wanted), self._wanted_marks)
@@ -91,13 +89,15 @@ class Membership:
         self._context.records.swap(self._context.cell, self._stored, value, answered, self._failed)
 
     def _read(self, record: Record | None, value: bytes | None) -> None:
-        self._busy, self._stale, self.trouble = False, False, ""
+        self._busy = self._stale = False
+        if len(self.possible) == 1:  # or the last swap failed, as it does on a store that is over its quota
+            self.trouble = ""
         if record is not None and record.epoch >= self.record.epoch:
             if (record.epoch, record.primary) != (self.record.epoch, self.record.primary):
                 self._deposed(f"the record names {record.primary.name} in epoch {record.epoch}")
                 return
             if record.newer_than(self.record):
-                self.record, self.possible = record, [record, *self.possible]
+                self.record, self.possible, self.trouble = record, [record, *self.possible], ""
         if record == self.record:
             self.damaged_at = None
         elif self.damaged_at is None:
@@ -109,4 +109,4 @@ class Membership:
         if not self.trouble:
             self._context.log(f"the record store does not answer ({reason}), so the standbys cannot change")
         self._busy, self._stale, self.trouble = False, True, reason or "no answer"
-        self._retry_at = self._context.clock.time() + RETRY_S
+        self._retry_at = self._context.clock.time() + HEARTBEAT_S

@@ -20,17 +20,11 @@ from draftcell.replication.membership import Membership
 from draftcell.replication.quorum import Quorum
 from draftcell.replication.streams import Streams
 from draftcell.replication.survey import Survey
+from draftcell.replication.timing import ANSWER_S, FRESH_S, HEARTBEAT_S, SETTLE_S
 from draftcell.sessions.archive import span_s
 from draftcell.sessions.table import Erasures
 
-HEARTBEAT_S = 0.1
-CALM_REVIEW_S = 0.1  # between reviews of the followers, while all is calm
-FRESH_S = 1.5  # a confirmation this old no longer shows that the cell is ours
-DEAF_S = 0.5
-NEW_EPOCH_S = 5.0  # while phones resume
-REST_S = 0.5  # before an evicted standby is called again
 MOST_HELD_HEARTBEATS = 100
-LONGEST_TICK_S = 0.5  # a longer one is a pause or a jump of the clock, and counts for nothing
 
 
 class Held(NamedTuple):
@@ -75,7 +69,7 @@ class Primary:
         self._copy = copy = context.copy
         self._over = False
         self._ticked_at = now
-        self._new_until = now + NEW_EPOCH_S
+        self._new_until = now + SETTLE_S
         self._next_second_at = now + 1
         self._wrote_at = self._reviewed_at = -inf
         self._released = self._second_seq = self._relisted_seq = 0
@@ -135,12 +129,12 @@ class Primary:
 
     def tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
-        if elapsed_s > LONGEST_TICK_S:
+        if elapsed_s > ANSWER_S:  # a pause or a jump of the clock, which counts for nothing
             self._next_second_at = now + 1
             for follower in self.in_sync.followers.values():
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
         self.survey.tick(now)
-        if reviewing := now >= self._reviewed_at + CALM_REVIEW_S or not self.calm(now):
+        if reviewing := now >= self._reviewed_at + HEARTBEAT_S or not self.calm(now):
             self._review(now)
         self._keep_time(now)
         if now - self._wrote_at >= HEARTBEAT_S:
@@ -209,7 +203,7 @@ class Primary:
         self._release()
 
     def _deaf(self, now: float) -> bool:
-        return now - self._streams.heard_at > DEAF_S + self.round_trip_s and not self.serving(now + FRESH_S / 3)
+        return now - self._streams.heard_at > ANSWER_S + self.round_trip_s and not self.serving(now + ANSWER_S)
 
     def _release(self) -> None:
         membership, quorum, in_sync = self.membership, self._quorum, self.in_sync
@@ -250,7 +244,7 @@ class Primary:
         self._relisted_seq = self._streams.seq
         for member in before:
             if member not in self._listed and (follower := self.in_sync.of(member)) is not None:
-                self._streams.restart(follower, now + REST_S)
+                self._streams.restart(follower, now + ANSWER_S)
         gone = [m.name for m in before if m.name not in self.membership.record.names]
         dropped = f"; {', '.join(gone)} fell silent, left or gave way" if gone else ""
         if before != self._listed:
@@ -260,7 +254,7 @@ class Primary:
         """The cell's clock runs one second ahead of what is saved at most, so a deposed primary expires nothing."""
         table, retention_s = self._copy.table, self._context.retention_s
         if now >= self._next_second_at and self.serving(now) and self._released >= self._second_seq:
-            self._next_second_at = max(self._next_second_at, now - 0.1) + 1
+            self._next_second_at = max(self._next_second_at, now - HEARTBEAT_S) + 1
             self._second_seq = self._streams.seq + 1
             table.clock += 1
             expired = table.clock - retention_s

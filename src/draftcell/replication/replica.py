@@ -15,9 +15,8 @@ from draftcell.replication.election import Election
 from draftcell.replication.marks import Marks
 from draftcell.replication.primary import Primary
 from draftcell.replication.standby import Standby
+from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.table import Erasures
-
-HANDOVER_WITHIN_S = 1.0
 
 
 class Occupant(Protocol):
@@ -74,7 +73,7 @@ class Replica:
         if isinstance(role, Primary):
             role.tick(now)
             return
-        role.silent_s += elapsed_s
+        role.silence.tick(elapsed_s)
         if not role.lost and now >= self._handover_until:
             self.election = None
             return
@@ -125,7 +124,7 @@ class Replica:
                 context.log(f"standby of {sender.name} in epoch {message.epoch}: caught up")
         elif role.follows(sender, message.epoch) and self.election is None:
             now = context.clock.time()
-            self._handover_until = now + HANDOVER_WITHIN_S
+            self._handover_until = now + ABSENT_S
             reason = f"{sender.name} handed over, as {message.reason}"
             self.election = Election(context, self._testify, self._won, reason, message.unhealthy)
             self.election.tick(now)

@@ -1,15 +1,13 @@
 """A server that follows a primary: it merges and syncs what it is sent, and only then confirms."""
 
 from collections import deque
+from math import inf
 
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.replication import catch_up
 from draftcell.replication.context import Context
-
-SILENCE_S = 0.8
-HELD_UP_S = 3.0
-STALLED_S = 2.0  # with a disk this far behind, nothing more is taken on
+from draftcell.replication.timing import GIVE_UP_S
 
 
 class Standby:
@@ -17,19 +15,20 @@ class Standby:
 
     def __init__(self, context: Context) -> None:
         self.in_step = False
-        self.silent_s = float("inf")  # counted in ticks, so that this process's own pauses are left out
+        self.silence = context.silence
+        self.silence.seconds = inf
         self._context = context
         self._copy = context.copy
         self._following = (0, 0)  # epoch and sync
-        self._lag_s = float("inf")  # of the last write, on two clocks
-        self._backlog_until = float("-inf")
+        self._lag_s = inf  # of the last write, on two clocks
+        self._backlog_until = -inf
         self._seq: int | None = None  # the last write taken; None outside a stream
         self._replies: deque[tuple[int, str, peer.FromStandby]] = deque()
         self._copy.on_synced = self._send_replies
 
     @property
     def lost(self) -> bool:
-        return self.silent_s > SILENCE_S
+        return self.silence.seconds > self.silence.limit_s
 
     @property
     def streaming(self) -> bool:
@@ -42,7 +41,7 @@ class Standby:
 
     def peer_lost(self, name: str) -> None:
         if self._copy.record is not None and self._copy.record.primary.name == name:
-            self.silent_s = float("inf")
+            self.silence.seconds = inf
 
     def follows(self, sender: Member, epoch: int) -> bool:
         record = self._copy.record
@@ -58,13 +57,13 @@ class Standby:
         if isinstance(message, peer.Lead | peer.Write):
             self._heard(message.record, message.deaf)
         attempt = (message.epoch, message.sync)
-        if attempt < self._following or copy.stalled_s(self._context.clock.time()) > STALLED_S:
+        if attempt < self._following or copy.stalled_s(self._context.clock.time()) > GIVE_UP_S:
             return
         if isinstance(message, peer.Lead):
             if attempt > self._following:
                 self._following, self._seq, self.in_step = attempt, None, False
-                self._lag_s = float("inf")
-            self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition(), skippable=True))
+                self._lag_s = inf
+            self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition()))
         elif attempt != self._following or not self._take(sender, message):
             self._seq, self.in_step = None, False
             self._decline(sender, message)
@@ -73,7 +72,7 @@ class Standby:
         if record.newer_than(self._copy.record):
             self._copy.record = record
         if not deaf:
-            self.silent_s = 0.0
+            self.silence.heard(record.epoch)
 
     def _take(self, sender: Member, message: peer.Compare | peer.Fill | peer.Write) -> bool:
         """False if something before this message went missing."""
@@ -114,8 +113,8 @@ class Standby:
 
     def _held_up(self, write: peer.Write, now: float) -> bool:
         """Writes that waited out a pause or a cut do not show that the cell is served now."""
-        if now - write.sent_at > self._lag_s + HELD_UP_S:
-            self._backlog_until = now + HELD_UP_S
+        if now - write.sent_at > self._lag_s + GIVE_UP_S:
+            self._backlog_until = now + GIVE_UP_S
         self._lag_s = now - write.sent_at
         return now < self._backlog_until
 

@@ -16,11 +16,8 @@ from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.in_sync import InSyncSet
+from draftcell.replication.timing import ABSENT_S, GIVE_UP_S, HEARTBEAT_S, SETTLE_S
 from draftcell.sessions.table import Erasures
-
-CALL_EVERY_S = 0.1
-GIVE_UP_S = 2.0  # on a silent follower's stream
-LONG_CATCH_UP_S, LOG_EVERY_S = 1.0, 10.0
 
 
 class Listener(Protocol):
@@ -79,7 +76,7 @@ class Streams:
             if follower.stage == Stage.CALLING and now >= follower.call_at:
                 if not follower.sync:
                     follower.sync = self._syncs = self._syncs + 1
-                follower.call_at = now + CALL_EVERY_S
+                follower.call_at = now + HEARTBEAT_S
                 context.send(name, peer.Lead(context.cell, self._epoch, follower.sync, record, deaf))
                 if not self.seq and follower.lost_at is None:
                     self._begin_catch_up(follower, now)
@@ -122,7 +119,7 @@ class Streams:
             return
         if sender != follower.member:
             follower.member, follower.confirmed = sender, 0
-        follower.condition, follower.skippable, follower.lost_at = join.condition, join.skippable, None
+        follower.condition, follower.lost_at = join.condition, None
         self.heard_at = follower.heard_at = now
         self._begin_catch_up(follower, now)
         if follower.catch_up is not None:
@@ -131,7 +128,7 @@ class Streams:
     def _begin_catch_up(self, follower: Follower, now: float) -> None:
         fed = follower.name in self._in_sync.fed
         if follower.catch_up is None and (fed or follower.name in self._to_merge):
-            follower.log_at = now + LONG_CATCH_UP_S
+            follower.log_at = now + ABSENT_S
             follower.catch_up = CatchUp((self._context.cell, self._epoch, follower.sync), gives=fed)
             self._context.send(follower.name, follower.catch_up.compare(self.seq, self._table))
 
@@ -157,7 +154,7 @@ class Streams:
         else:
             self._context.send(follower.name, step)
         if step is not None and now >= follower.log_at:
-            follower.log_at = now + LOG_EVERY_S
+            follower.log_at = now + 2 * SETTLE_S
             self._context.log(f"{follower.name} is catching up; {catch_up.moved_bytes / 1e6:.1f} MB have moved so far")
         if holdings is not None and catch_up.taken and not was_taken:
             self._listener.merged(member, holdings)

@@ -8,9 +8,7 @@ from collections.abc import Callable
 
 from draftcell.protocol.peer import PreVote, Record, Witness
 from draftcell.replication.context import Context
-
-ANSWER_WITHIN_S = 0.5
-ASK_AGAIN_S = 1.0
+from draftcell.replication.timing import ABSENT_S, ANSWER_S
 
 Settled = Callable[[list[str]], object]
 
@@ -49,12 +47,12 @@ class Survey:
 
     def tick(self, now: float) -> None:
         waited_s = now - self._asked_at - self._context.longest_round_trip_s(self._open)
-        if self._waiting and waited_s > ANSWER_WITHIN_S:
+        if self._waiting and waited_s > ANSWER_S:
             self._answer(self._suspects())
         if self._next and not self._waiting:
             self._waiting, self._next = self._next, []
             self._ask(self._others(), now)
-        elif not self._waiting and not self._founding and waited_s > ASK_AGAIN_S:
+        elif not self._waiting and not self._founding and waited_s > ABSENT_S:
             self._ask([name for name in self._others() if name not in self._merged], now)
 
     def witnessed(self, name: str, witness: Witness) -> None:

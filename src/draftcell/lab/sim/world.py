@@ -37,6 +37,9 @@ class World:
     def time(self) -> float:
         return self.now
 
+    def cpu_s(self) -> float:
+        return 0.0
+
     def call_at(self, when: float, callback: Callback) -> WorldTimer:
         timer = WorldTimer(callback)
         self._serial += 1
@@ -66,6 +69,7 @@ class Process:
     def __init__(self, world: World, rate: float = 1.0, offset_s: float = 0.0) -> None:
         self.alive = True
         self.paused = False
+        self.busy_s = 0.0  # of computing
         self._world = world
         self._rate = rate
         self._offset_s = offset_s
@@ -74,6 +78,9 @@ class Process:
 
     def time(self) -> float:
         return self._world.now * self._rate + self._offset_s
+
+    def cpu_s(self) -> float:
+        return self.busy_s
 
     def local(self, true_time: float) -> float:
         return true_time * self._rate + self._offset_s
