@@ -77,7 +77,7 @@ Each gets fewer tokens than when it is honest.
 
 ## With a real drafter's guesses
 
-`benchmarks/recorded_guesses.py` replays 2,617 positions of SmolLM2-135M drafting for the 360M model. Its first guess is right at 73.8% of them, and one
+`benchmarks/recorded_guesses.py` (at 7c6e92c) replays 2,617 positions of SmolLM2-135M drafting for the 360M model. Its first guess is right at 73.8% of them, and one
 of four at 93.4%. Against the same phones with plain chains, in the simulator:
 
 | | Plain, tokens/s | Confidence alone | Four guesses |

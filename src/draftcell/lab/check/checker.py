@@ -165,7 +165,12 @@ class Checker:
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} used the prefix {ask.prefix} before it was given")
         if 0 <= ask.phone < len(self.phones) and ask.prefix != self.phones[ask.phone].group.prefix:
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} did not use its group's prefix")
-        reply = Reply(ask, self.scenario.seed, self._caches.prefixes.get(ask.prefix or "", ""))
+        recording = self.scenario.recording
+        line = recording.lines.get(ask.prompt) if recording else None
+        if recording and (line is None or ask.max_tokens != recording.max_tokens):
+            self.verdicts.broken("bench", ask.t, f"phone {ask.phone} made a request that is not in the recording")
+        prefix_text = self._caches.prefixes.get(ask.prefix or "", "")
+        reply = Reply(ask, self.scenario.seed, prefix_text, line.reply if line else None)
         self._latest[ask.phone] = self.replies.setdefault(ask.session, reply)
 
     def _admit(self, reply: Reply, t: float) -> None:

@@ -22,7 +22,8 @@ class Reply:
         "phone", "prefix", "progress_s", "prompt_tokens", "session", "shown", "stored", "wrong",
     )  # fmt: skip
 
-    def __init__(self, ask: Ask, model_seed: int, prefix_text: str = "") -> None:
+    def __init__(self, ask: Ask, model_seed: int, prefix_text: str = "", recorded: list[int] | None = None) -> None:
+        """The target is the hash, unless the reply was `recorded`."""
         self.session = ask.session
         self.phone = ask.phone
         self.cell = ask.cell
@@ -35,11 +36,11 @@ class Reply:
         self.epoch = 0  # the latest in this cell to have sent it a new token
         self.moves: tuple[tuple[float, int], ...] = ()  # when its rider moved, and from which cell
         self.stored: int | None = None
-        self.length = ask.max_tokens  # until an end token turns up
         self.wrong: dict[int, int] = {}  # by position, the tokens shown that were not the target's
         seeds = model_seed.to_bytes(8, "little") + (ask.seed % 2**64).to_bytes(8, "little")
         self._state = sha256(seeds + (prefix_text + ask.prompt).encode()).digest()
-        self._target = array("H")
+        self._target = array("I", (recorded or [])[: ask.max_tokens])
+        self.length = len(self._target) or ask.max_tokens  # until an end token turns up
 
     def __str__(self) -> str:
         return f"session {self.session} of phone {self.phone}"

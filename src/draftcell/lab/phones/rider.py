@@ -7,9 +7,8 @@ from typing import Protocol
 from draftcell.client.errors import ClientError
 from draftcell.client.phone import Phone
 from draftcell.client.session import Listener
-from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw, random_text
-from draftcell.models.standin.drafter import HashDrafter
-from draftcell.models.standin.ranked_drafter import RankedHashDrafter
+from draftcell.lab.phones.asking import asker_for
+from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.phone import Request, session_id
 
@@ -39,16 +38,14 @@ class Rider(Listener):
         self._clock = clock
         self._record = record
         self._rng = random.Random(spec.seed)
-        drafting, ranked = (clock, scenario.seed, spec.seed, spec.draft_tokens_s, spec.agreement), spec.group.ranked
-        self._drafter = RankedHashDrafter(*drafting, ranked, spec.confidence_bias) if ranked else HashDrafter(*drafting)
-        self._prompts = random.Random(f"{spec.seed}/prompts")
+        self._asker = asker_for(spec, scenario, clock)
         self._prefix = () if spec.group.prefix is None else (scenario.prefixes[spec.group.prefix],)
         self._asked = 0
         self._session = ""
         self._vanishing: Timer | None = None
 
         def join() -> None:
-            self.phone = Phone(clock, network, self._drafter, servers, spec.cell, credential)
+            self.phone = Phone(clock, network, self._asker.drafter, servers, spec.cell, credential)
             if spec.stay_s is not None:
                 self._vanishing = clock.call_at(start + spec.join_s + spec.stay_s, self.vanish)
             self._ask()
@@ -89,12 +86,9 @@ class Rider(Listener):
     def _ask(self) -> None:
         if self.phone is None:
             return
-        spec, group, rng = self._spec, self._spec.group, self._rng
-        size = round(draw(group.prompt_bytes, rng))
-        prompt = random_text(size, self._prompts)
-        seed, max_tokens = spec.phone << 32 | self._asked, round(draw(group.reply_tokens, rng))
+        spec, group = self._spec, self._spec.group
+        (prompt, max_tokens), seed = self._asker.question(self._rng), spec.phone << 32 | self._asked
         request = Request(prompt, seed, max_tokens, prefix=self._prefix)
-        self._drafter.agreement = spec.agreement + rng.uniform(-1, 1) * group.agreement_drift
         self._asked += 1
         self._session = session_id(str(spec.phone), request).hex()
         keys = {"prompt": prompt, "seed": seed, "max_tokens": max_tokens}

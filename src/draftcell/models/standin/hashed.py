@@ -92,8 +92,7 @@ class HashVerifier:
         self._jitter = Random(f"jitter {settings.seed} {name}")  # so that no two servers draw alike
 
     def objection(self, request: Request) -> str:
-        unknown = self._recording is not None and request.prompt not in self._recording.lines
-        return "prompt must be one that was recorded" if unknown else ""
+        return ""
 
     def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
         done(self.objection(request), 0.0)
@@ -156,8 +155,9 @@ class HashVerifier:
         return cut_at_stop(job, self._check(job), self.text.piece)
 
     def _check(self, job: Job) -> Verdict:
-        if self._recording is not None:
-            return _replay(job, self._recording.lines[job.request.prompt].reply)
+        """A prompt that was not recorded, such as the server's probe, gets the hash."""
+        if self._recording is not None and (line := self._recording.lines.get(job.request.prompt)):
+            return _replay(job, line.reply)
         position, state = self._states.get(job.session) or (0, b"")
         if not state or position > job.position:
             position, state = 0, first_state(self._settings.seed, job.request)
