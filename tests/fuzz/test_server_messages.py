@@ -113,10 +113,10 @@ def test_a_shaper_takes_changes_whole_within_capacity_and_from_the_highest_epoch
     table, highest = share_table(), 0
     links = [Control(table), Control(table)]
     for number, change in steps:
-        before = dict(table.shares)
+        before, state = dict(table.shares), dict(vars(table))
         links[number].tell(peer.encode(change))
         if links[number].answer.refusal:
-            assert table.shares == before
+            assert (table.shares, vars(table)) == (before, state)
         else:
             wanted = ({} if change.whole else before) | change.shares
             assert table.shares == {phone: share for phone, share in wanted.items() if share}

@@ -212,9 +212,19 @@ def test_each_epoch_and_link_starts_whole_and_old_epochs_are_refused(table):
     assert again.set(1, {"a": 2000}, whole=True)
     assert not old.set(1, {"a": 3000})
     assert not again.set(2, {"b": 1000})
-    assert not old.set(1, {"a": 3000}, whole=True)
     assert new.set(3, {"b": 1000}, whole=True)
+    assert not old.set(1, {"a": 3000}, whole=True)
     assert table.events[-1] == (3, {"a": 0, "b": 0.001}, True)
+
+
+@pytest.mark.parametrize(("shares", "whole"), [({"b": 1000}, False), ({"b": -1}, True), ({"b": 1_000_001}, True)])
+def test_a_refused_message_deposes_nobody(table, shares, whole):
+    primary = Primary(table)
+    assert primary.set(8, {"a": 1000}, whole=True)
+    assert not Primary(table).set(99, shares, whole=whole)
+    assert not primary.set(99, shares, whole=whole)
+    assert primary.set(8, {"a": 2000})
+    assert (table.epoch, table.shares) == (8, {"a": 2000})
 
 
 def test_shares_outlive_their_link_and_garbage_closes_it(table):

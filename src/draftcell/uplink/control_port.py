@@ -45,11 +45,10 @@ class ControlPort:
             return f"this is the shaper of cell {self._cell}"
         if message.epoch < self.epoch:
             return f"epoch {self.epoch} has begun"
-        if message.epoch > self.epoch:
-            self.epoch, self._serial, self._author = message.epoch, 0, None
-        if link is not self._author and message.serial < self._serial:
+        continues = message.epoch == self.epoch and link is self._author
+        if not continues and (message.epoch, message.serial) < (self.epoch, self._serial):
             return "a later table has come on another link"
-        if not message.whole and link is not self._author:
+        if not continues and not message.whole:
             return "each epoch and each link must start with a whole table"
         if any(share < 0 for share in message.shares.values()):
             return "a share cannot be negative"
@@ -60,7 +59,7 @@ class ControlPort:
         for phone, share in changes.items():
             if not share:
                 del table[phone]
-        self.shares, self._serial, self._author = table, message.serial, link
+        self.shares, self.epoch, self._serial, self._author = table, message.epoch, message.serial, link
         self._radio.set_shares(changes)
         if changes or message.whole:
             fractions = {phone: share / WHOLE_UPLINK for phone, share in changes.items()}
