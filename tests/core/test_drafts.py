@@ -46,6 +46,16 @@ def test_a_commit_keeps_only_a_chain_that_it_agrees_with(gained, held):
     assert chain.best(99, 99)[0] == held
 
 
+def test_a_draft_is_held_after_any_number_of_turns_without_one():
+    for turns in range(2 * MAX_DRAFT_TOKENS):
+        chain, committed = HeldDraft(), [*COMMITTED, 13, *range(turns)]
+        chain.add(draft(3, [13]), COMMITTED)
+        for token in committed[3:]:
+            chain.committed([token])
+        chain.add(draft(len(committed), [7, 8]), committed)
+        assert chain.best(99, 99)[0] == [7, 8]
+
+
 def test_top_ups_cannot_grow_a_chain_without_bound():
     chain = HeldDraft()
     for n in range(10):

@@ -58,7 +58,7 @@ class HeldDraft:
         if not draft.follows:
             if (behind := len(committed) - position) < 0:
                 return
-            if self._end is not None or self._tokens:
+            if self._end is not None or self._tokens or self._ahead:
                 self.clear()
             if behind:
                 if behind > MAX_DRAFT_TOKENS:
