@@ -149,7 +149,7 @@ class PhoneConnection:
         self._listener = listener
         self._link: Link | None = link
         self.heard_at = self.pinged_at = listener.clock.time()
-        self._paid_at = self.heard_at  # when its messages so far will be within the allowed rate
+        self._paid_at = -inf  # when its messages so far will be within the allowed rate; the first may be old by now
         self.probe_at = self.heard_at + limits.PING_EVERY_S
         self._unanswered = 0
 
