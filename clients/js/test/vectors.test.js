@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import * as msgpack from "@msgpack/msgpack";
-import { hashTarget } from "../src/index.js";
+import { escapeText, fingerprintOf, hashTarget, markersOf, samplingNoise } from "../src/index.js";
 import { decode, encode } from "../src/wire.js";
 import { fromJson, Script } from "./script.js";
 
@@ -30,7 +30,24 @@ for (const { model_seed, max_tokens, tokens, ...request } of read("target.json")
   });
 }
 
+const model = read("model.json");
+
+test("model.json: the fingerprint", async () => assert.equal(await fingerprintOf(model.tokenizer), model.fingerprint));
+
+for (const { text, escaped } of model.escapes) {
+  test(`model.json: escaping ${text}`, () => {
+    assert.equal(escapeText(text, markersOf(model.tokenizer, model.template)), escaped);
+  });
+}
+
+for (const { seed, position, noise } of model.noise) {
+  test(`model.json: the noise of seed ${seed}`, () => {
+    const ours = samplingNoise(BigInt(seed), position, noise.length);
+    for (const [id, value] of noise.entries()) assert.ok(Math.abs(ours[id] - value) < 1e-12, `${ours}`);
+  });
+}
+
 // Every other file holds scripts, so a new one is run without being named here.
-for (const file of readdirSync(FOLDER).filter((name) => !["wire.json", "target.json"].includes(name))) {
+for (const file of readdirSync(FOLDER).filter((name) => !["wire.json", "target.json", "model.json"].includes(name))) {
   for (const [name, steps] of Object.entries(read(file))) test(`${file}: ${name}`, (t) => new Script(t).run(...steps));
 }
