@@ -45,7 +45,7 @@ def test_a_reply_over_wss_carries_on_through_a_reload_and_a_paused_primary(tmp_p
         ask(page, fleet, 400)  # the page picks the seed, and would pick another after a reload
         until(lambda: len(shown(page)) >= 40)
         expect(page.locator("#status")).to_contain_text("The primary is wss://")
-        seed, before = int(page.evaluate("JSON.parse(sessionStorage.unfinished)[1]")), shown(page)
+        seed, before = int(page.evaluate("JSON.parse(sessionStorage.shown).seed")), shown(page)
         page.reload()
         until(lambda: len(shown(page)) > len(before))
         fleet.servers["a"].process.send_signal(signal.SIGSTOP)
@@ -54,7 +54,27 @@ def test_a_reply_over_wss_carries_on_through_a_reload_and_a_paused_primary(tmp_p
         assert shown(page) == target(seed, 400)
         assert fleet.cell("b")["sessions"] == 1
         page.reload()
-        assert page.text_content("#status") == ""
+        expect(page.locator("#status")).to_contain_text("Finished")
+        assert shown(page) == target(seed, 400)
+
+
+def test_shown_text_stays_through_a_reload_while_the_cell_is_down_and_the_page_says_why(tmp_path, page):
+    with real_fleet(tmp_path) as fleet:
+        page.fill("[name=seed]", "7")
+        ask(page, fleet, 300)
+        until(lambda: len(shown(page)) >= 40)
+        for name in "bc":
+            fleet.servers[name].process.send_signal(signal.SIGSTOP)
+        expect(page.locator("#status")).to_contain_text("servers answer, but none is serving")
+        fleet.kill("a")
+        before = shown(page)
+        page.reload()
+        expect(page.locator("#status")).to_contain_text("no server has answered")
+        assert shown(page) == before
+        for name in "bc":
+            fleet.servers[name].process.send_signal(signal.SIGCONT)
+        expect(page.locator("#status")).to_contain_text("Finished")
+        assert shown(page) == target(7, 300)
 
 
 def test_in_a_full_cell_the_page_says_why_it_waits(tmp_path, page):
