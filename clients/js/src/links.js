@@ -36,8 +36,6 @@ export class Links {
   /** Bytes to add to a draft for each of its tokens. */
   padding = 0;
   packedMs = 0;
-  /** The last reason that a server gave for closing a link, since the last switch. */
-  trouble = null;
   pacer = new Pacer((bytes) => this.primary.socket.send(bytes));
 
   #options;
@@ -58,10 +56,23 @@ export class Links {
   #spareAt = null;
   #epoch = 0;
   #deniedAt = null;
+  #afreshAt = -Infinity;
+  /** By server, why it closed its last link, until it is heard from again or there is a switch. */
+  #reasons = new Map();
 
   /** `options` has `servers`, `hello`, `WebSocket`, and `begun`, `onSwitch`, `onMessage`, `onDenied` and `afterEvent`. */
   constructor(options) {
     this.#options = options;
+  }
+
+  /** A server that is heard now tells more than one that closed a link earlier, unless that one denied the phone. */
+  get trouble() {
+    const reason = [...this.#reasons.values()].at(-1) ?? null;
+    return this.#anyOpen && !reason?.startsWith("denied: ") ? "servers answer, but none is serving" : reason;
+  }
+
+  get #anyOpen() {
+    return [...this.#links.values()].some((link) => link.status);
   }
 
   /** Sends on the primary link, when the share allows, and returns the size in bytes. */
@@ -150,8 +161,7 @@ export class Links {
   #candidates(now, opening) {
     const known = this.#known();
     const [first] = known;
-    const advised = [...this.#links.values()].some((link) => link.status);
-    if (advised) return opening || now < this.#takeoverUntil ? [first] : known;
+    if (this.#anyOpen) return opening || now < this.#takeoverUntil ? [first] : known;
     if (opening) return [];
     // While every dial fails, the uplink is kept clear for the first server's next turn.
     const mayGuess = this.#links.has(first) || now - this.#failedAt.get(first) < STRAIGHT_AFTER_MS;
@@ -187,10 +197,25 @@ export class Links {
     };
     socket.onclose = ({ reason }) => {
       this.#drop(link, url === this.#known()[0] ? REDIAL_MS.first : REDIAL_MS.other);
-      if (reason) this.trouble = reason;
+      if (link.status && !this.#anyOpen) this.#startAfresh(url);
+      if (reason) this.#note(url, reason);
       if (reason.startsWith("denied: ")) this.#deny(url, reason, link.status !== null);
       afterEvent();
     };
+  }
+
+  /** The last link has closed. No message will come and a timer may be long in coming, so each server gets a dial. */
+  #startAfresh(last) {
+    if (this.#now() < this.#afreshAt + SILENT_MS) return;
+    this.#afreshAt = this.#now();
+    const others = this.#known().filter((url) => url !== last);
+    for (const url of others.length > 0 ? others : [last]) this.#redialAt.delete(url);
+    this.#failedAt.clear();
+  }
+
+  #note(url, reason) {
+    this.#reasons.delete(url);
+    this.#reasons.set(url, reason);
   }
 
   /** A credential that is a function is asked for the current token while the link opens. */
@@ -209,8 +234,8 @@ export class Links {
     } catch (error) {
       if (this.#links.get(url) !== link) return;
       this.#drop(link, REDIAL_MS.other);
-      this.trouble = `denied: the token could not be fetched: ${error?.message ?? error}`;
-      this.#deny(url, this.trouble);
+      this.#note(url, `denied: the token could not be fetched: ${error?.message ?? error}`);
+      this.#deny(url, this.#reasons.get(url));
     }
   }
 
@@ -227,9 +252,10 @@ export class Links {
   #mayPass(reason, wasOpen) {
     const begun = this.#options.begun();
     const renewable = typeof this.#options.hello.credential === "function" && reason.startsWith("denied: the token");
-    const anyOpen = [...this.#links.values()].some((link) => link.status);
     this.#deniedAt ??= this.#now();
-    return ((renewable && (begun || wasOpen)) || (begun && anyOpen)) && this.#now() - this.#deniedAt < DENIED_FOR_MS;
+    return (
+      ((renewable && (begun || wasOpen)) || (begun && this.#anyOpen)) && this.#now() - this.#deniedAt < DENIED_FOR_MS
+    );
   }
 
   #drop(link, redialMs) {
@@ -286,8 +312,7 @@ export class Links {
     const switched = status.serving && (newer || this.#isBetterWay(link, status));
     const relayEnded = link.status?.relayed && !status.relayed;
     // The primary has yet to be dialled.
-    const alone = ![...this.#links.values()].some((other) => other.status);
-    if (alone && status.epoch !== this.#epoch) this.#lostAt = link.heardAt;
+    if (!this.#anyOpen && status.epoch !== this.#epoch) this.#lostAt = link.heardAt;
     // Heartbeats do not count, or a standby that is cut off would keep the phone from the others for ever.
     if (!link.status) this.#takeoverUntil = link.heardAt + TAKEOVER_MS;
     const [first] = status.servers;
@@ -296,6 +321,7 @@ export class Links {
       this.#redialAt.set(first, link.heardAt + REDIAL_MS.first);
     }
     this.#failedAt.clear();
+    this.#reasons.delete(link.url);
     link.status = status;
 
     if (switched) this.primary = link;
@@ -324,7 +350,8 @@ export class Links {
     if (!switched) return;
     // Handshakes would share a thin uplink with the resume, and can be made again once tokens flow.
     for (const other of this.#links.values()) if (!other.status) this.#drop(other, 0);
-    this.trouble = this.#deniedAt = null;
+    this.#reasons.clear();
+    this.#deniedAt = null;
     this.#relayAt = 0;
     this.#crawling = false;
     this.#options.onSwitch();

@@ -45,7 +45,7 @@ export class Phone {
     return this.#links.primary?.url ?? null;
   }
 
-  /** While there is no primary, the last reason that a server gave for closing a link, if any did. */
+  /** While there is no primary, why not, if any server has said. */
   get trouble() {
     return this.primary ? null : this.#links.trouble;
   }
@@ -99,7 +99,11 @@ export class Phone {
       onMessage: (message, fromPrimary) => this.#receive(message, fromPrimary),
       onDenied: (reason) => this.#fail(new PhoneError("denied", reason)),
       // Browsers slow a hidden tab's timers but not its sockets, so the servers' messages keep the seat alive too.
-      afterEvent: () => this.#tick(),
+      // Only a timer that has repeated a few times is slowed to once a minute, so each event starts a new one.
+      afterEvent: () => {
+        this.#stopTimer();
+        this.#tick();
+      },
     });
   }
 
@@ -124,8 +128,12 @@ export class Phone {
       this.#links.askForRelay();
       this.#links.dial({ spares: session?.wantsSpares });
     } else {
-      clearInterval(this.#timer);
-      this.#timer = null;
+      this.#stopTimer();
     }
+  }
+
+  #stopTimer() {
+    clearInterval(this.#timer);
+    this.#timer = null;
   }
 }

@@ -170,6 +170,10 @@ export class Session extends EventTarget {
       // Heavy drafts alone cannot tell the server a long round trip from a weak channel.
       if (this.#links.padding > 0 && performance.now() - this.#aliveAt >= ALIVE_MS) this.#sendAlive();
       this.#sendDraft();
+    } else if (fromPrimary && this.#repeats > 0 && ack.tokens.length === 0) {
+      // A sign of progress in a prefill, so the request need not go up again.
+      this.#askAt = performance.now() + ANSWER_MS;
+      this.refusal = null;
     }
     this.#drafting.wake();
     this.#changed();

@@ -15,6 +15,7 @@ function ack(url, position, tokens, length = 0) {
   const order = { send_at: length, step: 0, send_max: length, draft_max: length };
   return receive(url, "Ack", { ticket: 1, position, tokens, finish: 0, stamp: 7, order });
 }
+const close = (url, reason = "") => ({ do: "close", url, reason });
 const wait = (ms) => ({ do: "wait", ms });
 const dials = (url, within_ms = 0) => ({ check: "dials", url, within_ms });
 const sent = (...messages) => ({ check: "sent", messages });
@@ -107,6 +108,55 @@ test("a close's reason is shown until there is a primary", async (t) => {
   assert.equal(script.phone.trouble, "not this cell");
   await script.run(status(B), { do: "close", url: B, reason: "" });
   assert.equal(script.phone.trouble, null);
+});
+
+test("a stale reason is not given for a cell that answers and does not serve", async (t) => {
+  const script = new Script(t);
+  await script.run(...withSpare, status(A, { serving: false }), close(B, "too many links"));
+  assert.equal(script.phone.trouble, "servers answer, but none is serving");
+});
+
+for (const order of [
+  [A, B],
+  [B, A],
+]) {
+  test(`with no timers, closing ${order.join(" and ")} starts a redial`, async (t) => {
+    const script = new Script(t);
+    await script.run(...withSpare, wait(5000));
+    script.timersStopped = true;
+    await script.run(close(order[0]), close(order[1]), dials(order[0]));
+    await script.run(status(order[0], { epoch: 2 }), sent({ type: "Resume" }));
+  });
+}
+
+test("a hidden tab, whose repeated timers all but stop, keeps dialling a cell that is down", async (t) => {
+  const script = new Script(t);
+  // As in Chromium: a timer runs once a second at most, and once a minute after its fifth run.
+  const every = setInterval;
+  const slowed = (tick) => {
+    let runs = 0;
+    return every(() => (++runs <= 5 || runs % 60 === 0) && tick(), 1000);
+  };
+  globalThis.setInterval = slowed;
+  await script.run(...admitted(), wait(6000), close(A));
+  let lastAt = script.now;
+  while (script.now < 20_000) {
+    const url = script.dialled.shift()?.url;
+    if (url) lastAt = script.now;
+    assert.ok(script.now - lastAt <= 2000);
+    await script.run(url ? close(url) : wait(100));
+  }
+  globalThis.setInterval = every;
+});
+
+test("servers that answer and then close are not dialled in a tight loop", async (t) => {
+  const script = new Script(t);
+  await script.run(ASK);
+  let dialled = 0;
+  for (let url; (url = script.dialled.shift()?.url) && dialled < 100; dialled++) {
+    await script.run(status(url, { serving: false, servers: [A, B] }), close(url));
+  }
+  assert.ok(dialled <= 4, `${dialled}`);
 });
 
 test("no Draft has more than 64 tokens", (t) => {

@@ -41,6 +41,8 @@ export class Script {
   dialled = [];
   sent = [];
   alives = [];
+  /** As between the once-a-minute turns of a hidden tab's timers. */
+  timersStopped = false;
 
   #timers;
   #cell = 0;
@@ -103,7 +105,7 @@ export class Script {
       for (const socket of this.sockets.values()) {
         if (!socket.closed && !socket.muted && this.now >= socket.repeatAt) this.#deliver(socket, socket.status);
       }
-      this.#timers.tick(1);
+      if (!this.timersStopped) this.#timers.tick(1);
       await null;
     }
     await settle();
