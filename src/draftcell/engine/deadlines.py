@@ -1,7 +1,7 @@
 """The one rule for order: every session has a deadline, due turns go earliest first, and the rest is spare.
 
 A session's deadline is its last turn plus a wait. The longest wait is the promise less one reserve for faults. The pace
-is as much shorter as the cell's policy finds cheap, and eases to the longest while phones wait for a prefill.
+is as much shorter as the cell's policy finds cheap, and eases by as much prefill as phones are waiting for.
 
 A batch cannot be cut short, so both questions are put before it starts: who is due, and how long may it take?
 """
@@ -49,12 +49,12 @@ class Deadlines:
     def served(self, seats: list[int]) -> None:
         self._excused_s[seats] = 0.0
 
-    def left_s(self, now: float, among: Flags | None = None, eased: bool = False) -> tuple[Ints, Floats]:
+    def left_s(self, now: float, among: Flags | None = None, backlog_s: float = 0.0) -> tuple[Ints, Floats]:
         """The seats that wait for a turn, and three rows of the time left: until each wants its turn, until it falls
         behind the pace, and until it eats into the reserve."""
         waits_s, (pace_s, longest_s) = self._controller.waits_s(now), self._controller.pace_s()
         seats = np.flatnonzero(waits_s >= 0 if among is None else (waits_s >= 0) & among)
-        waits_s, excused_s, pace_s = waits_s[seats], self._excused_s[seats], longest_s if eased else pace_s
+        waits_s, excused_s, pace_s = waits_s[seats], self._excused_s[seats], min(pace_s + backlog_s, longest_s)
         wanted_s = np.where(excused_s >= PROMISED_WAIT_S, 0.0, pace_s) - waits_s
         return seats, np.array([wanted_s, pace_s + excused_s - waits_s, longest_s + excused_s - waits_s])
 

@@ -50,24 +50,26 @@ class BatchPlanner:
         if queued and (recovering or wanted < cost.max_batch):
             return None
         space = Space(now, cost.max_batch, self._verifier.max_batch_tokens)
-        left_s = [cell.deadlines.left_s(now, cell.placement.ready_at_home(), eased=recovering) for cell in cells]
+        texts, backlog_s = prefill.backlog()
+        left_s = [cell.deadlines.left_s(now, cell.placement.ready_at_home(), backlog_s) for cell in cells]
         line = Line(left_s, starts_at - now, lender.due, cost.max_batch * queued)
         checks_s = cost.batch_s(0 if recovering else self._drafted)
         least_s = (1 - TURNS_PART) * cost.batch_s()  # for prefill, and again for drafts, however many are due
-
         top_ups = sum(cell.placement.with_checks for cell in cells)
-        texts, backlog = prefill.backlog()
+        top_ups_s = top_ups * cost.prefill_token_s
+
         prefill_slots = min(max(int(PREFILL_SLOTS * space.slots), space.slots - wanted, 1), 2 * texts)
-        slots = max(space.slots - prefill_slots, 1)
-        due = line.due(slots, checks_s, pace.chunk_s, (backlog + top_ups) * cost.prefill_token_s)
+        spare_s = line.spare_s(max(space.slots - prefill_slots, 1), checks_s, paced=True) if prefill.needed else 0.0
+        if spare_s < least_s:
+            prefill_slots, spare_s = min(prefill_slots, 1), least_s
+        due = line.due(max(space.slots - prefill_slots, 1), checks_s, pace.chunk_s, backlog_s + top_ups_s)
         guests = lender.take_due(max(space.slots // 2, space.slots - sum(map(len, due))), space)
 
-        jobs: list[Job] = []
-        if prefill.needed:
-            pace.spare_s = min(max(line.spare_s(slots, checks_s, paced=True), least_s), pace.chunk_s)
-            kept = min(sum(map(len, due)) if recovering else wanted, space.tokens // 2) + prefill_slots
-            tokens = min(pace.tokens(pace.spare_s), space.tokens - kept)
-            jobs = self._prefills(max(tokens - top_ups, tokens // 2), prefill_slots, wanted > 0, space)
+        spare_s = min(spare_s, pace.chunk_s) - top_ups_s
+        kept = min(sum(map(len, due)) if recovering else wanted, space.tokens // 2) + prefill_slots
+        tokens = min(pace.tokens(spare_s), space.tokens - kept - min(top_ups, (space.tokens - kept) // 2))
+        jobs = self._prefills(tokens, prefill_slots, wanted > 0, space) if texts else []
+        pace.spare_s = spare_s - sum(job.prefill for job in jobs) * cost.prefill_token_s
         prefills, prefill_s = len(jobs), (top_ups + sum(job.prefill for job in jobs)) * cost.prefill_token_s
 
         drafts_s = max(line.spare_s(cost.max_batch, cost.batch_s(), paced=False) - prefill_s, least_s)

@@ -10,9 +10,9 @@ GUESS_S = 0.03  # until the first batch ends
 LEAST_PREFILL_S = 1e-7
 DELAY_SMOOTHING = 0.05
 
-RESERVE_S = 0.6  # of the promised wait, kept for a fault, such as a standby that falls silent
+RESERVE_S = 0.7  # of the promised wait, kept for a fault, such as a standby that falls silent
 LONGEST_WAIT_S = PROMISED_WAIT_S - RESERVE_S  # that anything is planned for
-TURNS_PART = 0.85  # of a verifier's time, the most that bare turns may need
+TURNS_PART = 0.9  # of a verifier's time, the most that bare turns may need
 
 
 class VerifierCost:
@@ -27,7 +27,8 @@ class VerifierCost:
         self.per_sequence_s = 0.0
         self.per_token_s = 0.0
         self.prefill_token_s = LEAST_PREFILL_S
-        self.busy_s = 0.0  # in all its batches so far
+        self.busy_s = self.prefill_s = 0.0  # in all its batches so far
+        self._error = 0.0  # of a prediction, as a part of it
         self._batches = 0
         self.largest = 0  # batch so far
         self._delay_s = 0.0  # for which the verifier usually waits for this process, before a full batch
@@ -38,6 +39,10 @@ class VerifierCost:
         self._fresh.append((1, sequences, drafted, prefilled, seconds))
         self._batches += 1
         self.busy_s += seconds
+        self.prefill_s += prefilled * self.prefill_token_s
+        if self._batches > REFIT_EVERY:
+            error = abs(seconds / self.predict(sequences, drafted, prefilled) - 1)
+            self._error += DELAY_SMOOTHING * (min(error, 1 - TURNS_PART) - self._error)
         if len(self._fresh) >= REFIT_EVERY or self._batches < 4 * REFIT_EVERY or sequences > self.largest:
             self.largest = max(self.largest, sequences)
             self._refit()
@@ -51,8 +56,8 @@ class VerifierCost:
         self._delay_s += DELAY_SMOOTHING * (min(max(seconds, 0.0), self.batch_s()) - self._delay_s)
 
     def batch_s(self, drafted: float = 0, sequences: int = 0) -> float:
-        """From one batch's end to the next's. Unless told otherwise, it is full and has no drafts."""
-        return self.predict(sequences or self.max_batch, int(drafted)) + self._delay_s
+        """From one batch's end to the next's, erring long. Unless told otherwise, it is full and has no drafts."""
+        return self.predict(sequences or self.max_batch, int(drafted)) * (1 + 2 * self._error) + self._delay_s
 
     def _refit(self) -> None:
         rows = np.array(self._fresh)

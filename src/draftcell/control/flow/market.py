@@ -13,7 +13,7 @@ DEAREST_SLOT = 20.0
 SMOOTHING = 0.3
 QUEUE_BEATS = 0.3  # a draft's mean wait for a batch
 SLACK_S = 0.03  # between a draft's planned arrival and the last moment for its turn
-QUICKEST_PACE_S, PACE_ROUNDS = 0.8, 1.75
+QUICKEST_PACE_S, PACE_ROUNDS = 0.8, 1.8
 LEAST_TOKEN_PRICE = 0.004  # for the phone's battery, on a verifier that checks tokens for nothing
 PRECIOUS_FILLERS = 0.85  # the slot price below which fillers are too few
 TOLERABLE_IDLE = 0.03
@@ -49,7 +49,8 @@ class Market:
         self._size = float(cost.max_batch)
         self.pace_s = LONGEST_WAIT_S if padded else QUICKEST_PACE_S  # the longest wait that it plans for
         self._padded = padded
-        self._busy_s = cost.busy_s
+        self._busy_s, self._prefill_s = cost.busy_s, cost.prefill_s
+        self._prefilling = 0.0  # the part of the verifier's time
         self._hurry = 0.0  # the tokens a second that phones lose by sitting in batches
         self._last_at = self._settled_at = -np.inf
         self._cutoffs = 0.0
@@ -109,6 +110,8 @@ class Market:
         weight = min(elapsed_s / SUPPLY_MEMORY_S, 0.5)
         self.slots_s += weight * (self._slots / elapsed_s - self.slots_s)
         self.home_slots_s += weight * (self._home_slots / elapsed_s - self.home_slots_s)
+        self._prefilling += weight * (min((cost.prefill_s - self._prefill_s) / elapsed_s, 1.0) - self._prefilling)
+        self._prefill_s = cost.prefill_s
         self.lending = self._batches > self._home_batches
         self._size += SMOOTHING * (self._slots / self._batches - self._size)
         # A second of the verifier is worth the slots that it could have held, and the phones' time.
@@ -145,7 +148,8 @@ class Market:
         slots_s = max(self.slots_s, 0.3 * cost.max_batch / cost.predict(cost.max_batch, 0))
         # Where a turn for everyone comes cheap, shorter waits leave more time to ride out a fault.
         if not self._padded:
-            self.pace_s = min(max(PACE_ROUNDS * int(active.sum()) / slots_s, QUICKEST_PACE_S), LONGEST_WAIT_S)
+            round_s = int(active.sum()) / slots_s * (1 - self._prefilling)  # or prefill would ease its own limit
+            self.pace_s = min(max(PACE_ROUNDS * round_s, QUICKEST_PACE_S), LONGEST_WAIT_S)
         affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / choice.tokens))
         self.floor_tokens_s += SMOOTHING * (min(self._wanted_floor, affordable) - self.floor_tokens_s)
         self.starved = not self._padded and STARVED_TOKENS * slots_s < self._wanted_floor * len(active)

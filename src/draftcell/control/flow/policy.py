@@ -115,8 +115,8 @@ class Flow(Policy):
         if (cutoff := float(bids[seats].min(initial=np.inf))) <= market.least_price:
             cutoff = market.least_price
             seats = seats[bids[seats] > (cutoff if cutoff > FREE_SLOT else -np.inf)]
-        elif cutoff >= SURE and np.count_nonzero(self.waiting) <= slots:
-            cutoff = market.least_price  # all were due, but nobody was left out
+        elif cutoff >= SURE:  # all were due, which says nothing about the price unless nobody was left out
+            cutoff = market.least_price if np.count_nonzero(self.waiting) <= slots else market.slot_price
         if len(seats):
             market.picked(now, len(seats), cutoff, home)
         return self._taken(now, seats, room)

@@ -32,11 +32,11 @@ class Prefill:
         most = self.pace.tokens(self.pace.batch_s)
         return bool(self.queue.waiting[Rank.URGENT]) and self.queue.tokens(Rank.URGENT, most) > most
 
-    def backlog(self) -> tuple[int, int]:
-        """How many texts cannot wait for an idle verifier, and their tokens as far as any deadline reaches."""
-        ranks, most = [rank for rank in PRESSING if self.queue.waiting[rank]], self.pace.tokens(LONGEST_WAIT_S)
-        tokens = [self.queue.tokens(rank, most if rank < Rank.NEEDED else self.pace.top_up) for rank in ranks]
-        return sum(len(self.queue.waiting[rank]) for rank in ranks), sum(tokens)
+    def backlog(self) -> tuple[int, float]:
+        """How many texts cannot wait for an idle verifier, and the prefill that phones wait for, up to a wait."""
+        waiting, most = self.queue.waiting, self.pace.tokens(LONGEST_WAIT_S)
+        tokens = sum(self.queue.tokens(rank, most) for rank in (Rank.URGENT, Rank.NEW) if waiting[rank])
+        return sum(len(waiting[rank]) for rank in PRESSING), tokens / self.pace.tokens(1)
 
     def close(self, text: Text, now: float) -> None:
         self.queue.remove(text)

@@ -7,13 +7,15 @@ successor or a helper has room for.
 """
 
 from collections.abc import Callable
+from math import ceil
 
 from draftcell.control.base import Controller
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, TURNS_PART, VerifierCost
 from draftcell.engine.runner import BatchRunner
-from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS
+from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S
 
 KEPT_BACK = 50  # one seat in this many, for riders who come from other cells
+MARGIN_S = (1 - TURNS_PART) * RESERVE_S  # a batch this near its end is as good as over
 
 
 def sessions(cost: VerifierCost, after_loss: bool = False) -> int:
@@ -28,8 +30,10 @@ def sessions(cost: VerifierCost, after_loss: bool = False) -> int:
         size -= 1
     batch_s = cost.batch_s(sequences=size)
     round_s = TURNS_PART * (LONGEST_WAIT_S + after_loss * RESERVE_S / 2)
-    reserve_left = (TURNS_PART * RESERVE_S + LONGEST_WAIT_S - batch_s) / (TURNS_PART * RESERVE_S)
-    return max(int(size * min(reserve_left, 1.0)), 1) * max(int(round_s / batch_s), 1)
+    reserve_left = (PROMISED_WAIT_S - MARGIN_S - batch_s) / (RESERVE_S - 2 * MARGIN_S)
+    batches = max(int(round_s / batch_s), 1)
+    slots = size - (cost.prefill_s > 0 and batches > 1)  # one is for prefill
+    return max(int(slots * min(reserve_left, 1.0)), 1) * batches
 
 
 def surviving(servers: int, cells: int, lend: bool) -> float:
@@ -69,12 +73,12 @@ class Capacity:
         by_uplink = self._controller.most_seats() * MAX_SEATS // MAX_ADMITTED
         return min(by_uplink, sessions(self._cost, after_loss=True) - self._elsewhere())
 
-    def in_time(self, now: float) -> bool:
-        """A new session waits for the running batch and then its own. If both are slow, admit it as the first ends.
+    def in_time(self, seated: int, now: float) -> bool:
+        """A new session waits for the running batch and then a round. If that is long, admit it as the batch ends.
 
         A batch that is overdue may have hung.
         """
-        margin_s = (1 - TURNS_PART) * RESERVE_S
-        if self._runner.batches and now > self._runner.ends_at + margin_s:
+        if self._runner.batches and now > self._runner.ends_at + MARGIN_S:
             return False
-        return self._runner.due_at - now < max(LONGEST_WAIT_S - self._cost.batch_s(), margin_s)
+        batches = ceil((seated + self._elsewhere()) / self._cost.max_batch)
+        return self._runner.due_at - now < max(LONGEST_WAIT_S - batches * self._cost.batch_s(), MARGIN_S)

@@ -154,7 +154,7 @@ class SessionManager:
 
     def _may_start(self, seat: Seat, now: float) -> bool:
         begun = seat.session is not None and len(seat.session.tokens) > 0
-        return (begun or self._capacity.in_time(now)) and self._guard.admit(seat.number, now)
+        return (begun or self._capacity.in_time(len(self._seats), now)) and self._guard.admit(seat.number, now)
 
     def adopted(self, pieces: list[Piece], now: float) -> None:
         for session in filter(None, (self._table.get(piece.session) for piece in pieces)):
