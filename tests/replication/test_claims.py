@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import NO_PROCESS, Condition, Member, Record, Witness
+from draftcell.protocol.peer import NO_PROCESS, Condition, Handover, Member, Record, Witness
 from draftcell.replication.claims import Claim, Poll, decide
 
 A, B, C, D = (Member(name, 1) for name in "abcd")
@@ -35,7 +35,7 @@ def verdict(me, answers, stored=RECORD, waited_s=0.0, **keys):
         (C, {B: LOST, C: LOST}, {"waited_s": 0.4}, "cab", 0),
         (B, {B: LOST, A2: LOST}, {}, "bac", 0),
         (B, {B: LOST, D: LOST}, {"waited_s": 0.4}, "bac", 0),
-        (B, {B: HEARS}, {"handover": "it is draining"}, "bac", 0),
+        (B, {B: HEARS}, {"request": Handover(0, 5, 1, "it is draining")}, "bac", 0),
         (A2, {A2: LOST, B2: LOST, C2: LOST}, {}, "abc", 2),
         (B2, {A2: WIPED, B2: LOST, C2: WIPED}, {}, "bac", 2),
         (B2, {B2: LOST, C2: LOST}, {"waited_s": 1}, "bac", 2),

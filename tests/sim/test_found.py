@@ -260,6 +260,7 @@ def test_a_request_to_take_over_is_spent_once_the_cell_has_a_new_primary():
     old, new = sim.members()[:2]
     context, reads = new.node.cells[0].context, []
     context.read_record = lambda *callbacks: (reads.append(callbacks), vars(context).pop("read_record"))
+    sim.faults.cut_from_records(sim.members()[2])
     sim.faults.full_disk(old)
     sim.run_until(lambda: sim.primary() is new, 4, "a handover")
     sim.run_for(1)

@@ -111,13 +111,18 @@ def test_a_standby_that_runs_in_short_bursts_stays_unlisted_until_it_is_well(ser
     sim.conclude()
 
 
-def test_stalls_are_not_mistaken_for_a_stalled_disk():
-    sim = running(30, hardware=Hardware(sync_s=0.06))
+def wary(sim, monkeypatch):
+    """The standbys put up with the longest silence, so that it is for the primary to hand over."""
+    monkeypatch.setattr("draftcell.replication.silence.LEAST_S", 1.5)
+    return sim
+
+
+def test_stalls_are_not_mistaken_for_a_stalled_disk(monkeypatch):
+    sim = wary(running(30, hardware=Hardware(sync_s=0.06)), monkeypatch)
     slow = sim.primary()
     sim.faults.stutter(slow)
     sim.run_until(lambda: sim.primary() is not slow, 1.7, "a handover at the second stall")
-    sim.run_for(1)
-    assert slow.node.resources.pace.resting(slow.process.time())
+    assert sim.primary().node.cells[0].service.primary.request.reason == "its process keeps stalling"
 
 
 def test_no_handover_is_made_when_every_server_is_as_slow():
@@ -130,8 +135,8 @@ def test_no_handover_is_made_when_every_server_is_as_slow():
     assert epochs(sim) == 1
 
 
-def test_one_short_pause_is_not_slowness():
-    sim = running(100)
+def test_one_short_pause_is_not_slowness(monkeypatch):
+    sim = wary(running(100), monkeypatch)
     sim.world.after(0.7, sim.faults.pause(sim.primary()))
     sim.run_for(6)
     assert epochs(sim) == 1
@@ -170,7 +175,7 @@ def test_a_planned_handover_waits_until_its_successor_is_ready(monkeypatch):
     assert "its cache is cold" in old.node.cells[0].service.handover.held
     lacking[0] = ""
     sim.run_until(lambda: sim.primary() is not old, 1, "a handover")
-    assert {sim.primary().name} == set(asked)
+    assert sim.primary().name == asked[-1]
     sim.conclude()
 
 

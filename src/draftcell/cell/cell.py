@@ -2,12 +2,14 @@
 
 import math
 from collections import deque
+from collections.abc import Mapping
 from functools import partial
 
 from msgspec.structs import replace
 
-from draftcell.cell.handover import reach
-from draftcell.cell.handover.trouble import STALLED_DISK_S, Cause
+from draftcell.cell.handover import reach, rule
+from draftcell.cell.handover.handover import UNREACHED
+from draftcell.cell.handover.lag import Delays
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
 from draftcell.engine.meter import CellMeter
@@ -21,6 +23,7 @@ from draftcell.protocol.phone import Alive, FromPhone, Status, encode
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
+from draftcell.replication.timing import HEARTBEAT_S
 from draftcell.sessions.table import Erasures
 from draftcell.settings import CellSettings
 from draftcell.uplink.rates import Rates
@@ -31,7 +34,11 @@ PACKED_MS = 1000
 class Cell:
     """Owns this server's replica of one cell, its phones' connections, and the service while it is the primary."""
 
-    def __init__(self, settings: CellSettings, context: Context, resources: Resources) -> None:
+    def __init__(
+        self, settings: CellSettings, context: Context, resources: Resources, cells: Mapping[int, "Cell"]
+    ) -> None:
+        """`cells` are all that this server holds."""
+        self._cells = cells
         self.settings = settings
         self.context = context
         self.replica = Replica(context, self)
@@ -40,9 +47,9 @@ class Cell:
         self.connections: dict[str, list[PhoneConnection]] = {}
         self.relay = Relay(context)
         self._relayed = RelayedPhones(context, resources.listener)
-        self._times_unreached = 0
+        self._syncs = Delays()
+        self._consider_at = 0.0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
-        self._planned = False  # a healthy primary has asked this server to take over
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool] = (None, False)
         self._status = self._current_status()
@@ -57,13 +64,14 @@ class Cell:
             connection.close(f"this server no longer holds cell {self.settings.id}")
 
     def tick(self, now: float, elapsed_s: float) -> None:
+        self._syncs.note(now, self.context.copy.stalled_s(now))
         self.replica.tick(now, elapsed_s)
         if (service := self.service) is not None:
             self.meter.confirmed(service.primary.fresh_at)
             service.tick(now, elapsed_s)
-            if service.handover.due(now):
-                service.shunning.look(now, service.relayed() if self._relayed else {}, self._times_unreached)
-                service.consider_handover(now, self.settings.home, self.condition())
+            if now >= self._consider_at:
+                self._consider_at = now + HEARTBEAT_S
+                service.consider_handover(now, self.settings.home, self.condition(), bool(self._relayed))
         if self.unreached and reach.answering(self.connections, (), now):
             self.unreached = False  # the links have outlasted the cut, so no phone will arrive
         standing = (self.replica.record, self.serving)
@@ -90,6 +98,14 @@ class Cell:
         return self.service is None and record is not None and self.context.me in record.standbys
 
     @property
+    def taking(self) -> bool:
+        """This server leads the cell, or is about to: its primary is going silent, and no other standby has spoken."""
+        election, silence = self.replica.election, self.context.silence
+        if self.service is not None or (election is not None and election.claiming):
+            return True
+        return 2 * silence.seconds > silence.limit_s and self.standing_by and (election is None or election.alone)
+
+    @property
     def standbys_wanted(self) -> int:
         return min(self.context.standbys, len(self.context.candidates) - 1)
 
@@ -112,11 +128,16 @@ class Cell:
     def condition(self) -> Condition:
         resources, now = self._resources, self.context.clock.time()
         runner = resources.loop.runner
-        healthy = runner.measured and not runner.hung(now) and self.context.copy.stalled_s(now) < STALLED_DISK_S
-        healthy = healthy and not (self.unreached or resources.pace.stalling(now) or resources.pace.resting(now))
-        room = resources.room()
+        stalls, disk_s = resources.stalls, self.context.copy.stalled_s(now)
+        healthy = runner.measured and not (runner.hung(now) or self.unreached or stalls.stalling)
+        healthy = healthy and disk_s < rule.STALLED_S
+        room = 0 if runner.slow else resources.room()
+        lag_s = max(stalls.lately_s(now), self._syncs.longest_s, disk_s)
+        others = sum(cell.taking for cell in self._cells.values() if cell is not self)
         cold = resources.prefill.needed and resources.lender.texts.cold.get(self.settings.id, True)
-        return Condition(healthy, resources.draining, resources.seats(), len(self.connections), room, cold)
+        return Condition(
+            healthy, resources.draining, resources.seats(), len(self.connections), room, cold, lag_s, others
+        )
 
     def status(self) -> CellStatus:
         replica, record, service = self.replica, self.replica.record, self.service
@@ -150,8 +171,12 @@ class Cell:
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         service, now = self.service, self.context.clock.time()
-        if isinstance(message, peer.Handover):
-            self._planned = not message.unhealthy
+        if (
+            isinstance(message, peer.Handover)
+            and message.lag_s
+            and not rule.better(message.lag_s, self.condition().lag_s)
+        ):
+            return  # the primary's news of this server was old
         if isinstance(message, peer.Fetch):
             self._answer(sender, message, final=False)
             if service is not None and self.serving:
@@ -163,7 +188,7 @@ class Cell:
         elif isinstance(message, peer.Prepare):
             self._prepare(sender, message, now)
         elif service is not None and isinstance(message, peer.Prepared):
-            service.successors.prepared(sender.name, message, now)
+            service.handover.successors.prepared(sender.name, message, now)
         elif service is not None and isinstance(message, peer.Offer):
             service.borrower.offered(sender.name, message, now)
         elif service is not None and isinstance(message, peer.Lent):
@@ -256,7 +281,7 @@ class Cell:
 
     def begin(self, primary: Primary) -> None:
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
-        self.service.session_manager.planned, self._planned = self._planned, False
+        self.service.session_manager.planned = primary.request is not None and not primary.request.unhealthy
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
         for phone in self.connections:
             self._locate(phone)
@@ -264,11 +289,7 @@ class Cell:
     def end(self) -> None:
         if self.service is not None:
             cut_off = self.service.relayed() if self._relayed else {}
-            if (trouble := self.service.handover.asked_for) is not None:
-                self.unreached = trouble.cause is Cause.UNREACHED
-                self._times_unreached += self.unreached
-                if trouble.cause is Cause.SLOW:
-                    self._resources.pace.rest(self.context.clock.time())
+            self.unreached = self.service.handover.reason == UNREACHED
             self.service.close()
             self.meter.deposed()
             self.service = None

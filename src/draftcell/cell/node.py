@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from draftcell.cell.cell import Cell
+from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.health import concerns
 from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Peers
@@ -27,13 +28,11 @@ from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.context import Context, logger
 from draftcell.replication.copies import Copies
 from draftcell.replication.standby import Standby
+from draftcell.replication.timing import HEARTBEAT_S
 from draftcell.settings import CellSettings, Fleet
 
-TICK_S = 0.02
-CALM_TICK_S = 0.04  # on a busy server with nothing else under way
-LATE_TICK_S = 0.02  # less than this is the event loop's ordinary work
-RUSHED_TICK_S = 0.2  # the same during a recovery, which a handover would only begin again
-LONGEST_TICK_S = 0.1  # time that this process spent paused says nothing about the others
+TICK_S = HEARTBEAT_S / 5
+CALM_TICK_S = 2 * TICK_S  # on a busy server with nothing else under way
 
 
 class Node:
@@ -69,14 +68,15 @@ class Node:
         runner = BatchRunner(verifier, prefill, cost, clock, on_batch)
         loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, clock)
         prefixes = NamedPrefixes({}, verifier.text)
-        self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, prefixes, self._listener)
+        self.resources = Resources(
+            fleet, network, verifier, cost, loop, prefill, lender, prefixes, self._listener, Stalls(clock)
+        )
         self._probes = Probes(self.cells, network)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
         self.accept_phone = self._listener.accept
         self.accept_peer = self._peers.accept
         self.reload(fleet)
         self._ticked_at = clock.time()
-        self._tick_s = TICK_S
         clock.call_at(self._ticked_at, self._tick)
 
     def reload(self, fleet: Fleet) -> None:
@@ -200,18 +200,17 @@ class Node:
             round_trip_s=self._peers.round_trips.seconds,
             condition=lambda: cell.condition(),
         )
-        cell: Cell = Cell(settings, context, self.resources)
+        cell: Cell = Cell(settings, context, self.resources, self.cells)
         self.cells[settings.id] = cell
         return cell
 
     def _tick(self) -> None:
         now = self._clock.time()
-        late_s = now - self._ticked_at - self._tick_s
-        if late_s > RUSHED_TICK_S or (late_s > LATE_TICK_S and not self.resources.prefill.recovering()):
-            self.resources.pace.stalled(now, late_s)
-        elapsed_s, self._ticked_at = min(now - self._ticked_at, LONGEST_TICK_S), now
-        self._tick_s = CALM_TICK_S if self._calm(now) else TICK_S
-        self._clock.call_at(now + self._tick_s, self._tick)
+        # Time that this process spent paused says nothing about the others.
+        elapsed_s, self._ticked_at = min(now - self._ticked_at, HEARTBEAT_S), now
+        next_at = now + (CALM_TICK_S if self._calm(now) else TICK_S)
+        self.resources.stalls.tick(now, next_at)
+        self._clock.call_at(next_at, self._tick)
         self._peers.tick(now, elapsed_s)
         self._listener.tick(now)
         self._probes.tick(now, self.resources.fleet)
@@ -246,7 +245,7 @@ class Node:
             resources.loop.wake()
         elif isinstance(message, peer.Warm):
             runner, now = resources.loop.runner, self._clock.time()
-            working = runner.measured and not (runner.hung(now, resources.pace.woke_at) or resources.pace.stalling(now))
+            working = runner.measured and not (runner.hung(now, resources.stalls.woke_at) or resources.stalls.stalling)
             self._send(sender.name, self.lender.stock(message, resources.loop.running(), working, resources.draining))
             resources.loop.wake()
         elif (cell := self.cells.get(message.cell)) is not None:

@@ -1,14 +1,13 @@
 """All that a server does for a cell's phones during one epoch as its primary."""
 
 from collections import deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from statistics import median
 
 from draftcell.cell.handover.handover import Handover
+from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
-from draftcell.cell.handover.shunning import Shunning
-from draftcell.cell.handover.successors import Successors
-from draftcell.cell.handover.trouble import Cause, Pace, SlowDisk, Trouble
+from draftcell.cell.handover.rule import Plight
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.engine.lending.borrower import Borrower
@@ -41,10 +40,6 @@ from draftcell.settings import CellSettings, Fleet
 from draftcell.uplink.shares import ShareTable
 
 GOODPUT_WINDOW_S = 5
-STUCK_S = 1.0
-CRAWLING_SHARE = 0.8  # of its time lost to stalls, at which even short waits mean few tokens
-LATE_WAIT_S = 1.5  # longer than any policy plans for
-WARM_S = 0.1  # of prefill, which any failover has time for
 ASKING_BYTES_S = 5000  # the most that a phone with no seat is counted on to have
 PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
 
@@ -62,10 +57,10 @@ class Resources:
     lender: Lender
     prefixes: NamedPrefixes
     listener: PhoneListener
+    stalls: Stalls
     draining: bool = False
     stopping: bool = False  # the drain's deadline is near
     generation: int = 0  # of the fleet's model
-    pace: Pace = field(default_factory=Pace)
 
     def seats(self) -> int:
         return sum(len(scheduler.seats) for scheduler in self.loop.schedulers)
@@ -128,10 +123,7 @@ class Service:
         )
         self._progress = Progress(seats, placement, self.helpers)
         self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
-        self.successors = Successors(context, primary)
-        self.shunning = Shunning(lambda: self.scheduler.running)
-        self.handover = Handover(primary, self.successors, self.reach, self.shunning, self.guard.ready_for)
-        self._slow_disk = SlowDisk()
+        self.handover = Handover(context, primary, self.reach, self.guard.ready_for)
         self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
         resources.loop.schedulers.append(self.scheduler)
@@ -148,8 +140,7 @@ class Service:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         resources = self._resources
-        self.guard.stalled = now < max(resources.pace.woke_at + STUCK_S, self._slow_disk.until)
-        self.session_manager.closing = resources.draining and self.handover.unsafe
+        self.session_manager.closing = self.handover.closing
         self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.runner.measured)
         if self.session_manager.open:
             if self._opened_at is None:
@@ -183,33 +174,31 @@ class Service:
         links = (seat.connection for seat in self.scheduler.seats.by_number.values() if seat.running)
         return {link.phone: link.relayed for link in links if link is not None and link.relayed}
 
-    def consider_handover(self, now: float, home: str, own: Condition) -> None:
+    def consider_handover(self, now: float, home: str, own: Condition, relayed: bool) -> None:
         if self.session_manager.open:
             self.reach.look(now)
         else:
             self.reach.reset(now)
-        self.handover.stopping = self._resources.stopping
-        wait_s = self.scheduler.longest_wait_s(now)
-        self.handover.consider(now, home, own, self.scheduler.running, self._trouble(now), wait_s)
+        relays = list(self.relayed().values()) if relayed else []
+        self.handover.consider(now, home, own, self._plight(now), relays, self._resources.stopping)
 
-    def _trouble(self, now: float) -> Trouble | None:
-        """Why another server might serve this cell where this one cannot."""
-        resources = self._resources
-        pace = resources.pace  # first, since a process that stalls finds its verifier and disk late too
-        if pace.stalling(now) and (pace.lost_share(now) > CRAWLING_SHARE or self.longest_wait_s(now) > LATE_WAIT_S):
-            return Trouble(Cause.SLOW, "its process keeps stalling", pace.stalling_for_s(now))
-        if now < pace.woke_at + STUCK_S:
-            return None
-        if resources.loop.runner.hung(now, pace.woke_at):
-            return Trouble(Cause.BROKEN, "its verifier has hung", now - resources.loop.runner.ends_at)
-        cold = self.guard.recovery_s > WARM_S and not resources.fleet.lend  # a lender would go on checking
-        if trouble := self._slow_disk.trouble(now, self._context.copy.stalled_s(now), self.primary.released_at, cold):
-            return trouble
-        if self.primary.membership.trouble and self.primary.held_s(now) > STUCK_S:
-            return Trouble(Cause.BROKEN, "it cannot reach the record store to replace a standby")
-        if resources.loop.runner.slow and self.longest_wait_s(now) > LATE_WAIT_S:
-            return Trouble(Cause.SLOW, "its verifier has become slow")
-        return None
+    def _plight(self, now: float) -> Plight:
+        """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""
+        runner, stalls = self._resources.loop.runner, self._resources.stalls
+        wait_s, awake_s = self.scheduler.longest_wait_s(now), now - stalls.woke_at
+        disk_s, held_s = self._context.copy.stalled_s(now), self.primary.held_s(now)
+        delays_s = {
+            "its process keeps stalling": stalls.repeated_s,
+            "its verifier has hung": min(now - runner.ends_at, awake_s) * runner.hung(now, stalls.woke_at),
+            "its verifier has become slow": wait_s / 2 * runner.slow,
+            "its disk has stalled": min(disk_s, awake_s),
+            "its standbys confirm its writes late": min(held_s, awake_s) * (held_s > 2 * disk_s),
+        }
+        reason = max(delays_s, key=delays_s.__getitem__)
+        delay_s = delays_s[reason]
+        if stalls.lost_s > delay_s:
+            reason = "its process keeps stalling"
+        return Plight(self.scheduler.running, wait_s, delay_s, max(delay_s, stalls.lost_s), reason)
 
     def _owed(self) -> dict[str, float]:
         """The phones that are owed tokens, each with how long a padded draft may keep it silent."""

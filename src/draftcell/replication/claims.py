@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import NO_PROCESS, Member, Record, Witness
+from draftcell.protocol.peer import NO_PROCESS, Handover, Member, Record, Witness
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 
 WHOLE_COPIES = 2  # so that one wiped or rolled-back disk loses nothing
@@ -24,6 +24,7 @@ class Claim:
     record: Record
     reason: str
     absent: tuple[str, ...] = ()  # listed servers that did not answer
+    request: Handover | None = None
 
 
 @dataclass(frozen=True)
@@ -36,10 +37,9 @@ class Poll:
     stored: Record | None
     answers: dict[Member, Witness]  # this server's own among them
     waited_s: float  # besides a round trip
-    handover: str = ""  # the primary's reason for asking this server to take the cell
+    request: Handover | None = None  # the primary's, that this server take the cell
     recover: bool = False  # an operator has asked for a missing record to be rebuilt
     emptied: bool = False  # this process dropped its copy, and has not caught up since
-    unhealthy: bool = False  # the primary that is handing over
 
     @property
     def record(self) -> Record | None:
@@ -84,46 +84,56 @@ def _found(poll: Poll) -> Claim | str:
 
 
 def _take_over(poll: Poll, record: Record) -> Claim | str:
-    others = {member: witness for member, witness in poll.answers.items() if member != poll.me}
-    reason = poll.handover
-    if not reason:
-        if not poll.answers[poll.me].lost:
-            return ""
-        members = [witness.lost for member, witness in others.items() if member.name in record.names]
-        if record.primary in others and not others[record.primary].lost:
-            return f"{record.primary.name} still leads"
-        # Where acks may have skipped this server, it could do nothing without another that the record names.
-        named = [member.name for member in (record.primary, *record.backers) if member != poll.me]
-        # If no member answers, the reserve knows as much. Any other server shows that this one is not cut off.
-        witnesses = [
-            member.name
-            for member, witness in others.items()
-            if witness.lost
-            and (
-                member.name in record.names
-                or (not members and poll.waited_s > (HEARTBEAT_S if member == record.reserve else LATE_S))
-            )
-        ]
-        if witnesses and record.skips and not set(witnesses) & set(named):
-            return f"acks may have skipped this server, so a takeover needs the disk of {' or '.join(named)}"
-        if not witnesses:
-            return f"no other server confirms that {record.primary.name} is lost"
-
-        def rank(member: Member) -> tuple[bool, bool, int, int, int]:
-            condition = poll.answers[member].condition
-            return not condition.willing, condition.cold, condition.cells, condition.seats, record.members.index(member)
-
-        best = min((member for member in poll.answers if member in record.members), key=rank)
-        if best != poll.me and poll.waited_s < (ABSENT_S if rank(poll.me)[0] else LATE_S):
-            return f"{best.name} is better placed to take over"
-        unheard = poll.silent([member.name for member in record.standbys])
-        if unheard and poll.answers[poll.me].condition.cold and poll.waited_s < LATE_S:
-            return f"{unheard[0]} may have the sessions' text cached"
-        reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
     listed = tuple(member for member in record.members if member != poll.me)
-    doubted = [record.primary] * poll.unhealthy if poll.handover else listed  # a handover waits for no answers
-    absent = tuple(member.name for member in doubted if member not in others)
+    if poll.request is not None:  # which waits for no answers
+        reason = f"{record.primary.name} handed over, as {poll.request.reason}"
+        absent = (record.primary.name,) * poll.request.unhealthy
+    elif not poll.answers[poll.me].lost:
+        return ""
+    elif obstacle := _unconfirmed(poll, record, witnesses := _witnesses(poll, record)) or _outranked(poll, record):
+        return obstacle
+    else:
+        reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
+        absent = tuple(member.name for member in listed if member not in poll.answers)
     return _claim(poll, replace(record, standbys=listed), reason, absent)
+
+
+def _witnesses(poll: Poll, record: Record) -> list[str]:
+    """If no member answers, the reserve knows as much as one. Any other server shows that this one is not cut off."""
+    others = {member: witness for member, witness in poll.answers.items() if member != poll.me}
+    heard = [member for member in others if member.name in record.names] or [
+        member for member in others if poll.waited_s > (HEARTBEAT_S if member == record.reserve else LATE_S)
+    ]
+    return [member.name for member in heard if others[member].lost]
+
+
+def _unconfirmed(poll: Poll, record: Record, witnesses: list[str]) -> str:
+    if record.primary in poll.answers and not poll.answers[record.primary].lost:
+        return f"{record.primary.name} still leads"
+    if not witnesses:
+        return f"no other server confirms that {record.primary.name} is lost"
+    # Where acks may have skipped this server, it could do nothing without another that the record names.
+    named = [member.name for member in (record.primary, *record.backers) if member != poll.me]
+    if record.skips and not set(witnesses) & set(named):
+        return f"acks may have skipped this server, so a takeover needs the disk of {' or '.join(named)}"
+    return ""
+
+
+def _outranked(poll: Poll, record: Record) -> str:
+    """A better placed standby is given a moment to claim, and is passed over if it does not."""
+
+    def rank(member: Member) -> tuple[bool, bool, int, int, int]:
+        condition = poll.answers[member].condition
+        return not condition.willing, condition.cold, condition.cells, condition.seats, record.members.index(member)
+
+    own = poll.answers[poll.me].condition
+    best = min((member for member in poll.answers if member in record.members), key=rank)
+    if best != poll.me and poll.waited_s < (LATE_S if own.willing else ABSENT_S):
+        return f"{best.name} is better placed to take over"
+    unheard = poll.silent([member.name for member in record.standbys])
+    if unheard and own.cold and poll.waited_s < LATE_S:
+        return f"{unheard[0]} may have the sessions' text cached"
+    return ""
 
 
 def _recover(poll: Poll, record: Record) -> Claim | str:
@@ -161,4 +171,6 @@ def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...]) -> 
     """Epochs are dealt round the candidates, so two servers never share one, even if the store forgets a claim."""
     names = list(dict.fromkeys([*poll.candidates, poll.me.name]))
     epoch = record.epoch + 1 + (names.index(poll.me.name) - record.epoch) % len(names)
-    return Claim(replace(record, epoch=epoch, version=record.version + 1, primary=poll.me), reason, absent)
+    return Claim(
+        replace(record, epoch=epoch, version=record.version + 1, primary=poll.me), reason, absent, poll.request
+    )

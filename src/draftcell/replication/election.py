@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from draftcell.protocol.peer import Member, PreVote, Record, Witness
+from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
 from draftcell.replication.claims import Claim, Poll, decide
 from draftcell.replication.context import Context, stored_value
 from draftcell.replication.marks import Marks
@@ -13,19 +13,13 @@ class Election:
     """Lasts until the server hears a primary or becomes one."""
 
     def __init__(
-        self,
-        context: Context,
-        testify: Callable[[int], Witness],
-        won: Callable[[Claim, Marks], object],
-        handover: str = "",
-        unhealthy: bool = False,
+        self, context: Context, testify: Callable[[int], Witness], won: Callable[[Claim, Marks], object]
     ) -> None:
         self.stored: Record | None = None
         self.waiting_for = "the cell record has not been read yet"
         self.spare_since: float | None = None  # when the record was found not to name this server
         self.recover = False
-        self.handover = handover
-        self._unhealthy = unhealthy
+        self.request: Handover | None = None  # the primary's, that this server take the cell
         self._first_known = context.copy.record
         self._context = context
         self._testify = testify
@@ -77,7 +71,7 @@ class Election:
         seen = self.stored or self._first_known
         if record is not None and (seen is None or record.epoch > seen.epoch):
             # A new primary needs a moment to call, and what was said of the old one no longer counts.
-            self._began_at, self.handover, self._refusal = now + LATE_S, "", ""
+            self._began_at, self.request, self._refusal = now + LATE_S, None, ""
             self._answers.clear()
         self.stored, self._value, self._busy, self._current = record, value, False, True
         known = context.copy.record
@@ -113,7 +107,7 @@ class Election:
         waited_s = now - self._began_at - context.longest_round_trip_s(self.stored.names if self.stored else ())
         ours = (context.me, context.candidates, context.standbys)
         emptied = context.copy.discarded and not context.copy.whole
-        poll = Poll(*ours, self.stored, answers, waited_s, self.handover, self.recover, emptied, self._unhealthy)
+        poll = Poll(*ours, self.stored, answers, waited_s, self.request, self.recover, emptied)
         verdict = decide(poll)
         if isinstance(verdict, Claim):
             self._claim(verdict)

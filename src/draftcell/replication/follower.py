@@ -6,6 +6,7 @@ from math import inf
 
 from draftcell.protocol.peer import Condition, Member
 from draftcell.replication.catch_up import CatchUp
+from draftcell.replication.timing import LATE_S
 
 MOST_OWED = 1000
 
@@ -50,6 +51,10 @@ class Follower:
     @property
     def draining(self) -> bool:
         return self.condition is not None and self.condition.draining
+
+    @property
+    def ailing(self) -> bool:
+        return self.condition is not None and (not self.condition.healthy or self.condition.lag_s > LATE_S)
 
     @property
     def fed(self) -> bool:

@@ -101,7 +101,7 @@ class InSyncSet:
         def late(follower: Follower) -> bool:
             if follower.lost_at is not None:
                 return freshest > follower.lost_at
-            if now < follower.absent_at + ABSENT_S and follower.condition and not follower.condition.healthy:
+            if now < follower.absent_at + ABSENT_S and follower.ailing:
                 return any(other is not follower for other in confirming)  # it answered between two stalls
             farther_s = max(0.0, trip_s[follower.name] - nearest_s) * (1 if follower.confirming else CATCH_UP_TRIPS)
             return freshest - max(follower.owes_since, first_in_step_at) > LATE_S + farther_s
@@ -109,8 +109,9 @@ class InSyncSet:
         self._confirming, self.late = confirming, [follower.name for follower in followers if late(follower)]
         for name in self.late:
             self.followers[name].late_at = now
-        unhealthy = (f for f in followers if f.condition is not None and not f.condition.healthy)
-        self._unsteady = [follower.name for follower in unhealthy if now - follower.late_at < GIVE_UP_S]
+        self._unsteady = [
+            follower.name for follower in followers if follower.ailing and now - follower.late_at < GIVE_UP_S
+        ]
 
     def _restarted(self, member: Member) -> bool:
         return self.followers[member.name].member not in (member, None)

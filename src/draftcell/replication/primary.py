@@ -12,7 +12,6 @@ from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece
 from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context
-from draftcell.replication.follower import Follower
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.marks import Marks
@@ -55,11 +54,11 @@ class Primary:
     def __init__(self, context: Context, claim: Claim, marks: Marks, owner: Owner) -> None:
         now, record = context.clock.time(), claim.record
         self.epoch = record.epoch
+        self.request = claim.request  # the last primary's, if it handed over
         self.membership = Membership(context, record, marks, self._relisted, self._depose)
         self.in_sync = InSyncSet(context)
         self.survey = Survey(context, record)
         self.fresh_at = -inf  # when the newest released write was sent
-        self.released_at = -inf
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
         self._streams = Streams(context, self.epoch, self.in_sync, self)
         self._quorum = Quorum(lambda name: self.in_sync.followers.get(name))
@@ -151,12 +150,6 @@ class Primary:
         self._streams.tick(now, self.membership.record, self._deaf(now), to_merge)
         self.filled()
 
-    def hand_over(self, follower: Follower, reason: str) -> None:
-        """Ask a standby to take the cell. This primary serves on until that has happened."""
-        context = self._context
-        step = context.cell, self.epoch, follower.sync
-        context.send(follower.name, peer.Handover(*step, reason, not context.condition().healthy))
-
     def peer_lost(self, name: str) -> None:
         follower = self.in_sync.followers.get(name)
         if follower is not None and follower.lost_at is None:
@@ -211,7 +204,6 @@ class Primary:
             membership.retired = []
         confirmed, held = quorum.confirmed(membership.binding, in_sync.joining, in_sync.late), self._held
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
-            self.released_at = self._context.clock.time()
             self._released, self.fresh_at, _, release = held.popleft()
             self._context.service_time.note(self._copy.table, self.fresh_at)
             if release is not None:

@@ -122,11 +122,11 @@ class Replica:
                 self.election = None
             if role.in_step and not was_in_step:
                 context.log(f"standby of {sender.name} in epoch {message.epoch}: caught up")
-        elif role.follows(sender, message.epoch) and self.election is None:
+        elif role.follows(sender, message.epoch):
             now = context.clock.time()
-            self._handover_until = now + ABSENT_S
-            reason = f"{sender.name} handed over, as {message.reason}"
-            self.election = Election(context, self._testify, self._won, reason, message.unhealthy)
+            if self.election is None:
+                self.election, self._handover_until = Election(context, self._testify, self._won), now + ABSENT_S
+            self.election.request = message
             self.election.tick(now)
 
     def _testify(self, poll: int) -> Witness:

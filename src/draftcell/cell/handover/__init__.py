@@ -1,7 +1,8 @@
 """When a primary gives its cell to a standby, and to which.
 
-- `trouble.py`: is this primary failing its phones?
-- `reach.py`: do the phones still reach a server?
+- `rule.py`: would a move help? Pure functions.
+- `lag.py`: what does this server itself add to its phones' waits?
+- `reach.py`: do phones that cannot ask for a relay still reach a server?
 - `successors.py`: which standbys could take the cell, and are they ready?
-- `handover.py`: the decision, for a primary in trouble and for one that moves by choice.
+- `handover.py`: choosing one, asking it, and passing it over if it does not act.
 """

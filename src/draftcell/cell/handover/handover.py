@@ -1,144 +1,152 @@
-"""The decision to hand a cell over.
+"""Choosing a successor and asking it to take the cell. The primary serves on until one has.
 
-A primary in trouble asks the first standby that would do better, at once. A planned handover, for a drain, for the
-return home or to be rid of relays, earns no extra time. So it goes in steps: choose a successor, ask it to get ready,
-wait until it is, and only then ask it to take the cell.
+An unplanned handover follows `rule.py`, and is asked for at once. A planned one is for a drain, for the return home or
+to be rid of relays. It earns no extra time, so the successor is first asked to get ready.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from math import inf
 
-from draftcell.cell.handover.reach import UNREACHED, Reach
-from draftcell.cell.handover.shunning import Shunning
-from draftcell.cell.handover.successors import Successor, Successors
-from draftcell.cell.handover.trouble import Cause, Trouble
+from draftcell.cell.handover import rule
+from draftcell.cell.handover.reach import Reach
+from draftcell.cell.handover.rule import Plight
+from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
+from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
+from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
+from draftcell.replication.timing import ANSWER_S, SETTLE_S
 
-LOOK_EVERY_S = 0.1
-ASK_EVERY_S = 0.3
-REACHED_S = 0.3  # so that phones that come back to every server together start no handover
-SETTLED_S = 3.0  # that the home server has stood by, and no crowd has come, before its cell goes back
 CROWD = 1.02  # the growth in linked phones that counts as one
-OVERFULL = 1.2  # sessions that resume may fill a verifier so far past its room for new ones
-DRAIN_PATIENCE_S = 15.0
-GAP_TRIPS = 5  # between servers, from the last ack of one primary to the first of the next
-GAP_S = 0.5  # for the swap, the disks, the phones' resumes and slack
+DRAIN_PATIENCE_S = 3 * SETTLE_S
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
+UNREACHED = "phones do not reach it"
 
 
 class Handover:
-    """Owns the progress of a handover during one epoch."""
+    """Owns the cell's cooldown and the progress of a handover, during one epoch."""
 
-    def __init__(
-        self,
-        primary: Primary,
-        successors: Successors,
-        reach: Reach,
-        shunning: Shunning,
-        warm: Callable[[str, float], bool],
-    ) -> None:
+    def __init__(self, context: Context, primary: Primary, reach: Reach, warm: Callable[[str, float], bool]) -> None:
         """`warm` has the cell's text prefilled for a successor, and says whether enough of it has been."""
+        self.successors = Successors(context, primary)
         self.held = ""  # why a planned handover is not being made
         self.held_since = 0.0
-        self.too_slow = False  # a planned handover would itself break the 2 s
-        self.unsafe = False  # it would, for that reason or because the successor's cache is cold
-        self.stopping = False  # the server will stop soon, drained or not
-        self.asked_for: Trouble | None = None  # the trouble for which a standby was last asked to take the cell
+        self.unsafe = False  # it would break the 2 s
+        self.closing = False  # to new sessions, so that a drain becomes safe
+        self.reason = ""  # for which a standby is being asked to take the cell
+        self._context = context
         self._primary = primary
-        self._successors = successors
         self._reach = reach
-        self._shunning = shunning
         self._warm = warm
-        self._look_at = self._ask_at = 0.0
-        self._draining_since: float | None = None
+        self._began_at = now = context.clock.time()
+        request = primary.request
+        self._cooldown_s = min(request.cooldown_s, rule.LONGEST_COOLDOWN_S) if request else 0.0
+        self._cool_at = now + self._cooldown_s if request and request.forced else -inf
+        self._awaited = ("", False, inf)  # who should act, whether it was asked to take the cell, and since when
+        self._draining_since = inf
         self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
 
-    def due(self, now: float) -> bool:
-        return now >= self._look_at
-
     def consider(
-        self, now: float, home: str, own: Condition, sessions: int, trouble: Trouble | None, wait_s: float
+        self, now: float, home: str, own: Condition, plight: Plight, relays: list[str], stopping: bool
     ) -> None:
-        """`wait_s` is the longest wait in progress."""
+        """`relays` names a standby for each reply that goes through one. `stopping` is the last call of a drain."""
         self.held_since = self.held_since if self.held else now
-        self._look_at, self.held, self.too_slow, self.unsafe = now + LOOK_EVERY_S, "", False, False
-        self._watch(now, own)
-        fit = self._successors.fit(now, home, sessions, stalling=trouble is not None and trouble.cause is Cause.SLOW)
-        sought_at = max((s.joined_at for s in fit), default=-inf)
-        trouble = trouble or self._reach.trouble(now, sought_at, max((s.condition.phones for s in fit), default=0))
-        if trouble is None:
-            self.asked_for = None
-        elif helper := next((s for s in fit if self._helps(s, trouble, sessions, now)), None):
-            if not trouble.bearable or self._warm(helper.name, now):
-                self.asked_for = trouble
-                self._ask(helper, trouble.reason, now)
-            return
-        chosen = self._choose(fit, home, own, now)
-        if chosen is not None and self._cleared(chosen, own, sessions, wait_s, now):
-            reason = DRAINING if own.draining else HOMEWARD
-            if self._shunning.relays and not own.draining:
-                self.asked_for, reason = UNREACHED, UNREACHED.reason
-            self._ask(chosen, reason, now)
-
-    def _watch(self, now: float, own: Condition) -> None:
-        self._draining_since = (self._draining_since or now) if own.draining else None
+        self.held, self.reason, self.unsafe = "", "", False
+        self._draining_since = min(self._draining_since, now) if own.draining else inf
         phones, crowd_at = self._crowd
         self._crowd = (own.phones, now) if own.phones > CROWD * phones + 1 else (min(phones, own.phones), crowd_at)
+        fit = self.successors.fit(now, home, plight.sessions)
+        if not (self._unplanned(fit, plight, now) or self._planned(fit, home, own, plight, relays, stopping, now)):
+            self._awaited = "", False, inf
+        self.closing = own.draining and self.unsafe
 
-    def _helps(self, successor: Successor, trouble: Trouble, sessions: int, now: float) -> bool:
-        if trouble.cause is Cause.SLOW:
-            return (successor.condition.room or 0) * OVERFULL >= sessions
-        if trouble.cause is Cause.UNREACHED:
-            if not successor.condition.phones:
-                return False
-            self._successors.prepare(successor, self._reach.sample, planned=False)
-            return successor.reached_s(now) >= REACHED_S
-        return True
+    def _unplanned(self, fit: list[Successor], plight: Plight, now: float) -> bool:
+        sought_at = max((each.joined_at for each in fit), default=-inf)
+        if self._reach.cut_off(now, sought_at, max((each.condition.phones for each in fit), default=0)):
+            plight = plight._replace(unreached=True)
+            for successor in fit:
+                self.successors.prepare(successor, self._reach.sample, planned=False)
+        for successor in fit:
+            if rule.should_move(plight, successor.condition, reached := successor.reached(now), now < self._cool_at):
+                reason, lag_s = (UNREACHED, 0.0) if plight.unreached and reached else (plight.reason, plight.lag_s)
+                self._ask(successor, reason, lag_s, now)
+                return True
+        return False
 
-    def _choose(self, fit: list[Successor], home: str, own: Condition, now: float) -> Successor | None:
-        """The successor of a planned handover, if one is wanted."""
-        staying = [successor for successor in fit if not successor.condition.draining]
+    def _planned(
+        self,
+        fit: list[Successor],
+        home: str,
+        own: Condition,
+        plight: Plight,
+        relays: list[str],
+        stopping: bool,
+        now: float,
+    ) -> bool:
+        """True while a successor is awaited."""
+        staying = [each for each in fit if not each.condition.draining]
         if own.draining:
             self.held = "" if staying else "no standby is fit to take the cell"
-            linked = (successor for successor in staying if successor.linked(own.phones, now))
-            return next(linked, None) or next(iter(staying), None)
-        if relays := self._shunning.relays:
-            return next((successor for name in relays for successor in staying if successor.name == name), None)
-        for successor in staying:
-            if successor.name == home and now - max(successor.follower.in_step_at, self._crowd[1]) >= SETTLED_S:
-                return successor
-        return None
+            staying.sort(key=lambda each: (each.passed_over_at, not each.linked(own.phones, now)))
+            reason, wanted = DRAINING, staying
+        elif now < self._cool_at:
+            return False
+        elif 2 * len(relays) > plight.sessions:
+            used = Counter(relays)
+            reason, wanted = UNREACHED, sorted(staying, key=lambda each: (each.passed_over_at, -used[each.name]))
+        else:
+            reason, wanted = HOMEWARD, [each for each in staying if each.name == home and self._settled(each, now)]
+        if not wanted:
+            return False
+        successor = wanted[0]
+        self._prepare(successor, own, plight, now)
+        # A drain goes ahead in the end. If that could break a promise it waits for the last call, as a crash is worse.
+        if not self.held or (now > self._draining_since + DRAIN_PATIENCE_S and (stopping or not self.unsafe)):
+            self._ask(successor, reason, 0.0, now)
+            return True
+        return bool(successor.unready(plight.sessions, now)) and self._await(successor, STRAGGLERS_S, now)
 
-    def _cleared(self, successor: Successor, own: Condition, sessions: int, wait_s: float, now: float) -> bool:
-        """Ask the successor to get ready, and say whether the handover would now keep every promise.
+    def _settled(self, home: Successor, now: float) -> bool:
+        """It has stood by for a while, and phones are not still arriving."""
+        return now - max(home.follower.in_step_at, self._crowd[1]) >= STRAGGLERS_S
 
-        A drain goes ahead in the end without its successor being ready. One that could break the promise goes
-        ahead only if the server is about to stop, since a crash would be worse.
-        """
-        gap_s = wait_s + GAP_TRIPS * successor.round_trip_s + GAP_S
-        self.unsafe = self.too_slow = sessions > 0 and gap_s > PROMISED_WAIT_S
+    def _prepare(self, successor: Successor, own: Condition, plight: Plight, now: float) -> None:
+        """Ask the successor to get ready, and note anything for which the move would not keep every promise."""
+        name, theirs, sessions = successor.name, successor.condition, plight.sessions
+        wait_s = rule.planned_wait_s(plight.wait_s, successor.round_trip_s, theirs.lag_s)
+        self.unsafe = sessions > 0 and wait_s > PROMISED_WAIT_S
         if self._primary.membership.trouble:
-            self.held = "the record store does not answer"
-        elif self.too_slow:
-            self.held = _too_long(successor, gap_s)
+            self.held = f"the record store fails: {self._primary.membership.trouble}"
+        elif self.unsafe:
+            trip = f"with a round trip of {successor.round_trip_s * 1000:.0f} ms to {name}"
+            self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
+        elif not own.draining and (theirs.room or 0) < sessions and theirs.seats + sessions > own.seats:
+            self.held = f"{name} has no room for its sessions"
         if own.draining or not self.held:
-            self._successors.prepare(successor, self._reach.sample, planned=True)
-            if not self._warm(successor.name, now):
+            self.successors.prepare(successor, self._reach.sample, planned=True)
+            if not self._warm(name, now):
                 self.unsafe = sessions > 0
-                self.held = self.held or f"the sessions are still being prefilled for {successor.name}"
-        self.held = self.held or successor.unready(own.phones, sessions, now)
-        out_of_patience = now - (self._draining_since or now) > DRAIN_PATIENCE_S
-        return not self.held or (out_of_patience and (self.stopping or not self.unsafe))
+                self.held = self.held or f"the sessions are still being prefilled for {name}"
+        if not successor.linked(own.phones, now):
+            self.held = self.held or f"phones are still opening spare links to {name}"
+        self.held = self.held or successor.unready(sessions, now)
 
-    def _ask(self, successor: Successor, reason: str, now: float) -> None:
-        if now >= self._ask_at:
-            self._ask_at = now + ASK_EVERY_S
-            self._primary.hand_over(successor.follower, reason)
+    def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
+        context, forced = self._context, reason not in (DRAINING, HOMEWARD)
+        cooldown_s = rule.next_cooldown_s(self._cooldown_s, now - self._began_at) if forced else self._cooldown_s
+        step = context.cell, self._primary.epoch, successor.follower.sync
+        unhealthy = lag_s > 0 or not context.condition().healthy
+        context.send(successor.name, peer.Handover(*step, reason, unhealthy, lag_s, cooldown_s, forced))
+        self.reason = reason
+        self._await(successor, ANSWER_S + 2 * successor.round_trip_s, now)
 
-
-def _too_long(successor: Successor, gap_s: float) -> str:
-    trip = f"with a round trip of {successor.round_trip_s * 1000:.0f} ms to {successor.name}"
-    return f"phones would wait {gap_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
+    def _await(self, successor: Successor, within_s: float, now: float) -> bool:
+        """One that does not act in time is passed over, whatever holds it back. If two act, the record picks one."""
+        if self._awaited[:2] != (successor.name, bool(self.reason)):
+            self._awaited = successor.name, bool(self.reason), now
+        elif now > self._awaited[2] + within_s:
+            successor.passed_over_at, self._awaited = now, ("", False, inf)
+        return True

@@ -14,22 +14,14 @@ from collections.abc import Callable, Mapping, Sequence
 from math import inf
 from statistics import median
 
-from draftcell.cell.handover.trouble import Cause, Trouble
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.protocol.limits import SEAT_KEPT_S
+from draftcell.protocol.limits import PROMISED_WAIT_S, SEAT_KEPT_S
+from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S
 
 SAMPLE_PHONES = 9
-SAMPLE_KEPT_S = 2.0
-QUIET_S = 0.5  # before a phone with a session is pinged
-IDLE_QUIET_S = 2.0
-ANSWER_WITHIN_S = 1.5  # while no phone at all is heard
-MOST_WITHIN_S = 2.0  # while a few are
-UPLOAD_WITHIN_S = 6.0  # the same where drafts are padded, since an answer queues behind its phone's draft
+UPLOAD_WITHIN_S = 6.0  # for a padded draft, behind which its phone's answer queues
 WEAKEST_CHANNEL = 0.05
 CROWD_CHANNEL = 0.35  # some phone in a crowd has at least this
-FRESH_S = 1.2
-DIAL_WITHIN_S = 4.0  # for a phone that has found a standby to find the primary
-UNREACHED = Trouble(Cause.UNREACHED, "phones do not reach it")
 
 Links = Mapping[str, Sequence[PhoneConnection]]
 
@@ -50,9 +42,9 @@ def ping(links: Links, phones: Sequence[str], since: float) -> None:
 def answering(links: Links, phones: Sequence[str], now: float) -> bool:
     """A standby's side. With no names it tries its own newest phones. It takes a few calls for the pings to return."""
     phones = phones or list(links)[-SAMPLE_PHONES:]
-    if not most_heard(links, phones, now - FRESH_S / 2):
-        ping(links, phones, now - FRESH_S / 2)
-    return bool(phones) and most_heard(links, phones, now - FRESH_S)
+    if not most_heard(links, phones, now - ABSENT_S / 2):
+        ping(links, phones, now - ABSENT_S / 2)
+    return bool(phones) and most_heard(links, phones, now - ABSENT_S)
 
 
 class Reach:
@@ -88,23 +80,21 @@ class Reach:
 
     def look(self, now: float) -> None:
         self._draw(now)
-        links, quiet_s = self._links, IDLE_QUIET_S if self.idle else QUIET_S
+        links, quiet_s = self._links, PROMISED_WAIT_S if self.idle else ANSWER_S
         self.heard_at = max([self.heard_at, *(link.heard_at for phone in self.sample for link in links.get(phone, ()))])
         if most_heard(links, self.sample, (self._quiet_since or now) - quiet_s):
             self._quiet_since = None
         else:
             self._quiet_since = self._quiet_since or now
-            ping(links, self.sample, now - 2 * QUIET_S)
+            ping(links, self.sample, now - ABSENT_S)
 
-    def trouble(self, now: float, sought_at: float, phones_there: int) -> Trouble | None:
+    def cut_off(self, now: float, sought_at: float, phones_there: int) -> bool:
         """The phones may only have gone, which a standby's pings will show. `sought_at` is its last hello."""
         if self._sought_since < self.heard_at or self._sought_since == inf:
-            self._sought_since = sought_at if sought_at > self.heard_at + QUIET_S else inf
-        late_s = now - self._sought_since - DIAL_WITHIN_S
+            self._sought_since = sought_at if sought_at > self.heard_at + ANSWER_S else inf
+        late_s = now - self._sought_since - 2 * PROMISED_WAIT_S  # in which it would have dialled the primary too
         sought = self.idle and late_s > 0 and late_s > self._uploading_s(now, all_phones=True)
-        if sought and phones_there > sum(map(self._relays, self._links)):
-            return UNREACHED
-        return UNREACHED if self._silent(now) else None
+        return (sought and phones_there > sum(map(self._relays, self._links))) or self._silent(now)
 
     def _relays(self, phone: str) -> bool:
         return any(link.relays for link in self._links.get(phone, ()))
@@ -117,28 +107,28 @@ class Reach:
         return stranded > 0 and 2 * (stranded + relayed) > len(self.sample)
 
     def _silent(self, now: float) -> bool:
-        if self._quiet_since is None or now < self._quiet_since + ANSWER_WITHIN_S:
+        if self._quiet_since is None or now < self._quiet_since + FRESH_S:
             return False
-        since = self._quiet_since - QUIET_S
+        since = self._quiet_since - ANSWER_S
         if not self._stranded(since):
             return False
         seated = self._seated()
         excused_s = min(median(seated.get(phone, 0.0) for phone in self.sample), UPLOAD_WITHIN_S)
         # A few phones may all be in the middle of an upload, but a crowd never is.
         all_excused_s = excused_s if len(seated) < SAMPLE_PHONES else 0.0
-        most_excused_s = UPLOAD_WITHIN_S + excused_s if excused_s else MOST_WITHIN_S
+        most_excused_s = UPLOAD_WITHIN_S + excused_s if excused_s else PROMISED_WAIT_S
         lost = sum(phone in seated and not most_heard(self._links, [phone], since) for phone in self.sample)
         if 2 * lost <= len(self.sample):  # it takes phones that are owed nothing to make a silent majority
             all_excused_s = max(all_excused_s, self._uploading_s(now, all_phones=True))
-            most_excused_s = max(most_excused_s, MOST_WITHIN_S + self._uploading_s(now, all_phones=False))
-            if most_excused_s > SEAT_KEPT_S and self.heard_at > now - QUIET_S:
+            most_excused_s = max(most_excused_s, PROMISED_WAIT_S + self._uploading_s(now, all_phones=False))
+            if most_excused_s > SEAT_KEPT_S and self.heard_at > now - ANSWER_S:
                 self._sampled_at = -inf  # this sample can prove nothing in its time, and would hide a cut
-        nobody = now > max(self.heard_at, self._quiet_since) + ANSWER_WITHIN_S + all_excused_s
+        nobody = now > max(self.heard_at, self._quiet_since) + FRESH_S + all_excused_s
         return nobody or now > self._quiet_since + most_excused_s
 
     def _uploading_s(self, now: float, all_phones: bool) -> float:
         """How long requests may keep some phones silent, or all of them at once."""
-        if now > self._request_s[0] + SAMPLE_KEPT_S:
+        if now > self._request_s[0] + PROMISED_WAIT_S:
             self._request_s = now, self._asking_s() or self._request_s[1]  # in a long upload, no session is recent
         crowd = all_phones and len(self._links) >= SAMPLE_PHONES
         return self._request_s[1] / (CROWD_CHANNEL if crowd else WEAKEST_CHANNEL)
@@ -146,7 +136,7 @@ class Reach:
     def _draw(self, now: float) -> None:
         """Keep a sample long enough for its pings to return. One that is silent is kept until its seats are gone."""
         waiting = self._quiet_since is not None
-        due = now >= self._sampled_at + (SEAT_KEPT_S if waiting or self.idle else SAMPLE_KEPT_S)
+        due = now >= self._sampled_at + (SEAT_KEPT_S if waiting or self.idle else PROMISED_WAIT_S)
         if not due and len(self.sample) == SAMPLE_PHONES and not self.idle:
             return
         seated = self._seated()

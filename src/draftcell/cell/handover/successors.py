@@ -4,14 +4,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from math import inf
 
-from draftcell.cell.handover.trouble import WINDOW_S
 from draftcell.protocol.peer import Condition, Prepare, Prepared
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower
 from draftcell.replication.primary import Primary
+from draftcell.replication.timing import ABSENT_S, LATE_S
 
-RECENT_S = 0.5  # beyond a round trip, for a confirmation
-ANSWER_KEPT_S = 1.0
 STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
 FIRST_LINK_S = 8.0
 
@@ -31,6 +29,7 @@ class Successor:
     waiting_for: str = ""
     reached_from: float = inf  # the span in which it has kept saying that the phones reach it
     reached_to: float = -inf
+    passed_over_at: float = -inf
 
     @property
     def name(self) -> str:
@@ -41,19 +40,15 @@ class Successor:
         patience_s = STRAGGLERS_S if self.condition.phones else FIRST_LINK_S
         return self.condition.phones >= phones or now - self.most_at > patience_s
 
-    def reached_s(self, now: float) -> float:
-        """How long the phones have been answering it. Negative if they are not."""
-        return self.reached_to - self.reached_from if now - self.reached_to < ANSWER_KEPT_S else -inf
+    def reached(self, now: float, for_s: float = LATE_S) -> bool:
+        """The phones have been answering it for a while, so they are not just coming back to every server together."""
+        return now - self.reached_to < ABSENT_S and self.reached_to - self.reached_from >= for_s
 
-    def unready(self, phones: int, sessions: int, now: float) -> str:
-        """What it still lacks for a planned handover, if anything. `phones` are linked to the primary."""
-        if not self.linked(phones, now):
-            return f"phones are still opening spare links to {self.name}"
-        if self.condition.room is None:
-            return ""  # it runs a release that cannot be asked, and a rolling upgrade must still drain to it
-        if now - self.answered_at > ANSWER_KEPT_S:
+    def unready(self, sessions: int, now: float) -> str:
+        """What it still lacks for a planned handover, if anything."""
+        if now - self.answered_at > ABSENT_S:
             return f"{self.name} has not said that it is ready"
-        if sessions and (self.reached_s(now) < 0 or 2 * self.condition.phones < sessions):
+        if sessions and (not self.reached(now, for_s=0) or 2 * self.condition.phones < sessions):
             return f"most phones do not reach {self.name}"
         return self.waiting_for and f"{self.name} is not ready: {self.waiting_for}"
 
@@ -66,11 +61,11 @@ class Successors:
         self._primary = primary
         self._by_name: dict[str, Successor] = {}
 
-    def fit(self, now: float, home: str, sessions: int, stalling: bool) -> list[Successor]:
-        """Those that are healthy and in step, best first. A primary that is stalling has only older news of them."""
-        before, self._by_name = self._by_name, {}
+    def fit(self, now: float, home: str, sessions: int) -> list[Successor]:
+        """Those that are healthy and in step, best first. One that was passed over goes behind the others."""
+        before, self._by_name, in_sync = self._by_name, {}, self._primary.in_sync
         for member in self._primary.membership.record.standbys:
-            follower = self._primary.in_sync.of(member)
+            follower = in_sync.of(member)
             if follower is None or (condition := follower.condition) is None:
                 continue
             successor = before.get(member.name) or Successor(follower, condition, condition.phones, now, now)
@@ -83,18 +78,22 @@ class Successors:
             successor.follower, successor.condition = follower, condition
             successor.round_trip_s = self._context.round_trip_s(member.name)
             self._by_name[member.name] = successor
-        recent_s = WINDOW_S if stalling else RECENT_S
-        current = (s for s in self._by_name.values() if now - s.follower.fresh_at < recent_s + s.round_trip_s)
-        fit = [s for s in current if s.follower.confirming and s.condition.healthy]
-        return sorted(fit, key=lambda s: (s.condition.draining, s.condition.cold, s.name != home, s.condition.seats))
+
+        def rank(each: Successor) -> tuple[float, bool, bool, bool, int, int]:
+            said = each.condition
+            return each.passed_over_at, said.draining, said.cold, each.name != home, said.cells, said.seats
+
+        in_step = (
+            each for each in self._by_name.values() if each.follower.confirming and each.name not in in_sync.late
+        )
+        return sorted((each for each in in_step if each.condition.healthy), key=rank)
 
     def listed(self) -> list[Successor]:
         return list(self._by_name.values())
 
     def prepare(self, successor: Successor, phones: Sequence[str], planned: bool) -> None:
-        if successor.condition.room is not None:
-            step = self._context.cell, self._primary.epoch, successor.follower.sync
-            self._context.send(successor.name, Prepare(*step, list(phones), planned))
+        step = self._context.cell, self._primary.epoch, successor.follower.sync
+        self._context.send(successor.name, Prepare(*step, list(phones), planned))
 
     def prepared(self, name: str, answer: Prepared, now: float) -> None:
         successor = self._by_name.get(name)
@@ -102,6 +101,6 @@ class Successors:
             return
         successor.answered_at, successor.waiting_for = now, answer.waiting_for
         if answer.reached:
-            if successor.reached_s(now) < 0:
+            if not successor.reached(now, for_s=0):
                 successor.reached_from = now
             successor.reached_to = now

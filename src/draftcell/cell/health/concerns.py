@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 
 from draftcell.cell.cell import Cell
-from draftcell.cell.handover.trouble import STALLED_DISK_S
+from draftcell.cell.handover.lag import WINDOW_S
+from draftcell.cell.handover.rule import STALLED_S
 from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Peers
 from draftcell.cell.service import Resources, Service
@@ -28,8 +29,9 @@ HELD_S = 10.0
 def of_server(resources: Resources, probes: Probes, now: float) -> Iterator[Concern]:
     if resources.loop.runner.hung(now):
         yield Concern("verifier", "the verifier has hung")
-    if resources.pace.stalling(now):
-        yield Concern("stalls", f"the process is not running for {resources.pace.lost_share(now):.0%} of the time")
+    if resources.stalls.stalling:
+        lost = min(resources.stalls.total_s / WINDOW_S, 1)
+        yield Concern("stalls", f"the process is not running for {lost:.0%} of the time")
     if resources.loop.runner.slow:
         yield Concern("stalls", "the verifier's last batches took over twice as long as usual")
     if (batch_s := resources.cost.predict(1, 0)) > LONGEST_WAIT_S:
@@ -61,7 +63,7 @@ def of_peers(peers: Peers, now: float) -> Iterator[Concern]:
 
 def of_cell(cell: Cell, probes: Probes, now: float) -> Iterator[Concern]:
     number, election = cell.settings.id, cell.replica.election
-    if cell.context.copy.stalled_s(now) > STALLED_DISK_S:
+    if cell.context.copy.stalled_s(now) > STALLED_S:
         yield Concern("disk", "the disk has stalled")
     if cell.service is not None and cell.service.primary.held_s(now) > STUCK_S:
         yield Concern("waiting", f"cell {number} is waiting for {cell.status().waiting_for}", number)
@@ -85,7 +87,7 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
             yield Concern("cut_off", f"{silent}, and no phone gets through", number)
         else:
             yield Concern("shaper", silent, number)
-    if phones := service.shunning.phones:
+    if phones := len(service.relayed()):
         yield Concern("unreached", f"{phones} phones of cell {number} reach this server only through a standby", number)
     if now - cell.meter.full_at < LASTING_S:
         yield Concern("full", f"cell {number} is full, and is turning phones away", number)
@@ -94,7 +96,7 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
 
 
 def _of_successors(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
-    number, sessions, successors = cell.settings.id, service.scheduler.running, service.successors.listed()
+    number, sessions, successors = cell.settings.id, service.scheduler.running, service.handover.successors.listed()
     in_step, wanted = len(cell.status().standbys), cell.standbys_wanted
     if in_step < wanted:
         yield Concern("standbys", f"cell {number} has {in_step} of {wanted} standbys", number)

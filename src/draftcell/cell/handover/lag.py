@@ -1,0 +1,66 @@
+"""What a server's host and disk have lately added to the waits of its phones, or would if it had any."""
+
+from collections import deque
+from heapq import nlargest
+from math import inf
+
+from draftcell.ports import Clock
+from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.replication.timing import LATE_S
+
+WINDOW_S = PROMISED_WAIT_S
+TIMER_S = 0.002  # any timer may be this late
+
+
+class Delays:
+    """Owns the delays that ended within the window."""
+
+    def __init__(self) -> None:
+        self.longest_s = self.repeated_s = self.total_s = 0.0
+        self._ends: deque[float] = deque()
+        self._seconds: deque[float] = deque()
+
+    def note(self, now: float, seconds: float) -> None:
+        """Call it at every tick."""
+        if seconds > 0:
+            self._ends.append(now)
+            self._seconds.append(min(seconds, WINDOW_S))
+        if self._ends:
+            while self._ends and self._ends[0] < now - WINDOW_S:
+                del self._ends[0], self._seconds[0]
+            self.longest_s, self.repeated_s = nlargest(2, [0.0, 0.0, *self._seconds])
+            self.total_s = sum(self._seconds)
+
+
+class Stalls(Delays):
+    """Owns the times in which this process was due to run and did not.
+
+    Its own work is left out, since that would go with the cell.
+    """
+
+    def __init__(self, clock: Clock) -> None:
+        super().__init__()
+        self.woke_at = -inf  # from a pause or a jump of the clock, after which everything looks overdue
+        self._clock = clock
+        self._due_at, self._cpu_s = inf, 0.0
+
+    @property
+    def lost_s(self) -> float:
+        """One pause, or a jump of the clock, is over and says nothing of the next."""
+        return self.total_s - self.longest_s
+
+    @property
+    def stalling(self) -> bool:
+        return self.lost_s > WINDOW_S / 2 or self.repeated_s > LATE_S
+
+    def tick(self, now: float, next_at: float) -> None:
+        cpu_s = self._clock.cpu_s()
+        stall_s = now - self._due_at - (cpu_s - self._cpu_s) - TIMER_S
+        self._due_at, self._cpu_s = next_at, cpu_s
+        self.note(now, stall_s)
+        if stall_s > LATE_S:
+            self.woke_at = now
+
+    def lately_s(self, now: float) -> float:
+        """With one that no tick has seen yet, since a process that wakes may read its links first."""
+        return self.total_s + max(now - self._due_at - LATE_S, 0.0)

@@ -1,0 +1,63 @@
+"""The one rule for unplanned handovers.
+
+A cell moves when its deadlines are being missed or are about to be, and the successor passes the admission test and
+would do better. Long waits alone prove nothing: a crowd, a cold cache or a fault that every server shares would go with
+the cell. So both servers are judged by their **lag**, which is what the machine adds to a wait, whatever its load.
+"""
+
+from typing import NamedTuple
+
+from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.peer import Condition
+from draftcell.replication.timing import ANSWER_S, SETTLE_S
+
+MOVE_S = ANSWER_S  # what a move itself adds to a wait: the swap, the merge and the phones' resumes
+MOVE_TRIPS = 5  # and the round trips between servers that it takes, of which three wait for a disk
+MOVE_SYNCS = 3
+TOO_LONG_S = PROMISED_WAIT_S - MOVE_S
+STALLED_S = TOO_LONG_S / 2  # a delay that is enough for a primary to be failing
+LONGEST_COOLDOWN_S = 600.0
+
+
+class Plight(NamedTuple):
+    """How a primary's phones are doing, and how much of that is its own fault."""
+
+    sessions: int
+    wait_s: float  # the longest in progress
+    delay_s: float = 0.0  # the hold-up that is going on, or that keeps coming back
+    lag_s: float = 0.0  # that, or all the time lately in which the process was not run
+    reason: str = ""
+    unreached: bool = False  # most phones are silent, and cannot ask for a relay
+
+
+def failing(own: Plight) -> bool:
+    """One more such delay would leave no time for a move."""
+    return max(own.wait_s, own.delay_s) + own.delay_s > TOO_LONG_S
+
+
+def better(own_lag_s: float, their_lag_s: float) -> bool:
+    """By more than the move costs. A standby has less to do than it would as the primary, so its lag counts twice."""
+    return own_lag_s > 2 * their_lag_s + MOVE_S
+
+
+def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool) -> bool:
+    """`reached` says that the silent phones answer the successor.
+
+    A primary that has stopped altogether is worse than a crowded successor, and than one more futile move.
+    """
+    if own.unreached and reached and not cooling:
+        return True
+    stopped = own.delay_s > TOO_LONG_S
+    admitted = (successor.room or 0) >= own.sessions
+    return failing(own) and better(own.lag_s, successor.lag_s) and (stopped or (admitted and not cooling))
+
+
+def next_cooldown_s(cooldown_s: float, led_s: float) -> float:
+    """The cell's cooldown after an unplanned move. If one is needed soon after the last move, that did not help."""
+    helped = led_s > cooldown_s + LONGEST_COOLDOWN_S / 10
+    return SETTLE_S if helped else min(max(2 * cooldown_s, SETTLE_S), LONGEST_COOLDOWN_S)
+
+
+def planned_wait_s(wait_s: float, round_trip_s: float, lag_s: float) -> float:
+    """The longest wait if the cell moved now. A planned move earns no extra time, so this must fit in the promise."""
+    return wait_s + MOVE_S + MOVE_TRIPS * round_trip_s + MOVE_SYNCS * lag_s
