@@ -12,11 +12,11 @@ import msgspec
 from msgspec import inspect as kinds
 
 from draftcell.errors import UserError
+from draftcell.textfile import read_text
 
 T = TypeVar("T")
 Key = list[str | int]
 
-MOST_BYTES = 16 << 20
 SHOWN_CHARS = 40
 BOUNDS = {"gt": "above {}", "ge": "at least {}", "lt": "below {}", "le": "at most {}"}
 LISTS = (kinds.ListType, kinds.VarTupleType, kinds.SetType, kinds.FrozenSetType)
@@ -42,15 +42,7 @@ def write_toml(path: Path, value: object) -> None:
 
 def _parse(path: Path) -> dict[str, Any]:
     try:
-        with path.open("rb") as file:
-            data = file.read(MOST_BYTES + 1)
-        if len(data) > MOST_BYTES:
-            raise UserError(f"{path}: the file must be under {MOST_BYTES >> 20} MiB")
-        return tomllib.loads(data.decode("utf-8-sig"))
-    except OSError as error:
-        raise UserError(f"{path}: cannot read the file: {error.strerror}") from None
-    except UnicodeError:
-        raise UserError(f"{path}: the file must be UTF-8 text") from None
+        return tomllib.loads(read_text(path))
     except (ValueError, RecursionError) as error:
         raise UserError(f"{path}: not valid TOML: {error}") from None
 

@@ -64,7 +64,7 @@ async def test_bad_options_get_one_line(tmp_path):
     (tokens := tmp_path / "tokens").write_text("one\ntwo\none\n")
     with pytest.raises(UserError, match="must be ws://"):
         Phones(Connection(server=["127.0.0.1:7400"])).client()
-    with pytest.raises(UserError, match="cannot read the tokens"):
+    with pytest.raises(UserError, match="missing: cannot read the file"):
         Phones(Connection(token_file=tmp_path / "missing"))
     with pytest.raises(UserError, match="has 2"):
         gateway(connection=Connection(token_file=tokens), phones=3)

@@ -7,6 +7,7 @@ import jwt
 
 from draftcell.client.credential import check_credential
 from draftcell.errors import UserError
+from draftcell.textfile import read_text
 
 
 class TokenFile:
@@ -30,12 +31,12 @@ class TokenFile:
         return self._tokens[self._names[number]]
 
     def _read(self) -> None:
+        text = read_text(self._path)
         try:
-            text = self._path.read_text(encoding="utf-8-sig")
             if text != self._text:
                 self._tokens |= {_name(token): check_credential(token) for token in text.split()}
                 self._text = text
-        except (OSError, ValueError) as error:
+        except ValueError as error:
             raise UserError(f"{self._path}: cannot read the tokens: {error}") from error
 
 

@@ -5,13 +5,14 @@ from pathlib import Path
 from typing import Annotated
 
 from cyclopts import Parameter, validators
-from msgspec import convert
+from msgspec import ValidationError, convert
 from msgspec.structs import replace
 
 from draftcell.errors import UserError
 from draftcell.lab.cluster.local_cell import PORTS, prepare_fleet, run_cell
 from draftcell.lab.cluster.processes import interruptible
 from draftcell.settings import Fleet, Name, PolicyName
+from draftcell.textfile import read_text
 
 
 def up(
@@ -50,9 +51,12 @@ def up(
 def _with_prefixes(fleet: Fleet, options: list[str]) -> Fleet:
     for option in options:
         name, _, file = option.partition("=")
+        if not file:
+            raise UserError(f"--prefix {option}: must be NAME=FILE")
         try:
-            named = {convert(name, Name): Path(file).read_text(encoding="utf-8-sig").strip()}
-            fleet = replace(fleet, prefixes=fleet.prefixes | named)
-        except (OSError, ValueError) as error:
-            raise UserError(f"--prefix {option}: must be NAME=FILE: {error}") from None
+            fleet = replace(fleet, prefixes=fleet.prefixes | {convert(name, Name): read_text(Path(file)).strip()})
+        except ValidationError:
+            raise UserError(f"--prefix {option}: a name has up to 63 letters, digits, . _ or -") from None
+        except ValueError as error:
+            raise UserError(f"{file}: {error}") from None
     return fleet

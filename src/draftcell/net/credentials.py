@@ -14,6 +14,7 @@ import jwt
 from draftcell.errors import TokenError, UserError
 from draftcell.protocol.access import Grant
 from draftcell.protocol.limits import MAX_NAME_CHARS
+from draftcell.textfile import read_text
 
 Audience = Literal["phone", "peer", "admin", "metrics"]
 LEAST_SECRET_BYTES = 32
@@ -131,10 +132,7 @@ def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any] |
 
 
 def _read_secret(path: Path) -> bytes:
-    try:
-        secret = path.read_text(encoding="utf-8-sig").strip().encode()
-    except (OSError, UnicodeError) as error:
-        raise UserError(f"{path}: cannot read the secret: {error}") from error
+    secret = read_text(path).strip().encode()
     if len(secret) < LEAST_SECRET_BYTES:
         raise UserError(f"{path}: the secret must have at least {LEAST_SECRET_BYTES} characters")
     return secret

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import ssl
+from pathlib import Path
 
 from draftcell.errors import UserError
 from draftcell.settings import TlsSettings
+from draftcell.textfile import read_text
 
 
 def server_context(settings: TlsSettings | None) -> ssl.SSLContext | None:
@@ -26,7 +28,8 @@ def client_context(settings: TlsSettings | None, *, identify: bool = False) -> s
     try:
         context = ssl.create_default_context(cafile=settings.ca)
     except OSError as error:
-        raise UserError(f"{settings.ca}: cannot load the certificate authority: {error}") from error
+        _pem(str(settings.ca), "CERTIFICATE")
+        raise UserError(f"{settings.ca}: the certificate authority is damaged: {error}") from error
     if identify and settings.cert is not None:
         _load_certificate(context, settings.cert, settings.key)
     return context
@@ -60,4 +63,19 @@ def _load_certificate(context: ssl.SSLContext, cert: str, key: str | None) -> No
     try:
         context.load_cert_chain(cert, key, password="")  # or an encrypted key would wait for a terminal
     except OSError as error:
-        raise UserError(f"{cert}: cannot load the certificate and its key {key or ''}: {error}") from error
+        # OpenSSL says "PEM lib" of almost any fault, and does not say which file has it.
+        _pem(cert, "CERTIFICATE")
+        if "ENCRYPTED" in _pem(key or cert, "PRIVATE KEY"):
+            raise UserError(f"{key or cert}: the key must not have a passphrase") from None
+        mismatch = getattr(error, "reason", "") in ("KEY_VALUES_MISMATCH", "NO_CERTIFICATE_ASSIGNED")
+        cause = "the key is of another certificate" if mismatch else f"the certificate or its key is refused: {error}"
+        raise UserError(f"{cert}{f' and {key}' if key else ''}: {cause}") from error
+
+
+def _pem(name: str, kind: str) -> str:
+    text = read_text(Path(name))
+    if not (ends := text.count(f"{kind}-----")):
+        raise UserError(f"{name}: there is no {kind.lower()} in it; it must be in PEM format")
+    if ends % 2:
+        raise UserError(f"{name}: its {kind.lower()} is cut short")
+    return text

@@ -12,6 +12,7 @@ from draftcell.net.tls import client_context
 from draftcell.settings import RecordSettings
 from draftcell.storage.etcd_member import EtcdCredentials, EtcdMember, Range, Transaction
 from draftcell.storage.store import LINEAGE, SERVERS, TRY_FOR_S, Identity, OtherStoreError, StoreError
+from draftcell.textfile import read_text
 
 ASK_ANOTHER_AFTER_S = 0.15
 KEEP_CONNECTIONS_S = 600.0
@@ -165,10 +166,9 @@ def _credentials(settings: RecordSettings) -> EtcdCredentials:
 def _account(settings: RecordSettings) -> dict[str, str] | None:
     if settings.user is None or settings.password_file is None:
         return None
-    try:
-        return {"name": settings.user, "password": Path(settings.password_file).read_text().rstrip("\r\n")}
-    except (OSError, UnicodeError) as error:
-        raise UserError(f"records.password_file: {error}") from None
+    if not (password := read_text(Path(settings.password_file)).rstrip("\n")):
+        raise UserError(f"{settings.password_file}: there is no password in it")
+    return {"name": settings.user, "password": password}
 
 
 def _deadline(after_s: float = TRY_FOR_S) -> float:

@@ -1,0 +1,104 @@
+"""Each file that is read, in each way that files go bad: one line that names the file and the cause."""
+
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+from model_tools import need_models, save_tiny_model
+
+from draftcell.cli.token_file import TokenFile
+from draftcell.cli.up import up
+from draftcell.errors import UserError
+from draftcell.lab.cluster.certificates import local_tls
+from draftcell.lab.scenario.spec import load_scenario
+from draftcell.models.load import load_model
+from draftcell.net.credentials import Credentials
+from draftcell.net.tls import client_context, server_context
+from draftcell.settings import RecordSettings, TlsSettings, load_fleet
+from draftcell.storage.etcd import _account
+
+POINTER = b"version https://git-lfs.github.com/spec/v1\noid sha256:" + b"a" * 64 + b"\nsize 269060552\n"
+HARMS = {
+    "missing": (lambda path: path.unlink(), "No such file|no such"),
+    "a folder": (lambda path: (path.unlink(), path.mkdir()), "Is a directory|no such"),
+    "UTF-16": (lambda path: path.write_bytes(path.read_text().encode("utf-16")), "must be UTF-8"),
+    "UTF-16 with no mark": (lambda path: path.write_bytes(path.read_text().encode("utf-16-le")), "must be UTF-8"),
+    "a pointer": (lambda path: path.write_bytes(POINTER), "Git LFS pointer"),
+    "cut short": (lambda path: path.write_bytes(path.read_bytes()[: path.stat().st_size // 2]), "cut short|not valid"),
+    "empty": (lambda path: path.write_bytes(b""), "cut short|not valid|no certificate|no private key"),
+}
+ANY_TEXT = list(HARMS)[:5]
+READERS = {
+    "fleet": load_fleet,
+    "scenario": load_scenario,
+    "secret": lambda path: Credentials(str(path)),
+    "tokens": TokenFile,
+    "password": lambda path: _account(RecordSettings(user="u", password_file=str(path))),
+    # The bad option after it keeps a cell from starting if the file is taken.
+    "prefix": lambda path: up(data=path.with_name("data"), prefix=[f"help={path}", "="]),
+}
+
+
+def refused(path, harm, read):
+    spoil, cause = HARMS[harm]
+    spoil(path)
+    with pytest.raises(UserError) as caught:
+        read()
+    assert re.fullmatch(f"{re.escape(str(path))}: .*({cause}).*", str(caught.value))
+
+
+@pytest.mark.parametrize("harm", ANY_TEXT)
+@pytest.mark.parametrize("kind", READERS)
+def test_a_text_file(tmp_path, monkeypatch, kind, harm):
+    monkeypatch.setattr("draftcell.cli.up.interruptible", lambda: None)
+    (path := tmp_path / "file.toml").write_text("seed = 12345678901234567890123456789012\n")
+    refused(path, harm, lambda: READERS[kind](path))
+
+
+def test_a_password_as_notepad_saves_it(tmp_path):
+    (path := tmp_path / "password").write_bytes("open sesame\r\n".encode("utf-8-sig"))
+    assert READERS["password"](path)["password"] == "open sesame"
+
+
+@pytest.mark.parametrize("harm", HARMS)
+@pytest.mark.parametrize("which", ["ca", "cert", "key"])
+def test_a_certificate_or_key(tmp_path, which, harm):
+    tls = local_tls(tmp_path / "tls")
+    refused(Path(getattr(tls, which)), harm, lambda: (client_context(tls), server_context(tls)))
+
+
+def test_a_key_of_another_certificate(tmp_path):
+    one, other = local_tls(tmp_path / "one"), local_tls(tmp_path / "other")
+    with pytest.raises(UserError, match=f"{other.key}: the key is of another certificate"):
+        server_context(TlsSettings(cert=one.cert, key=other.key))
+
+
+@pytest.fixture(scope="module")
+def sound_model(tmp_path_factory):
+    need_models()
+    return save_tiny_model(tmp_path_factory.mktemp("sound"))
+
+
+@pytest.mark.models
+@pytest.mark.parametrize(
+    ("name", "harm"),
+    [
+        *(("model.safetensors", harm) for harm in ("a pointer", "cut short", "empty")),
+        *((name, harm) for name in ("config.json", "tokenizer.json") for harm in HARMS),
+        *((name, harm) for name in ("generation_config.json", "tokenizer_config.json") for harm in list(HARMS)[1:]),
+        *(("chat_template.jinja", harm) for harm in ANY_TEXT[1:]),
+    ],
+)
+def test_a_models_file(sound_model, tmp_path, name, harm):
+    folder = shutil.copytree(sound_model, tmp_path / "model")
+    refused(folder / name, harm, lambda: load_model(str(folder), 1, exact=True))
+
+
+@pytest.mark.models
+@pytest.mark.parametrize("change", [('layers": 2', 'layers": 3'), ('size": 96', 'size": 128')])
+def test_weights_of_another_shape_are_not_made_up(sound_model, tmp_path, change):
+    config = shutil.copytree(sound_model, tmp_path / "model") / "config.json"
+    config.write_text(config.read_text().replace(*change))
+    with pytest.raises(UserError, match=r"config\.json: the weights have no model\.layers"):
+        load_model(str(config.parent), 1, exact=True)
