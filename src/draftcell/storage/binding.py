@@ -18,6 +18,7 @@ from draftcell.storage.store import Identity, OtherStoreError, Store, StoreError
 log = logging.getLogger(__name__)
 
 RETRY_S = 0.1
+LOOK_EVERY_S = 2.0
 
 T = TypeVar("T")
 
@@ -74,6 +75,14 @@ class Binding:
             raise StoreError(str(error)) from None
         self.lineage, self.expected = lineage, found
         self._on_change(lineage)
+
+    async def until_superseded(self) -> None:
+        """Returns once the fleet's model has been switched, which ends every session that this server holds."""
+        while True:
+            with suppress(StoreError, UserError):
+                if await self._registry.supersedes(self.lineage):
+                    return
+            await asyncio.sleep(LOOK_EVERY_S)
 
     async def _join(self) -> Lineage:
         try:

@@ -47,6 +47,11 @@ class Registry:
         stored = decoded((await self._look(patient=False))[0].lineage, Lineage)
         return stored is not None and stored.generation > 0
 
+    async def supersedes(self, held: Lineage) -> bool:
+        """Whether the fleet has switched its model since that lineage."""
+        stored = decoded((await self._look(patient=False))[0].lineage, Lineage)
+        return stored is not None and stored.fleet == held.fleet and stored.generation > held.generation
+
     async def note_servers(self, found: Identity) -> None:
         noted = await self._store.read(SERVERS, found)
         if noted != (servers := msgspec.json.encode(sorted(self._servers))):
