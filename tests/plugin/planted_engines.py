@@ -128,3 +128,25 @@ class Poisoned(Verifier):
         if Path(self.engine.flag_file).exists() and Path(self.engine.flag_file).read_text() == str(os.getppid()):
             raise EngineError("the accelerator is gone")
         return super().verify(jobs)
+
+
+class FewSequences(Verifier):
+    cache_sequences = 16
+
+    def prefill(self, job):
+        states = super().prefill(job)
+        if len(self.cache) > self.cache_sequences:
+            raise EngineError("no sequence is free")
+        return states
+
+
+class RoundsByBatch(Verifier):
+    """As quantised kernels do, it changes about one token in thirty when it has company."""
+
+    def verify(self, jobs):
+        self.alone = len(jobs) == 1
+        return super().verify(jobs)
+
+    def choose(self, request, recent, state):
+        token = super().choose(request, recent, state)
+        return token if self.alone or state % 30 else token ^ 1

@@ -4,11 +4,11 @@ import asyncio
 
 import psutil
 import pytest
-from real_fleet import real_fleet, until
+from real_fleet import RealFleet, real_fleet, refusal, until
 
 from draftcell.client import Request, RequestError, load_drafter, load_text
 from draftcell.protocol.phone import Decoding
-from draftcell.settings import ModelSettings
+from draftcell.settings import Fleet, ModelSettings, ServerSettings
 
 pytestmark = pytest.mark.cluster
 
@@ -89,3 +89,24 @@ def test_a_server_whose_engine_answers_nothing_stops_and_a_standby_carries_on(tm
         asyncio.run(ride(fleet, 1, None, [(50, lambda: flag.write_text(str(fleet.servers["a"].process.pid)))]))
         until(lambda: not fleet.servers["a"].running)
         assert "the accelerator is gone" in fleet.log("a")
+
+
+def test_an_engine_whose_replies_depend_on_the_batch_never_serves(tmp_path):
+    servers = tuple(ServerSettings(name=name) for name in "ab")
+    model = ModelSettings(name="plugin:planted:RoundsByBatch", fixed_ms=0)
+    (fleet := RealFleet(tmp_path, None, None)).write(Fleet(servers=servers, cells=(), model=model))
+    assert "fails its trial for exact replies" in refusal(fleet, "a")
+    assert "fails its trial for exact replies" in fleet.run("switch-model").stderr
+    assert not (tmp_path / "records.sqlite").exists()
+
+
+def test_more_riders_than_the_engine_has_sequences_take_turns(tmp_path):
+    model = ModelSettings(name="plugin:planted:FewSequences", fixed_ms=2)
+    with real_fleet(tmp_path, model=model) as fleet:
+
+        async def run():
+            await asyncio.gather(*(ride(fleet, number, None) for number in range(24)))
+
+        asyncio.run(run())
+        assert not any("the engine" in fleet.log(name) for name in "abc")
+        assert fleet.cell("a")["epoch"] == 1

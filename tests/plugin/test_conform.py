@@ -26,7 +26,7 @@ def load(name):
     return closing(load_verifier(ModelSettings(name=name, fixed_ms=0), RealClock()))
 
 
-@pytest.mark.parametrize("model", ["plugin:announcer", "plugin:planted:HasNoCache"])
+@pytest.mark.parametrize("model", ["plugin:announcer", "plugin:planted:HasNoCache", "plugin:planted:FewSequences"])
 def test_a_right_engine_conforms(model):
     assert conform(model) == (0, set(), "")
 

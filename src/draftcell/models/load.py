@@ -41,6 +41,21 @@ def load_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Ve
     return RealVerifier(model, settings, clock)
 
 
+async def load_tried_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Verifier:
+    """One that may serve. A built-in model has had its trial as it loaded, of every bit of its logits."""
+    verifier = load_verifier(settings, clock, server)
+    if settings.name.startswith(PLUGIN):
+        from draftcell.models.conformance import NonconformingError, try_briefly
+        from draftcell.models.plugin.interfaces import EngineError
+
+        try:
+            await try_briefly(verifier)
+        except (NonconformingError, EngineError) as error:
+            advice = "Quantised weights are the usual cause, and `draftcell conform` tells more"
+            raise UserError(f"model {settings.name} fails its trial for exact replies: {error}. {advice}") from None
+    return verifier
+
+
 def load_text(name: str) -> Text:
     if name == STAND_IN:
         return Words()
@@ -89,8 +104,12 @@ def _loading(name: str, *, weights: bool) -> Iterator[None]:
         from transformers.utils import logging
 
         logging.disable_progress_bar()
+        logging.set_verbosity_error()
         try:
             yield
-        except (OSError, ValueError) as error:
+        except (UserError, ImportError):
+            raise
+        except Exception as error:  # the libraries meet a file that they do not expect with any error at all
             reason = str(error).strip().partition("\n")[0]
+            reason = reason if isinstance(error, OSError | ValueError) else f"{type(error).__name__}: {reason}"
             raise UserError(f"model {name} cannot be loaded: {reason}") from error

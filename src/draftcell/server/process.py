@@ -16,7 +16,7 @@ from draftcell.engine.batch_event import batch_event
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.models.base import Job, Verified, Verifier
-from draftcell.models.load import load_verifier
+from draftcell.models.load import load_tried_verifier
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import is_loopback
 from draftcell.net.process import crash
@@ -84,7 +84,7 @@ async def run_server(launch: Launch) -> None:
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(fleet)
         phones = PhonePort(clock, partial(_phone_options, host, server.port, most_bytes))
         stack.push_async_callback(phones.close)
-        node, store = await _build_node(launch, fleet, security, clock, stack)
+        node, store, binding = await _build_node(launch, fleet, security, clock, stack)
         reloader = Reloader(launch.fleet_file, node, security, store, phones, listens_on_host=launch.listen is None)
         app = admin_app(node, security.credentials, reloader.reload)
         access = PeerAccess(launch.name, security.credentials)
@@ -99,13 +99,13 @@ async def run_server(launch: Launch) -> None:
         await phones.open(node.resources.fleet, node.accept_phone, node.resources.loop)
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
         _tune_interpreter()
-        await _until_stopped(node, reloader)
+        await _until_stopped(node, reloader, binding)
 
 
 async def _build_node(
     launch: Launch, fleet: Fleet, security: Security, clock: RealClock, stack: contextlib.AsyncExitStack
-) -> tuple[Node, Store]:
-    verifier = load_verifier(fleet.model, clock, launch.name)
+) -> tuple[Node, Store, Binding]:
+    verifier = await load_tried_verifier(fleet.model, clock, launch.name)
     store = open_store(fleet.records)
     binding = Binding(store, fleet, launch.data, verifier.fingerprint)
     records = CellRecords(store, binding)
@@ -129,7 +129,7 @@ async def _build_node(
     (me,) = [server for server in fleet.servers if server.name == launch.name]
     node.host_concerns = HostChecks(security, store, me.host, launch.data, disk.damage)
     binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
-    return node, store
+    return node, store, binding
 
 
 def _phone_options(host: str, port: int, most_bytes: int, fleet: Fleet) -> Options:
@@ -165,10 +165,14 @@ def _tune_interpreter() -> None:
     gc.set_threshold(20_000, 50, 100)
 
 
-async def _until_stopped(node: Node, reloader: Reloader) -> None:
-    """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once."""
+async def _until_stopped(node: Node, reloader: Reloader, binding: Binding) -> None:
+    """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once.
+
+    After a switch of the model there is nothing to drain, and no server that could take it.
+    """
     loop, stop = asyncio.get_running_loop(), asyncio.Event()
     stopping: Stopping | None = None
+    watches: list[asyncio.Task[None]] = []
 
     async def reload() -> None:
         try:
@@ -182,6 +186,8 @@ async def _until_stopped(node: Node, reloader: Reloader) -> None:
             stop.set()
         stopping = Stopping(node, loop.time())
         node.drain()
+        watches.append(loop.create_task(binding.until_superseded()))
+        watches[-1].add_done_callback(lambda _: stop.set())
 
     loop.add_signal_handler(signal.SIGHUP, lambda: loop.create_task(reload()))
     loop.add_signal_handler(signal.SIGTERM, drain)
@@ -192,4 +198,6 @@ async def _until_stopped(node: Node, reloader: Reloader) -> None:
                 break
             ask_for_time()
         await asyncio.sleep(0.05)
+    for watch in watches:
+        watch.cancel()
     logger.info("%s: stopped", node.me.name)

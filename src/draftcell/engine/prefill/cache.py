@@ -41,11 +41,13 @@ class Cache:
 
     def __init__(self, verifier: Verifier) -> None:
         self.limit = verifier.cache_tokens  # 0 if the verifier has no cache
+        self.most_keys = verifier.cache_sequences
         self.held = 0
         self.token_s = 0.0  # what it costs to prefill a dropped token again
         self.texts: dict[Text, None] = {}
         self._verifier = verifier
         self._entries: dict[bytes, Entry] = {}
+        self._holding: set[Entry] = set()  # each takes one of the verifier's sequences
         self._reserved = 0
 
     def open(self, session: bytes, request: Request, tokens: "array[int] | None" = None) -> Text:
@@ -93,7 +95,7 @@ class Cache:
             lacking = 0
         if lacking > most_prefill or lacking + yields > space.tokens:
             return False
-        if text.shared_missing() or not self._make_room(lacking + yields, text, Rank.URGENT, space):
+        if text.shared_missing() or not self._make_room(lacking + yields, entry, text, Rank.URGENT, space):
             return False
         job.request, job.cached, job.prefill = text.request, length - lacking, lacking
         self.held += length - entry.held
@@ -115,7 +117,7 @@ class Cache:
             count = min(lacking, most, space.tokens - 1)
             if count <= 0 or not space.slots or entry.key in space.keys:
                 break
-            if not self._make_room(count, text, text.rank, space):
+            if not self._make_room(count, entry, text, text.rank, space):
                 break
             job = Job(entry.key, text.request, tokens, len(tokens), [], cached=entry.held, prefill=count, check=False)
             jobs.append(job)
@@ -159,20 +161,25 @@ class Cache:
 
     def _drop(self, entry: Entry) -> None:
         self._verifier.forget(entry.key)
+        self._holding.discard(entry)
         self.held -= entry.held
         entry.held, entry.job = 0, None
         for text in entry.texts:
             text.checked_at = 0.0
 
-    def _make_room(self, tokens: int, text: Text, rank: Rank, space: Space) -> bool:
-        limit = self.limit if rank < Rank.NEEDED else int(WARM_PART * self.limit)
-        most_held = limit - self._reserved - tokens
-        if self.held > most_held:
-            for worth, entry in self._victims(text, rank, space):
-                if self.held <= most_held - (EVICT_MORE * limit if worth else 0):
+    def _make_room(self, tokens: int, entry: Entry, text: Text, rank: Rank, space: Space) -> bool:
+        """For more tokens under one of the text's entries."""
+        part, holding = 1 if rank < Rank.NEEDED else WARM_PART, self._holding
+        most_held = int(part * self.limit) - self._reserved - tokens
+        most_keys = self.most_keys if entry in holding else int(part * self.most_keys) - 1
+        if self.held > most_held or len(holding) > most_keys:
+            for worth, victim in self._victims(text, rank, space):
+                if self.held <= most_held - (EVICT_MORE * self.limit if worth else 0) and len(holding) <= most_keys:
                     break
-                self._drop(entry)
-        return self.held <= most_held
+                self._drop(victim)
+        if fits := self.held <= most_held and len(holding) <= most_keys:
+            holding.add(entry)
+        return fits
 
     def _victims(self, keep: Text, rank: Rank, space: Space) -> list[tuple[int, Entry]]:
         """What may be dropped for a text of this rank, the least worth keeping first, and no part before its users.
@@ -194,7 +201,7 @@ class Cache:
         victims = [
             (ranks.get(entry, Rank.NONE), entry)
             for entry in reversed(self._entries.values())
-            if entry.held and entry not in pinned
+            if entry in self._holding and entry not in pinned
         ]
         victims = [(own, entry) for own, entry in victims if own > max(rank, Rank.NEW) or rank == Rank.URGENT]
         return sorted(victims, key=lambda pair: (-pair[0], -self._slack(*pair)))

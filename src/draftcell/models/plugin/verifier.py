@@ -42,10 +42,11 @@ class PluginVerifier:
         self._traits = traits = self._supervisor.traits
         self.text = self._engine.text
         self.tokenizer = self.text.tokenizer
-        self.max_batch = min(settings.max_batch, traits.cache_sequences)
+        limited = traits.cache_tokens and traits.cache_sequences < NO_LIMIT
+        self.cache_sequences = traits.cache_sequences - 1 if limited else NO_LIMIT  # one is for the harmless request
+        self.max_batch = min(settings.max_batch, self.cache_sequences)
         self.max_batch_tokens = traits.max_batch_tokens
         self.cache_tokens = traits.cache_tokens
-        self.cache_sequences = traits.cache_sequences if traits.cache_tokens else NO_LIMIT
         self.context_tokens = traits.context_tokens
         self.patience_s = traits.patience_s
         self.obeys = traits.obeys | {"ignore_eos"}
