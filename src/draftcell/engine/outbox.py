@@ -5,8 +5,9 @@ from functools import partial
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.ports import Clock, Timer
+from draftcell.protocol.padding import encode_ack
 from draftcell.protocol.peer import Piece
-from draftcell.protocol.phone import ToPhone, encode
+from draftcell.protocol.phone import Ack, ToPhone, encode
 from draftcell.replication.primary import Primary
 
 GATHER_S = 0.004  # what happens between batches shares a write
@@ -34,7 +35,7 @@ class Outbox:
         self._pieces.append(piece)
 
     def add_message(self, connection: PhoneConnection, message: ToPhone) -> None:
-        self._messages.append((connection, encode(message)))
+        self._messages.append((connection, encode_ack(message) if type(message) is Ack else encode(message)))
 
     def when_saved(self, callback: Callable[[], object]) -> None:
         self._afterwards.append(callback)
