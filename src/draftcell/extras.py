@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from draftcell.errors import UserError
 
 EXTRA_OF = {
+    "numba": "guess",
     "scipy": "lab",
     "trustme": "lab",
     "matplotlib": "study",

@@ -7,6 +7,7 @@ from typing import TypeVar
 import msgspec
 
 from draftcell.errors import UserError
+from draftcell.textfile import LFS_POINTER, NOT_FETCHED
 
 T = TypeVar("T")
 
@@ -20,6 +21,8 @@ def read_lines(path: Path, kind: type[T], example: str) -> Iterator[T]:
     for number, line in enumerate(_lines(path), 1):
         if len(line) > MOST_LINE_BYTES:
             raise UserError(f"{path}: line {number}: must be under {MOST_LINE_BYTES >> 20} MiB")
+        if line.startswith(LFS_POINTER.encode()):
+            raise UserError(f"{path}: {NOT_FETCHED}")
         try:
             if text := line.decode("utf-8-sig").strip():
                 found = True

@@ -31,6 +31,7 @@ class Outcome(Struct, gc=False):
     gained: int  # tokens committed: the matches and one more, unless the reply ended first
     held: int  # drafted tokens still in hand after the commit
     remaining: int  # positions left in the reply; 0 if it ended, and then `stop` follows
+    guessed: int = 0  # tokens committed besides `gained`, where the server's guesses are counted apart from the draft
 
 
 class Controller(Protocol):

@@ -10,6 +10,7 @@ from draftcell.control.rivals.rounds import Lockstep, Loose, Naive
 from draftcell.control.rivals.tetris import Tetris
 from draftcell.control.rivals.verifier_only import VerifierOnly
 from draftcell.errors import UserError
+from draftcell.guess.guesses import Source, no_corpus
 from draftcell.settings import CellSettings, ControlSettings
 
 POLICIES: dict[str, type[Policy]] = {
@@ -24,9 +25,12 @@ POLICIES: dict[str, type[Policy]] = {
 }
 
 
-def make_controller(settings: ControlSettings, cell: CellSettings, cost: VerifierCost, tls: bool = False) -> Controller:
+def make_controller(
+    settings: ControlSettings, cell: CellSettings, cost: VerifierCost, tls: bool = False, corpus: Source = no_corpus
+) -> Controller:
     if settings.policy not in POLICIES:
         raise UserError(f"policy: must be one of {', '.join(POLICIES)}")
     policy = POLICIES[settings.policy](settings, cell, cost)
     policy.reserves.size_for(tls)
+    policy.guesses.corpus = corpus
     return policy

@@ -3,6 +3,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from itertools import chain
+from math import ceil
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from draftcell.control.estimates.phones import Estimates
 from draftcell.control.estimates.reserves import Reserves
 from draftcell.control.estimates.trust import Trust
 from draftcell.control.estimates.uploads import Uploads
+from draftcell.guess.guesses import Guesses
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import NO_DRAFT, Alive, Draft, Order, TreeOrder
 from draftcell.sessions.drafts import HeldDraft
@@ -34,6 +36,7 @@ class Policy(ABC):
         self.estimates = Estimates(self.uplink)
         self.drafts = [HeldDraft() for _ in range(MAX_SEATS)]
         self.trust = Trust(self.drafts)
+        self.guesses = Guesses(self.drafts)
         self.reserves = Reserves(self.uplink, self.estimates)
         self.uploads = Uploads(self.uplink, self.estimates, self.reserves)
         self.seated = np.zeros(MAX_SEATS, dtype=bool)
@@ -78,6 +81,7 @@ class Policy(ABC):
 
     def stop(self, seat: int, now: float) -> None:
         self.active[seat] = self.waiting[seat] = False
+        self.guesses.forget(seat)
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         self._held[seat] = held
@@ -136,13 +140,16 @@ class Policy(ABC):
         self.waiting[seats] = False
         if not len(seats):
             return []
-        for seat in seats[self.trust.ranked[seats]].tolist():
-            self.estimates.tree_steps[seat] = self.drafts[seat].steps
-        counts = self._count_tokens(seats, lengths, max(room.drafted_tokens, 0))
-        return list(zip(seats.tolist(), counts.tolist(), strict=True))
+        numbers, most = seats.tolist(), max(room.drafted_tokens, 0)
+        merged = self.guesses.merge(numbers, self.trust.trusts, self._least_worth()) if most else None
+        for seat, ranked in zip(numbers, self.trust.ranked[seats].tolist(), strict=True):
+            self.estimates.tree_steps[seat] = self.drafts[seat].steps if ranked or merged else 0
+        counts = self._share_out(*merged, most) if merged else self._count_tokens(seats, lengths, most)
+        return list(zip(numbers, counts.tolist(), strict=True))
 
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
         held, remaining, served_at, waiting = self._turn_columns
+        outcomes = self._phones_part(outcomes)
         for outcome in outcomes:
             seat = outcome.seat
             held[seat] = outcome.held
@@ -154,6 +161,8 @@ class Policy(ABC):
 
     def returned(self, seats: list[int], now: float) -> None:
         self.waiting[seats] = self.active[seats]
+        for seat in seats:
+            self.guesses.forget(seat)
 
     def orders(self, now: float) -> list[tuple[int, Order]]:
         return []
@@ -204,6 +213,35 @@ class Policy(ABC):
             lengths = np.minimum(lengths, lengths.max() - 1)
         return lengths
 
+    def _least_worth(self) -> float:
+        """No token that is worth less would be checked."""
+        return 0.0
+
+    def _ration(self, worths: Floats, seats: int, most: int) -> int:
+        """How many of a batch's tokens to check, the worthiest first: the count that gives the most tokens a second."""
+        tokens = seats + np.concatenate([[0.0], worths[:most].clip(0).cumsum()])
+        return int((tokens / (self.cost.predict(seats, 0) + self.cost.per_token_s * np.arange(len(tokens)))).argmax())
+
+    def _share_out(self, worths: Floats, sizes: Ints | list[int], most: int) -> Ints:
+        """How many tokens of each tree to check, given all their worths, end to end."""
+        order = (-worths).argsort()
+        chosen = order[: self._ration(worths[order], len(sizes), most)]
+        return np.bincount(np.repeat(np.arange(len(sizes)), sizes)[chosen], minlength=len(sizes))
+
+    def _phones_part(self, outcomes: list[Outcome]) -> list[Outcome]:
+        """What the server would have guessed anyway is no reason to wait for a phone, or to give it the uplink."""
+        guesses, steps = self.guesses, self.estimates.tree_steps
+        if not guesses.checking:
+            return outcomes
+        matched, checked = sum([each.gained - 1 for each in outcomes]), sum([each.checked for each in outcomes])
+        unaided, parts = guesses.learn([each.seat for each in outcomes], matched, checked), []
+        for each in outcomes:
+            if (guessed := unaided.get(seat := each.seat)) is not None:
+                checked = ceil(each.checked * (1 - guesses.share)) if steps[seat] else 0
+                each = Outcome(seat, checked, each.gained - guessed, each.held, each.remaining, guessed)
+            parts.append(each)
+        return parts
+
     def _as_tree(self, seat: int, order: Order) -> Order:
         """For the rivals: as many steps as the order's chain, taken best first, if the phone and the settings allow."""
         if not (self.settings.tree_tokens and self.trust.ranked[seat]):
@@ -211,17 +249,20 @@ class Policy(ABC):
         power, scale = self.trust.trusts[seat]
         return TreeOrder(order.send_at, 0, self.settings.tree_tokens, order.draft_max, 0.0, power=power, scale=scale)
 
-    def _rank_tokens(self, seats: Ints, lengths: Ints) -> tuple[Floats, Ints]:
-        """The worths of these seats' tokens, highest first, and for each its seat's place. Chains end at `lengths`."""
+    def _worths(self, seats: Ints, lengths: Ints) -> tuple[Floats, list[int]]:
+        """Of these seats' tokens, end to end, and how many each has. Chains end at `lengths`."""
         drafts, agreements = self.drafts, self.estimates.crowd.agreement[seats].tolist()
         worths = [
             drafts[seat].worths or [agreement**depth for depth in range(1, length + 1)]
             for seat, length, agreement in zip(seats.tolist(), lengths.tolist(), agreements, strict=True)
         ]
         sizes = list(map(len, worths))
-        flat = np.fromiter(chain.from_iterable(worths), float, sum(sizes))
-        order = (-flat).argsort()
-        return flat[order], np.repeat(np.arange(len(sizes)), sizes)[order]
+        return np.fromiter(chain.from_iterable(worths), float, sum(sizes)), sizes
+
+    def _rank_tokens(self, seats: Ints, lengths: Ints) -> tuple[Floats, Ints]:
+        worths, sizes = self._worths(seats, lengths)
+        order = (-worths).argsort()
+        return worths[order], np.repeat(np.arange(len(sizes)), sizes)[order]
 
     def _tick(self, now: float) -> None:
         """Shares are equal unless a policy plans its own."""

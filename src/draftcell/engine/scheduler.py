@@ -69,6 +69,7 @@ class CellScheduler:
             self.meter.started(seat.number, now, len(session.tokens))
             remaining = session.head.request.max_tokens - len(session.tokens)
             self.deadlines.started(seat.number, excused_s)
+            self.controller.drafts[seat.number].session = session
             order = self.controller.start(seat.number, now, remaining, waited_s)
         self.outbox.post(connection, Admit(seat.ticket, session.id))
         self._acks.write(seat, order, now, stamp(now))
@@ -240,6 +241,7 @@ class CellScheduler:
         if seat.running:
             self.running -= 1
             self.controller.stop(seat.number, now)
+            self.controller.drafts[seat.number].session = None
 
     def _give_back(self, now: float, turns: list[Turn]) -> None:
         seats = [seat for seat, job in turns if seat.job is job]

@@ -6,6 +6,7 @@ from operator import sub
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Draft
 from draftcell.protocol.trees import CHAIN, CODES, chances
+from draftcell.sessions.table import Session
 
 DEAD = -1.0  # the worth of a token on a branch that the committed text has left
 AS_CLAIMED = chances(1.0, 1.0)
@@ -31,6 +32,8 @@ class HeldDraft:
         "_tokens",
         "chances",
         "frontier",
+        "merged",
+        "session",
         "steps",
         "trials",
         "worths",
@@ -44,6 +47,10 @@ class HeldDraft:
         self.trials: list[int] = []  # the code of each guess that was put to the test, plus CODES if it was right
         self._left: list[float] = []  # for the root and then each token, the worth that its children have not taken
         self._leaves: list[float] = []  # likewise, its worth if it has no children
+        self.session: Session | None = None  # while it has turns
+        self.merged: tuple[list[int], list[int]] | None = (
+            None  # with the server's guesses: tokens and parents, best first
+        )
         self.clear()
 
     def clear(self) -> None:
@@ -81,8 +88,16 @@ class HeldDraft:
             self._ahead = self._ahead + tokens if self._ahead else tokens
             self._move_root()
 
+    def sent(self) -> tuple[list[int], bytes, bytes]:
+        """The phone's tokens after the committed text, the distance back to each one's parent, and their codes."""
+        tokens = self._tokens if self.steps else NO_TOKENS
+        return (tokens, self._backs, self._codes) if self.worths else (tokens, b"\1" * len(tokens), b"")
+
     def best(self, count: int, deepest: int) -> tuple[list[int], Sequence[int]]:
         """Up to `count` tokens of the highest worth, and their parents, with no path longer than `deepest`."""
+        if (merged := self.merged) is not None:
+            self.merged = None  # it was made for this one turn, and no deeper than that allows
+            return merged[0][:count], merged[1][:count]
         tokens, backs, worths = self._tokens, self._backs, self.worths
         if not worths:
             return tokens[: count if count < deepest else deepest] if self.steps else [], CHAIN

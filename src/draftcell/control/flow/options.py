@@ -21,6 +21,7 @@ class Terms:
     queue_s: float  # from a draft's arrival to being picked
     longest_cycle_s: float
     floor_tokens_s: float
+    guessed: float = 0.0  # tokens that any turn has from the server, which count only towards the floor
 
 
 @dataclass(frozen=True)
@@ -48,7 +49,9 @@ class Options:
         self._drafting_s = lengths * crowd.pace_s, piece * crowd.pace_s
         airtime_s = uplink.draft_airtime_s(piece) / crowd.channel
         self._airtime_s = airtime_s, airtime_s * (lengths / piece)
-        self._due_s = np.minimum(self._tokens / max(terms.floor_tokens_s, 1e-9), terms.longest_cycle_s)
+        self._due_s = np.minimum(
+            (self._tokens + terms.guessed) / max(terms.floor_tokens_s, 1e-9), terms.longest_cycle_s
+        )
         self._phones = np.arange(len(crowd))
 
     def demand(self, uplink_price: float) -> Floats:
@@ -104,10 +107,11 @@ class Options:
         # A phone that cannot pay for its slot is served only when it is due.
         value = profit / np.where(profit > 0, cycle_s, np.maximum(cycle_s, self._due_s))
         # One that drafts too slowly for the floor makes up the rest with turns that have no draft.
-        value -= max(terms.slot_price - 1, 0) * np.maximum(terms.floor_tokens_s - self._tokens / cycle_s, 0)
+        short = np.maximum(terms.floor_tokens_s - (self._tokens + terms.guessed) / cycle_s, 0)
+        value -= max(terms.slot_price - 1, 0) * short / (1 + terms.guessed)
         value[sent_s > terms.longest_cycle_s - self._away_s] = -np.inf
         return value, cycle_s
 
     def _undrafted(self) -> float:
         terms = self._terms
-        return min(1 - terms.slot_price, 0) * max(terms.floor_tokens_s, 1 / terms.longest_cycle_s)
+        return min(1 - terms.slot_price, 0) * max(terms.floor_tokens_s / (1 + terms.guessed), 1 / terms.longest_cycle_s)

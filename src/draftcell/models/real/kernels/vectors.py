@@ -10,6 +10,8 @@ from llvmlite import binding, ir
 from numba.core import cgutils, types
 from numba.extending import intrinsic, models, register_model
 
+from draftcell.jit import compiled
+
 _WIDE = bool(binding.get_host_cpu_features().get("avx512f")) and not numba.config.CPU_NAME
 LANES = 16 if _WIDE else 8  # these two fit the work to the registers, and change no result
 PANEL = 64 if _WIDE else 16
@@ -19,11 +21,7 @@ _LOWEST_EXPONENT, _HIGHEST_EXPONENT = -80.0, 80.0
 
 
 def kernel(function: Callable[..., Any], parallel: bool = True) -> Any:
-    compiled = partial(numba.njit, function, parallel=parallel, nogil=True, error_model="numpy")
-    try:
-        return compiled(cache=True)
-    except RuntimeError:  # no folder is writable, so it is compiled at each start
-        return compiled()
+    return compiled(function, parallel=parallel)
 
 
 serial_kernel = partial(kernel, parallel=False)

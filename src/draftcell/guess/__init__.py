@@ -1,0 +1,1 @@
+"""The server's own guesses at a reply, from the operator's sample replies and the session's own text."""

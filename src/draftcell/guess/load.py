@@ -1,0 +1,37 @@
+"""Loading a corpus. Numba is slow to import and optional, so it is imported only here, and only when one is named."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from draftcell.extras import optional_imports
+from draftcell.guess.index import START, Ids, build_index
+from draftcell.guess.samples import read_samples
+from draftcell.guess.tokens import Text, encoder, end_tokens
+
+if TYPE_CHECKING:
+    from draftcell.guess.merger import Corpus
+
+
+def index_of(file: str, encode: Callable[[str], list[int]]) -> Ids:
+    return build_index(read_samples(Path(file), encode))
+
+
+def compile_kernels() -> None:
+    with optional_imports("corpus"):
+        from draftcell.guess.merger import Corpus
+    Corpus(build_index(np.array([START, 0], np.int32)), lambda text: [], ()).rehearse()
+
+
+def corpus_of(nodes: Ids, text: Text) -> "Corpus":
+    compile_kernels()
+    from draftcell.guess.merger import Corpus
+
+    return Corpus(nodes, encoder(text), end_tokens(text))
+
+
+def load_corpus(file: str | None, text: Text) -> "Corpus | None":
+    """All in this process, and at once."""
+    return corpus_of(index_of(file, encoder(text)), text) if file else None
