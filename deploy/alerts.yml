@@ -94,7 +94,7 @@ groups:
           summary: "Cell {{ $labels.cell }} has fewer standbys in step than it should."
 
       - alert: DraftcellFlapping
-        expr: max by (cell) (draftcell_epoch) - max by (cell) (draftcell_epoch offset 10m) > 6
+        expr: changes((max by (cell) (draftcell_epoch))[10m:15s]) > 6
         labels: { severity: ticket }
         annotations:
           summary: "Cell {{ $labels.cell }} has changed hands more than six times in ten minutes."
@@ -120,7 +120,9 @@ groups:
           summary: "The shaper of cell {{ $labels.cell }} is not taking shares."
 
       - alert: DraftcellFewFilesLeft
-        expr: process_open_fds{job="draftcell"} / process_max_fds > 0.8
+        expr: >
+          process_open_fds{job="draftcell"} / process_max_fds > 0.8
+          or draftcell_front_process_open_fds / draftcell_front_process_max_fds > 0.8
         for: 1m
         labels: { severity: ticket }
         annotations:

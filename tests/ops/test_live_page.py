@@ -53,7 +53,7 @@ def test_phones_can_be_found_and_read_on_a_narrow_screen_at_localhost(tmp_path, 
         # The ranking, on a clock of the test's own.
         orders = page.evaluate("""async () => {
             const ranking = new (await import("./ranking.js")).Ranking();
-            const steps = [[0, 0.2, 0.1], [1, 0.1, 0.5], [9, 0.1, 0.1], [10, 0.1, 0.1], [11, 2.5, 0.1], [45, 0.1, 0.3]];
+            const steps = [[0, 0.2, 0.1], [1, 0.2, 0.5], [9, 0.2, 0.5], [10, 0.2, 0.5], [11, 2.5, 0.5], [45, 0.1, 0.3]];
             return steps.map(([now, x, y]) => {
                 ranking.take([{ name: "x", wait: x }, { name: "y", wait: y }], now, false);
                 return ranking.matching("").map(({ name }) => name).join("");

@@ -138,12 +138,12 @@ def test_a_primary_that_was_deposed_while_paused_counts_no_wait_for_that_time(fo
     old = sim.primary()
     meter = old.node.cells[0].meter
     for _ in range(5):
-        meter.longest_wait_s, long_waits = 0.0, sum(meter.waits.counts[7:])
+        long_waits = sum(meter.waits.counts[7:])
         sim.run_until(lambda: old.node.cells[0].service.primary.held_s(old.process.time()), 1, "a write", 0.0005)
         sim.world.after(for_s, sim.faults.pause(old))
         sim.run_for(for_s + 1)
         assert sim.primary() is not old
-        assert meter.longest_wait_s < 1
+        assert max(meter.worst_s.values(), default=0) < 1
         assert sum(meter.waits.counts[7:]) == long_waits
         sim.settle()
         sim.run_for(4)
@@ -156,4 +156,4 @@ def test_a_wait_that_phones_really_had_is_counted():
     for repair in repairs:
         repair()
     sim.run_for(1)
-    assert sim.primary().node.cells[0].meter.longest_wait_s > 0.6
+    assert max(sim.primary().node.cells[0].meter.worst_s.values()) > 0.6

@@ -60,7 +60,7 @@ class Cell:
 
     def close(self) -> None:
         self.replica.close()
-        for connection in self._links():
+        for connection in self.links():
             connection.close(f"this server no longer holds cell {self.settings.id}")
 
     def tick(self, now: float, elapsed_s: float) -> None:
@@ -114,16 +114,8 @@ class Cell:
         before, self._status = self._status, self._current_status()
         if self._status != before:
             self._status_bytes, now = encode(self._status), self.context.clock.time()
-            for connection in self._links():
+            for connection in self.links():
                 self._send_status(connection, now)
-
-    def offer_prefixes(self, connections: list[PhoneConnection] | None = None) -> None:
-        """Send the named prefixes to those of the phones, or of all, that have another version."""
-        named = self._resources.prefixes
-        for connection in self._links() if connections is None else connections:
-            if connection.prefixes not in (None, named.version):
-                connection.prefixes = named.version
-                connection.send(named.message)
 
     def condition(self) -> Condition:
         resources, now = self._resources, self.context.clock.time()
@@ -165,6 +157,7 @@ class Cell:
             phones=len(service.scheduler.seats) if service else 0,
             sessions=len(self.context.copy.table),
             goodput_tokens_s=service.goodput_tokens_s() if service else 0.0,
+            floor_tokens_s=round(service.scheduler.controller.floor_tokens_s(), 2) if service else None,
         )
 
     # From the other servers.
@@ -256,7 +249,6 @@ class Cell:
             oldest = next(link for link in links if seat is None or link is not seat.connection)  # a hello may be late
             oldest.close(f"a phone may have {LINKS_PER_PHONE} links to one server at most")
         self._locate(connection.phone)
-        self.offer_prefixes([connection])
         self._send_status(connection, self.context.clock.time())
 
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
@@ -309,7 +301,7 @@ class Cell:
         if self.service is not None:
             self.service.session_manager.erasing(erasures, self.context.clock.time())
 
-    def _links(self) -> list[PhoneConnection]:
+    def links(self) -> list[PhoneConnection]:
         return [connection for links in self.connections.values() for connection in links]
 
     def _locate(self, phone: str) -> None:
@@ -343,7 +335,7 @@ class Cell:
     def _heartbeat(self, now: float, elapsed_s: float) -> None:
         """Visit every link twice a second, a few at each tick, and speak if it is quiet or its share has changed."""
         if not self._beat and now >= self._beat_ends_at:
-            self._beat.extend(self._links())
+            self._beat.extend(self.links())
             self._beat_ends_at = now + STATUS_EVERY_S / 2
             self._rates.count(self.connections, now)
         part = elapsed_s / max(self._beat_ends_at - now, elapsed_s, 1e-6)

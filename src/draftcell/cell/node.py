@@ -60,17 +60,16 @@ class Node:
         self.copies = Copies(disk, clock, fleet.retention_s)
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
-        self._listener = PhoneListener(clock, tokens, verifier.tokenizer, self.cells.get)
+        self._listener = PhoneListener(
+            clock, tokens, verifier.tokenizer, self.cells.get, NamedPrefixes({}, verifier.text)
+        )
         cost = VerifierCost(verifier.max_batch)
         prefill = Prefill(verifier, cost)
         offers = Offers(cost, verifier.max_batch_tokens, clock, self._send)
         lender = self.lender = Lender(prefill, offers, cost, clock, self._send)
         runner = BatchRunner(verifier, prefill, cost, clock, on_batch)
         loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, clock)
-        prefixes = NamedPrefixes({}, verifier.text)
-        self.resources = Resources(
-            fleet, network, verifier, cost, loop, prefill, lender, prefixes, self._listener, Stalls(clock)
-        )
+        self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, self._listener, Stalls(clock))
         self._probes = Probes(self.cells, network)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
         self.accept_phone = self._listener.accept
@@ -82,7 +81,8 @@ class Node:
     def reload(self, fleet: Fleet) -> None:
         """Take on a changed fleet file. A cell's own settings and the policy apply from its next epoch."""
         self.resources.fleet = fleet
-        self.resources.prefixes = NamedPrefixes(fleet.prefixes, self.resources.verifier.text)
+        links = (link for cell in self.cells.values() for link in cell.links())
+        self._listener.rename(NamedPrefixes(fleet.prefixes, self.resources.verifier.text), links)
         self._peers.reload(fleet)
         wanted = {settings.id: settings for settings in fleet.cells}
         for cell_id in [cell_id for cell_id in self.cells if cell_id not in wanted]:
@@ -94,7 +94,6 @@ class Node:
                 context.candidates = fleet.candidates(settings)
                 context.standbys, context.retention_s = fleet.standbys, fleet.retention_s
                 cell.announce()
-                cell.offer_prefixes()
                 for connection in [link for name in fleet.revoked for link in cell.connections.get(name, ())]:
                     self._listener.confirm(connection)
             elif settings.id in self.copies or self.me.name in fleet.candidates(settings):
@@ -212,7 +211,7 @@ class Node:
         self.resources.stalls.tick(now, next_at)
         self._clock.call_at(next_at, self._tick)
         self._peers.tick(now, elapsed_s)
-        self._listener.tick(now)
+        self._listener.tick(now, elapsed_s)
         self._probes.tick(now, self.resources.fleet)
         for cell in self.cells.values():
             cell.tick(now, elapsed_s)

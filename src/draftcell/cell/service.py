@@ -26,7 +26,6 @@ from draftcell.engine.seating.composer import Composer
 from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
 from draftcell.engine.seating.contests import Contests
 from draftcell.engine.seating.migration import Migrations
-from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.engine.seating.progress import Progress
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
@@ -55,7 +54,6 @@ class Resources:
     loop: BatchLoop
     prefill: Prefill
     lender: Lender
-    prefixes: NamedPrefixes
     listener: PhoneListener
     stalls: Stalls
     draining: bool = False
@@ -110,7 +108,7 @@ class Service:
         self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
         self.scheduler = CellScheduler(primary, table, controller, seats, outbox, resources.verifier, placement, meter)
         migrations = Migrations(context.cell, primary.epoch, resources.holders, context.send)
-        composer = Composer(table, resources.verifier.text, lambda: resources.prefixes, resources.generation)
+        composer = Composer(table, resources.verifier.text, lambda: resources.listener.named, resources.generation)
         self.session_manager: SessionManager = SessionManager(
             self.scheduler,
             table,

@@ -23,7 +23,7 @@ def status(
     json: Annotated[bool, Parameter(negative=())] = False,
     timeout_s: Seconds = STATUS_WITHIN_S,
 ) -> None:
-    """Show every cell's primary, standbys, phones and goodput. Exits with 1 if a cell is not being served.
+    """Show every cell's primary, standbys, phones, goodput and rate floor. Exits with 1 if a cell is not being served.
 
     Examples: `draftcell status --fleet fleet.toml`, `draftcell status --json | jq .goodput_tokens_s`
 
@@ -49,11 +49,12 @@ async def _look(fleet: Fleet, timeout_s: float) -> Overview:
 
 def _show(seen: Overview) -> None:
     console = Console(markup=False, highlight=False, emoji=False, width=None if sys.stdout.isatty() else PIPED_COLUMNS)
-    numbers = [Column(name, justify="right") for name in ("epoch", "phones", "tokens/s")]
+    numbers = [Column(name, justify="right") for name in ("epoch", "phones", "tokens/s", "floor")]
     table = Table("cell", "primary", "standbys", *numbers, "state", box=None, pad_edge=False)
     for cell in seen.cells:
         state = cell.note or "serving"
-        figures = (str(cell.epoch), f"{cell.phones:,}", f"{cell.goodput_tokens_s:,.0f}")
+        floor = "-" if cell.floor_tokens_s is None else f"{cell.floor_tokens_s:.1f}"
+        figures = (str(cell.epoch), f"{cell.phones:,}", f"{cell.goodput_tokens_s:,.0f}", floor)
         style = "red" if not cell.serving else "yellow" if cell.note else None
         table.add_row(str(cell.cell), cell.primary or "-", " ".join(cell.standbys) or "-", *figures, state, style=style)
     console.print(table)

@@ -71,9 +71,9 @@ class CellMeter:
         self.reply_tokens = Histogram(TOKENS)
         self.saves = Histogram(STEPS_S)
         self.full_at = -inf  # when a phone was last refused for lack of a seat
-        self.longest_wait_s = 0.0  # among those that have ended since the live view last looked
+        self.worst_s: dict[str, float] = {}  # each phone's longest wait that has ended since the live view last looked
         self.served_at = array("d", [0.0]) * MAX_SEATS
-        self.waited_s = array("d", [0.0]) * MAX_SEATS  # for the last ack
+        self.phones = [""] * MAX_SEATS
         self.length = array("d", [0.0]) * MAX_SEATS
         self._asked_at: list[float | None] = [None] * MAX_SEATS  # None for a session that began elsewhere or earlier
         self._doubtful: list[tuple[float, Times]] = []
@@ -84,8 +84,13 @@ class CellMeter:
         self.cached_prompt_tokens += tokens - uncached
 
     def started(self, seat: int, now: float, position: int) -> None:
-        self.served_at[seat], self.waited_s[seat], self.length[seat] = now, 0.0, 0.0
+        self.served_at[seat], self.length[seat] = now, 0.0
         self._asked_at[seat] = None if position else now
+
+    def stopped(self, seat: int, now: float) -> None:
+        """A wait counts even if it ends with no ack, as when the phone resumes after a stall."""
+        phone = self.phones[seat]
+        self.worst_s[phone] = max(self.worst_s.get(phone, 0.0), now - self.served_at[seat])
 
     def refused(self, reason: str) -> None:
         full = reason.startswith("the cell is full")
@@ -102,14 +107,15 @@ class CellMeter:
     def acknowledged(self, committed_at: float, outcomes: list[Outcome]) -> None:
         """The batch is saved, and its acks have gone out."""
         now, served_at, length, asked_at = self._clock.time(), self.served_at, self.length, self._asked_at
-        waited_s, waits, firsts = self.waited_s, [], []
+        worst_s, phones, waits, firsts = self.worst_s, self.phones, [], []
         tokens = drafts = drafted = accepted = 0
         for outcome in outcomes:
             seat, checked, gained = outcome.seat, outcome.checked, outcome.gained
             since = served_at[seat]
             served_at[seat] = now
-            waited_s[seat] = wait_s = now - since
-            waits.append(wait_s)
+            waits.append(wait_s := now - since)
+            if wait_s > worst_s.get(phones[seat], 0.0):
+                worst_s[phones[seat]] = wait_s
             if since == asked_at[seat]:
                 firsts.append(wait_s)
             length[seat] += (checked - length[seat]) * LENGTH_FADE
@@ -134,6 +140,7 @@ class CellMeter:
 
     def deposed(self) -> None:
         self._doubtful.clear()
+        self.worst_s.clear()
 
     def _time(self, waits: list[float], firsts: list[float], save_s: float) -> None:
         counts = self.waits.counts
@@ -142,5 +149,4 @@ class CellMeter:
         for wait_s in firsts:
             self.first_tokens.add(wait_s)
         self.waits.sum += sum(waits)
-        self.longest_wait_s = max(self.longest_wait_s, *waits)
         self.saves.add(save_s)

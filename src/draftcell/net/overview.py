@@ -19,6 +19,7 @@ class CellView(Struct):
     phones: int = 0
     sessions: int = 0
     goodput_tokens_s: float = 0.0
+    floor_tokens_s: float | None = None
     note: str = ""  # empty when all is as the fleet file says
 
 
@@ -66,7 +67,7 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
         return view
     lead = current[view.primary]
     view.serving, view.standbys, view.phones, view.sessions = lead.serving, lead.standbys, lead.phones, lead.sessions
-    view.goodput_tokens_s = round(lead.goodput_tokens_s, 1)
+    view.goodput_tokens_s, view.floor_tokens_s = round(lead.goodput_tokens_s, 1), lead.floor_tokens_s
     if not lead.serving:
         view.note = f"waiting for {lead.waiting_for}"
     elif len(lead.standbys) < wanted_standbys:

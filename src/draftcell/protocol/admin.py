@@ -43,6 +43,7 @@ class CellStatus(Struct):
     phones: int
     sessions: int
     goodput_tokens_s: float
+    floor_tokens_s: float | None = None  # the rate floor in force; only a primary fills this in
 
 
 class ServerStatus(Struct):

@@ -44,13 +44,14 @@ _encoder = msgspec.json.Encoder()
 
 
 class Admin:
-    def __init__(self, node: Node, access: Access) -> None:
+    def __init__(self, node: Node, access: Access, front_pid: int) -> None:
         self._node = node
         self._access = access
         self._live = Live(node)
         self._registry = CollectorRegistry()
         self._registry.register(Exporter(node, self._live))
         ProcessCollector(registry=self._registry)
+        ProcessCollector("draftcell_front", lambda: front_pid, registry=self._registry)  # it holds the phones' sockets
 
     async def recording(self, app: web.Application) -> AsyncIterator[None]:
         task = asyncio.create_task(self._live.record())
@@ -136,9 +137,11 @@ async def admin_port(app: web.Application, host: str, port: int, security: Secur
         await runner.cleanup()
 
 
-def admin_app(node: Node, credentials: Credentials, reload: Callable[[], Awaitable[str]]) -> web.Application:
+def admin_app(
+    node: Node, credentials: Credentials, reload: Callable[[], Awaitable[str]], front_pid: int
+) -> web.Application:
     access = Access(credentials, node)
-    admin, app = Admin(node, access), web.Application()
+    admin, app = Admin(node, access, front_pid), web.Application()
     app.cleanup_ctx.append(admin.recording)
     app.on_response_prepare.append(access.add_headers)
     app.add_routes(

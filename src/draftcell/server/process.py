@@ -86,7 +86,7 @@ async def run_server(launch: Launch) -> None:
         stack.push_async_callback(phones.close)
         node, store, binding = await _build_node(launch, fleet, security, clock, stack)
         reloader = Reloader(launch.fleet_file, node, security, store, phones, listens_on_host=launch.listen is None)
-        app = admin_app(node, security.credentials, reloader.reload)
+        app = admin_app(node, security.credentials, reloader.reload, phones.pid)
         access = PeerAccess(launch.name, security.credentials)
         peers = partial(listen, tls=security.server_tls, authorized=access.allows)
         try:

@@ -1,15 +1,19 @@
 """One account for each phone, to which all that it makes a server do is charged in seconds.
 
-A phone earns a fixed part of the server's time. Once it has run ahead of that, its requests are refused until it has
-caught up, so it slows only itself. Its running reply is never held back. Work on the loop is priced by its size and
-not timed, so that a pause of the server is charged to nobody.
+A phone earns a part of the server's time, and a part of the verifier's for prefill. Once it has run ahead of either,
+its requests are refused until it has caught up, so it slows only itself. Its running reply is never held back.
+Work on the loop is priced by its size and not timed, so that a pause of the server is charged to nobody.
 """
 
+from array import array
 from collections.abc import Sized
 
+from draftcell.engine.prefill.state import Prefill
+from draftcell.protocol.phone import Request
 from draftcell.sessions.table import TOKEN_BYTES, Session
 
 SERVER_PART = 0.05
+LEAST_VERIFIER_PART = 0.1  # a phone has an equal part with the others that are seated, or else this
 AHEAD_S = 5.0  # of earnings, that a phone may spend in advance
 REFUSE_EVERY_S = 0.25  # a phone that retries sooner waits that long for its answer
 TOO_OFTEN = "this phone is asking too often"
@@ -21,16 +25,34 @@ STORED_BYTE_S = 1.25e-6  # the same, and to write it to every copy
 DECODED_TOKEN_S = 2e-6
 
 
-class Account:
-    """Owns the time at which one phone will have paid for its work so far."""
+def prefill_wait_s(owed_s: float, price_s: float, idle_s: float, resumed: bool) -> float:
+    """How long a prefill must wait, with all in seconds of earnings. `idle_s` have passed since the last one.
 
-    __slots__ = ("_charged", "_reply", "answer_at", "links", "paid_at", "vetting")
+    One long prompt is given on credit, and so is its resume. A phone that is in debt may still have what it has earned
+    since, so a short turn can follow a long one.
+    """
+    return max(min(owed_s - AHEAD_S - price_s * resumed, price_s - idle_s), 0.0)
+
+
+def prefill_s(prefill: Prefill, session: bytes, request: Request, tokens: "array[int] | None", now: float) -> float:
+    """The verifier's time for the tokens and slots that a session lacks, besides those that all riders share."""
+    if not prefill.needed:
+        return 0.0
+    text, pace = prefill.cache.open(session, request, tokens), prefill.pace
+    lacking = [text.own_missing(), *(part.tokens - part.held for part in text.shared[text.request.public :])]
+    prefill.close(text, now)
+    return sum(count + pace.slot_tokens for count in lacking if count) / pace.tokens(1)
+
+
+class Account:
+    """Owns the times at which one phone will have paid for its work so far."""
 
     def __init__(self) -> None:
-        self.paid_at = 0.0
+        self.paid_at = self.prefill_paid_at = 0.0
         self.answer_at = 0.0  # its next request waits until then
         self.vetting = False  # and until the verifier has looked at its last one
         self.links = 0
+        self._prefilled_at = self._price_s = 0.0
         self._reply: Sized = ()  # that its seat last held
         self._charged = 0  # of that reply's tokens
 
@@ -44,18 +66,27 @@ class Account:
         self.charge(REQUEST_S + size_bytes * STORED_BYTE_S, now)
         return 0.0
 
+    def quote(self, verifier_s: float, others: int, resumed: bool, now: float) -> float:
+        """How long a session that needs this prefill must wait for a seat. It is charged if it is seated."""
+        self._price_s = verifier_s / max(1 / (1 + others), LEAST_VERIFIER_PART)
+        return prefill_wait_s(self.prefill_paid_at - now, self._price_s, now - self._prefilled_at, resumed)
+
     def refused(self, retry_s: float, now: float) -> None:
         self.answer_at = now + min(retry_s, REFUSE_EVERY_S)
 
-    def seated(self, session: Session, position: int, now: float) -> None:
-        """A session that comes back, from the archive or from another cell, is stored again and so charged again."""
+    def seated(self, session: Session, position: int, new: bool, now: float) -> None:
+        """A resume writes its session whole, unless that has begun and has just had the seat."""
+        if not (new or (session.tokens and session.tokens is self._reply)):
+            self.stores(session, now)
+        if self._price_s:
+            self.prefill_paid_at, self._prefilled_at = max(self.prefill_paid_at, now) + self._price_s, now
         self.settle(now)
-        tokens = session.tokens
-        if tokens and tokens is not self._reply:
-            self.charge((len(session.head.request.prompt.encode()) + len(tokens) * TOKEN_BYTES) * STORED_BYTE_S, now)
-        elif tokens:
-            self.charge((len(tokens) - position) * TOKEN_BYTES * READ_BYTE_S, now)
-        self._reply, self._charged = tokens, len(tokens)
+        self.charge((len(session.tokens) - position) * TOKEN_BYTES * READ_BYTE_S, now)
+        self._reply, self._charged = session.tokens, len(session.tokens)
+
+    def stores(self, session: Session, now: float) -> None:
+        size_bytes = len(session.head.request.prompt.encode()) + len(session.tokens) * TOKEN_BYTES
+        self.charge(size_bytes * STORED_BYTE_S, now)
 
     def settle(self, now: float) -> None:
         """Charge for storing the tokens that its reply has gained."""
@@ -69,9 +100,6 @@ class Accounts:
     def __init__(self) -> None:
         self._accounts: dict[str, Account] = {}
         self._unlinked: dict[str, Account] = {}
-
-    def __len__(self) -> int:
-        return len(self._accounts)
 
     def link(self, phone: str) -> Account:
         self._unlinked.pop(phone, None)
@@ -87,5 +115,7 @@ class Accounts:
             self._unlinked[phone] = account
 
     def tick(self, now: float) -> None:
-        for phone in [phone for phone, account in self._unlinked.items() if account.paid_at <= now]:
+        for phone in [
+            phone for phone, account in self._unlinked.items() if max(account.paid_at, account.prefill_paid_at) <= now
+        ]:
             del self._accounts[phone], self._unlinked[phone]

@@ -1,13 +1,15 @@
 """A phone's link to this server: who it is, and the limits that it is held to."""
 
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from math import inf
 from typing import Protocol
 
 import msgspec
 
-from draftcell.engine.seating.account import MESSAGE_S, Account, Accounts
+from draftcell.engine.seating.account import MESSAGE_S, READ_BYTE_S, TOO_OFTEN, Account, Accounts
+from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.errors import TokenError
 from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
@@ -19,6 +21,7 @@ from draftcell.uplink.throttle import MOST_WAITING_BYTES, Throttle
 
 SPACING_S = 1 / limits.MESSAGES_PER_S
 BURST_S = (limits.MESSAGE_BURST + 0.5) * SPACING_S  # the half is for rounding
+OFFERED_BYTES_S = 16e6  # of changed prefixes, to all links together
 
 
 class Host(Protocol):
@@ -42,14 +45,19 @@ class Denials:
 class PhoneListener:
     """Lets phones in. A link that has not said hello is a stranger, and strangers are few and short-lived."""
 
-    def __init__(self, clock: Clock, tokens: Tokens, tokenizer: int, find: Callable[[int], Host | None]) -> None:
+    def __init__(
+        self, clock: Clock, tokens: Tokens, tokenizer: int, find: Callable[[int], Host | None], named: NamedPrefixes
+    ) -> None:
         self.clock = clock
+        self.named = named
         self.strangers: dict[PhoneConnection, float] = {}
         self.denials = Denials()
         self.accounts = Accounts()
         self._tokens = tokens
         self._tokenizer = tokenizer
         self._find = find
+        self._stale: deque[PhoneConnection] = deque()  # they may have older prefixes
+        self._offered_until = 0.0
 
     def accept(self, link: Link) -> "PhoneConnection":
         if len(self.strangers) >= limits.MAX_STRANGERS:
@@ -58,8 +66,15 @@ class PhoneListener:
         self.strangers[connection] = self.clock.time()
         return connection
 
-    def tick(self, now: float) -> None:
+    def rename(self, named: NamedPrefixes, links: Iterable["PhoneConnection"]) -> None:
+        """Links get changed prefixes a few at a time, and sooner if they make a request."""
+        self.named, self._stale = named, deque(links)
+
+    def tick(self, now: float, elapsed_s: float) -> None:
         self.accounts.tick(now)
+        while self._stale and self._offered_until < now:
+            self._offered_until = max(self._offered_until, now - elapsed_s)
+            self._offered_until += self._stale.popleft().offer(self.named) / OFFERED_BYTES_S
         while self.strangers:
             connection, since = next(iter(self.strangers.items()))
             if now - since < limits.HELLO_WITHIN_S:
@@ -83,17 +98,23 @@ class PhoneListener:
         else:
             del self.strangers[connection]
             self.denials.in_a_row = 0
-            connection.phone, connection.host = connection.grant.name, host
-            connection.account = self.accounts.link(connection.phone)
             connection.prefixes, connection.relays = hello.prefixes, hello.relays
-            host.arrived(connection)
+            self._link(connection, host)
 
     def adopt(self, connection: "PhoneConnection", cell: int, grant: Grant, relay: str) -> None:
         """The phone has said hello to that standby, which also keeps its named prefixes up to date."""
         if (host := self._find(cell)) is not None:
-            connection.grant, connection.phone, connection.host = grant, grant.name, host
-            connection.account = self.accounts.link(connection.phone)
-            connection.relays, connection.relayed = True, relay
+            connection.grant, connection.relays, connection.relayed = grant, True, relay
+            self._link(connection, host)
+
+    def _link(self, connection: "PhoneConnection", host: Host) -> None:
+        now, connection.phone = self.clock.time(), connection.grant.name
+        connection.account = self.accounts.link(connection.phone)
+        if connection.account.request(0, now):
+            connection.close(TOO_OFTEN)
+        else:
+            connection.host = host
+            connection.account.charge(connection.offer(self.named) * READ_BYTE_S, now)
             host.arrived(connection)
 
     def confirm(self, connection: "PhoneConnection") -> bool:
@@ -172,6 +193,14 @@ class PhoneConnection:
             self.quiet = False
             self._link.send(data)
 
+    def offer(self, named: NamedPrefixes) -> int:
+        """Send the named prefixes if the phone has another version. Returns the bytes sent."""
+        if self.prefixes in (None, named.version):
+            return 0
+        self.prefixes = named.version
+        self.send(named.message)
+        return len(named.message)
+
     def ping(self, then: Callable[[], object] = lambda: None) -> None:
         def answered() -> None:
             self.heard_at = self._listener.clock.time()
@@ -230,6 +259,8 @@ class PhoneConnection:
             if type(message) is Draft or type(message) is Alive:
                 self.host.heard(self, message, len(data), now)
             elif not isinstance(message, Ask) or self._listener.confirm(self):
+                if isinstance(message, Ask):
+                    self.offer(self._listener.named)
                 self.host.heard(self, message, len(data), self._listener.clock.time())
         elif isinstance(message, Hello):
             self._listener.greet(self, message)
@@ -237,10 +268,11 @@ class PhoneConnection:
             self.close("the first message must be hello")
 
     def closed(self, reason: str) -> None:
+        if self._link is not None and self.phone:
+            self._listener.accounts.unlink(self.phone, self._listener.clock.time())
         host, self.host, self._link = self.host, None, None
         self._listener.strangers.pop(self, None)
         if self.throttle is not None:
             self.throttle.close()
         if host is not None:
-            self._listener.accounts.unlink(self.phone, self._listener.clock.time())
             host.departed(self)

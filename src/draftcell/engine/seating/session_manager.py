@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
-from draftcell.engine.seating.account import TOO_OFTEN
+from draftcell.engine.seating.account import TOO_OFTEN, prefill_s
 from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError
@@ -17,7 +17,19 @@ from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.models.base import Verifier
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
-from draftcell.protocol.phone import MISSING_TEXT, Alive, Ask, Draft, Error, FromPhone, Leave, Refuse, Resume, encode
+from draftcell.protocol.phone import (
+    MISSING_TEXT,
+    Alive,
+    Ask,
+    Draft,
+    Error,
+    FromPhone,
+    Leave,
+    Refuse,
+    Request,
+    Resume,
+    encode,
+)
 from draftcell.protocol.requests import objection, unobeyed
 from draftcell.sessions.table import Erasures, Session, Table, owner
 
@@ -194,7 +206,8 @@ class SessionManager:
             self._table.merge(piece)
             self._scheduler.outbox.add_piece(piece)
             self.adopted([piece], now)
-        session = self._table.get(resume.session)
+        if (session := self._table.get(resume.session)) is not None and piece is not None:
+            connection.account.stores(session, now)
         if migration.final or (session is not None and resume.position <= len(session.tokens)):
             self._resume(connection, resume, now)
         else:
@@ -262,7 +275,7 @@ class SessionManager:
         if reason := self._guard.objection(name, request, now):
             connection.send(encode(Error(ask.ticket, "bad_request", reason)))
             return
-        if self._contested(connection, ask.ticket):
+        if self._contested(connection, ask.ticket) or self._overdrawn(connection, ask.ticket, name, request, now):
             return
         seat = self._seats.by_phone.get(connection.phone)
         others = len(self._seats) - (seat is not None)
@@ -282,19 +295,30 @@ class SessionManager:
         """A `new` session is one whose phone is still asking, and so has not been admitted."""
         session = self._composer.owned(connection.phone, resume.session)
         if session is not None and resume.position <= len(session.tokens):
-            if self._contested(connection, resume.ticket):
+            request, ticket = session.head.request, resume.ticket
+            if self._contested(connection, ticket) or self._overdrawn(connection, ticket, session.id, request, now):
                 return
             seat = self._seats.by_phone.get(connection.phone)
             # A seat that has had no session here was inherited, and the last primary had found room for its reply.
             has_room = session.finish or (seat is not None and seat.session is None and not new)
             if seat is None and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
                 self._refuse(connection, resume.ticket, refusal, now)
-            elif not has_room and not self._guard.has_room(session.id, session.head.request, now, new):
+            elif not has_room and not self._guard.has_room(session.id, request, now, new):
                 self._refuse(connection, resume.ticket, (RETRY_RESUME_S, NO_CACHE), now)
             else:
                 self._seat(connection, resume, session, now, new)
         else:
             self._scheduler.primary.survey.settle(partial(self._missing, connection, resume, now))
+
+    def _overdrawn(self, connection: PhoneConnection, ticket: int, name: bytes, request: Request, now: float) -> bool:
+        """True if the phone has not yet earned the prefill that this session needs. It has then been refused."""
+        session, placement, cost_s = self._table.get(name), self._scheduler.placement, 0.0
+        if name not in placement.seats and not (session and session.finish):
+            cost_s = prefill_s(placement.prefill, name, request, session.tokens if session else None, now)
+        others = len(self._seats) - (connection.phone in self._seats.by_phone)
+        if wait_s := connection.account.quote(cost_s, others, session is not None, now):
+            self._refuse(connection, ticket, (wait_s, TOO_OFTEN), now)
+        return wait_s > 0
 
     def _missing(self, connection: PhoneConnection, resume: Resume, asked_at: float, suspects: list[str]) -> None:
         """A reply ends in an error only if no server may still have its tokens."""
@@ -342,8 +366,9 @@ class SessionManager:
         self._scheduler.expect(seat, session, now, new)
         self._scheduler.placement.claim(seat.number)
         within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
-        connection.account.seated(session, resume.position, now)
+        connection.account.seated(session, resume.position, new, now)
         seats.end_request(seat)  # which another link may have announced
+        self._scheduler.meter.phones[seat.number] = seat.phone
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
         start = Start(now - waited_s, now + within_s, least_excused_s)
         if seat.share_serial > seats.table.applied or not self._try_start(seat, start, now):
@@ -374,6 +399,8 @@ class SessionManager:
         self._migrations.cancel(connection)
 
     def _vacate(self, seat: Seat, now: float) -> None:
+        if seat.running:
+            self._scheduler.meter.stopped(seat.number, now)
         self._scheduler.stop(seat, now)
         self._starting.pop(seat, None)
 

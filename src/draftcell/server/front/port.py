@@ -87,6 +87,7 @@ class PhonePort:
         with down, up:
             files = down.fileno(), up.fileno()
             self._process = subprocess.Popen([*PROGRAM, *map(str, files)], stdin=subprocess.DEVNULL, pass_fds=files)
+        self.pid = self._process.pid
         self._up.setblocking(False)
         self._transport: asyncio.WriteTransport | None = None
         self._accept: Callable[[Link], PhoneConnection]

@@ -40,6 +40,7 @@ HELP = {
     "standbys_wanted": "Standbys that the cell should have.",
     "sessions": "Sessions stored, finished or not.",
     "connected_phones": "Phones with a link to this server.",
+    "floor_tokens_per_second": "The rate floor that is in force.",
     "seats": "Phones that hold a seat.",
     "num_requests_running": "Sessions that are being given turns.",
     "num_requests_waiting": "Sessions that have a seat, and wait for a share or for their prompt's prefill.",
@@ -155,6 +156,7 @@ def _leading(cell: Cell, labels: Labels) -> Iterator[Reading]:
     seats, shares = service.scheduler.seats.by_number.values(), service.shares.shares.values()
     unstarted = [s for s in seats if not s.running and s.connection and s.session and not s.session.finish]
     yield "seats", labels, len(seats)
+    yield "floor_tokens_per_second", labels, service.scheduler.controller.floor_tokens_s()
     yield "num_requests_running", labels, service.scheduler.running
     yield "num_requests_waiting", labels, len(unstarted)
     yield "recovery_prefill_seconds", labels, service.guard.recovery_s

@@ -14,12 +14,14 @@ from draftcell.control.policy import Policy
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.replication.context import logger
+from draftcell.server.metrics.worst import WorstWaits
 
 SAMPLE_EVERY_S = 1.0
 KEPT_SAMPLES = 120
 KEPT_EVENTS = 50
 TAKEOVER = re.compile(r"\S+, cell (\d+): primary in epoch (\d+): (.*)")
 RECENT_SAMPLES = 60  # so that a scrape each minute misses no long wait
+WORST_SAMPLES = 30
 
 
 class Totals(NamedTuple):
@@ -48,7 +50,8 @@ class Phone(Struct, array_like=True):
     agreement: float | None
     length: float
     share: float
-    wait_s: float  # its last wait, or the one that is going on if that is longer
+    wait_s: float  # its longest in the last 30 s, counting one that is going on
+    running: bool = True
 
 
 class Takeover(Struct):
@@ -75,7 +78,7 @@ class View(Struct):
     about: str
     cell: int | None
     servers: dict[str, str]  # the admin URLs of those that hold the cell
-    samples: list[Sample]  # only from seconds in which this server led it
+    samples: list[Sample]  # of seconds in which it led the cell; the last are taken back if it turns out not to have
     phones: list[Phone]
     events: list[Event]
     cache: CacheUse | None = None  # if the verifier has one
@@ -91,6 +94,7 @@ class Live(logging.Handler):
         self._samples: dict[int, deque[Sample]] = {}
         self._totals: dict[tuple[int, int], Totals] = {}  # by cell and epoch
         self._unconfirmed: dict[tuple[int, int], deque[Sample]] = {}
+        self._worst: dict[tuple[int, int], WorstWaits] = {}
 
     def emit(self, record: logging.LogRecord) -> None:
         event = Event(self._time(), record.getMessage())
@@ -112,9 +116,13 @@ class Live(logging.Handler):
         cells, before = self._node.cells, self._totals
         self._samples = {number: self._samples.get(number, deque(maxlen=KEPT_SAMPLES)) for number in cells}
         # A second in which this server took over would show as a slump, since another served the rest of it.
-        self._totals = {(n, c.service.primary.epoch): self._count(c) for n, c in cells.items() if c.service is not None}
+        self._totals = {_epoch(cell): self._count(cell) for cell in cells.values() if cell.service is not None}
         self._unconfirmed = {key: self._unconfirmed.get(key, deque(maxlen=KEPT_SAMPLES)) for key in self._totals}
+        self._worst = {key: self._worst.get(key) or WorstWaits(WORST_SAMPLES) for key in self._totals}
         for (number, epoch), new in self._totals.items():
+            waits = _waits_s(cells[number])
+            cells[number].meter.worst_s.clear()
+            self._worst[number, epoch].add(waits)
             if (old := before.get((number, epoch))) is not None:
                 slots = (new.batches - old.batches) * self._node.resources.verifier.max_batch
                 sample = Sample(
@@ -124,19 +132,20 @@ class Live(logging.Handler):
                     fill=_ratio(new.sequences - old.sequences, slots) or 0.0,
                     kept=_ratio(new.accepted - old.accepted, new.drafted - old.drafted),
                     save_s=_ratio(new.saved_s - old.saved_s, new.saves - old.saves),
-                    wait_s=round(_wait_s(cells[number]), 3),
+                    wait_s=round(max(waits.values(), default=0.0), 3),
                 )
                 self._unconfirmed[number, epoch].append(sample)
-                cells[number].meter.longest_wait_s = 0.0
             # A primary that was paused or cut off may have a successor, and then its slump was nobody's.
             if _confirmed(cells[number]):
                 self._samples[number] += self._unconfirmed[number, epoch]
                 self._unconfirmed[number, epoch].clear()
 
     def longest_wait_s(self, cell: Cell) -> float:
-        since = self._time() - RECENT_SAMPLES * SAMPLE_EVERY_S
-        recent = [sample.wait_s for sample in self._samples.get(cell.settings.id, ()) if sample.at > since]
-        return max([_wait_s(cell), *recent])
+        """Only waits that were surely this server's doing, so that a failover raises no alert."""
+        since, sure = self._time() - RECENT_SAMPLES * SAMPLE_EVERY_S, _confirmed(cell)
+        samples = [*self._samples.get(cell.settings.id, ()), *(self._unconfirmed.get(_epoch(cell), ()) if sure else ())]
+        latest = _waits_s(cell).values() if sure else ()
+        return max([0.0, *latest, *(sample.wait_s for sample in samples if sample.at > since)])
 
     def view(self, number: int | None) -> View:
         """Without a number, the cell shown is this server's own, or else the first that it holds."""
@@ -148,9 +157,9 @@ class Live(logging.Handler):
         if cell is not None:
             record = cell.replica.record
             holders = filter(None, map(fleet.server, record.names if record else []))
-            view.cell, view.phones = cell.settings.id, _phones(cell)
+            view.cell, view.phones = cell.settings.id, _phones(cell, self._worst.get(_epoch(cell)))
             view.servers = {server.name: fleet.admin_url(server) for server in holders}
-            view.samples = list(self._samples.get(view.cell, ()))
+            view.samples = [*self._samples.get(view.cell, ()), *self._unconfirmed.get(_epoch(cell), ())]
             if (takeover := self._takeovers.get(view.cell)) and takeover not in view.events:
                 view.events.insert(0, takeover)
             if (prefill := node.resources.prefill).needed:
@@ -172,27 +181,30 @@ def _confirmed(cell: Cell) -> bool:
     return cell.service is not None and cell.service.primary.serving(cell.context.clock.time())
 
 
-def _wait_s(cell: Cell) -> float:
-    """The longest wait that has just ended, or that was going on when the standbys last confirmed this primary."""
-    if cell.service is None:
-        return 0.0
-    return max(cell.meter.longest_wait_s, cell.service.longest_wait_s(cell.service.primary.fresh_at))
+def _epoch(cell: Cell) -> tuple[int, int]:
+    return cell.settings.id, cell.service.primary.epoch if cell.service else 0
 
 
-def _phones(cell: Cell) -> list[Phone]:
-    if cell.service is None or not _confirmed(cell):
+def _waits_s(cell: Cell) -> dict[str, float]:
+    """Each phone's longest wait since the last sample, counting one that is going on."""
+    now, meter = cell.context.clock.time(), cell.meter
+    waits = meter.worst_s.copy()
+    for number, seat in cell.service.scheduler.seats.by_number.items() if cell.service else ():
+        if seat.running:
+            waits[seat.phone] = max(waits.get(seat.phone, 0.0), now - meter.served_at[number])
+    return waits
+
+
+def _phones(cell: Cell, worst: WorstWaits | None) -> list[Phone]:
+    if cell.service is None or worst is None:
         return []
-    now, meter, shares = cell.context.clock.time(), cell.meter, cell.service.shares.shares
-    policy = cell.service.scheduler.controller
+    scheduler, shares = cell.service.scheduler, cell.service.shares.shares
+    policy, rows = scheduler.controller, []
     agreement = policy.estimates.crowd.agreement.round(3).tolist() if isinstance(policy, Policy) else None
-    return [
-        Phone(
-            seat.phone,
-            agreement and agreement[number],
-            int(meter.length[number] * 100) / 100,
-            shares.get(seat.phone, 0) / WHOLE_UPLINK,
-            int(max(now - meter.served_at[number], meter.waited_s[number]) * 100) / 100,
-        )
-        for number, seat in cell.service.scheduler.seats.by_number.items()
-        if seat.running
-    ]
+    for name, wait_s in worst.longest(_waits_s(cell)).items():
+        row = Phone(name, None, 0.0, shares.get(name, 0) / WHOLE_UPLINK, int(wait_s * 100) / 100, running=False)
+        if (seat := scheduler.seats.by_phone.get(name)) is not None and seat.running:
+            row.agreement, row.running = agreement[seat.number] if agreement else None, True
+            row.length = int(cell.meter.length[seat.number] * 100) / 100
+        rows.append(row)
+    return rows

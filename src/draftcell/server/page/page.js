@@ -25,7 +25,19 @@ function element(name, ...children) {
   return made;
 }
 
+function show(id, text) {
+  if ($(id).textContent !== text) $(id).textContent = text;
+}
+
 const row = (...cells) => element("tr", ...cells.map((cell) => element("td", String(cell))));
+
+/** Gives a list these children. What is already there stays in place, so that a selection in it lasts. */
+function fill(list, children) {
+  const spare = Map.groupBy(list.children, (child) => child.outerHTML);
+  const wanted = children.map((child) => spare.get(child.outerHTML)?.shift() ?? child);
+  for (const child of [...spare.values()].flat()) child.remove();
+  wanted.forEach((child, place) => list.children[place] === child || list.insertBefore(child, list.children[place] ?? null));
+}
 
 /** What the cell's servers say is wrong, worst first. */
 function concernsOf(answering) {
@@ -47,13 +59,15 @@ function badge(concerns, primary) {
 function showHealth({ servers, primary }) {
   const answering = servers.filter(({ up }) => up);
   const concerns = concernsOf(answering);
-  [$("health").className, $("health").textContent] = answering.length ? badge(concerns, primary) : ["", "no server answers"];
+  const [kind, text] = answering.length ? badge(concerns, primary) : ["", "no server answers"];
+  $("health").className = kind;
+  show("health", text);
   if (paused) return;
-  $("concerns").replaceChildren(...concerns.map(({ name, text }) => element("li", `${name}: ${text}`)));
+  fill($("concerns"), concerns.map(({ name, text }) => element("li", `${name}: ${text}`)));
   $("concerns").hidden = concerns.length < 2;
   document.querySelector("main").classList.toggle("stale", !answering.length);
   if (!answering.length) return;
-  $("about").textContent = (primary ?? answering[0]).view.about;
+  show("about", (primary ?? answering[0]).view.about);
   const home = watch.sources.get(location.origin).view;
   const cells = home.status.cells.filter(({ cell, role }) => role !== "spare" || cell === watch.cell).map(({ cell }) => cell);
   if (String(cells) !== String([...$("cell").options].map(({ value }) => value))) {
@@ -66,6 +80,7 @@ function showFigures(primary, samples) {
   const last = primary && samples.at(-1)?.server === primary.name ? samples.at(-1) : {};
   $("goodput").textContent = figure(last.goodput_tokens_s);
   $("phones").textContent = figure(primary?.standing.phones);
+  $("floor").textContent = figure(primary?.standing.floor_tokens_s, 1);
   $("fill").textContent = percent(last.fill);
   $("kept").textContent = percent(last.kept);
   $("wait").textContent = figure(last.wait_s, 2, " s");
@@ -92,21 +107,23 @@ function showPhones(phones) {
 
 function showRanking() {
   const found = ranking.matching($("search").value);
-  const rows = found.slice(0, WAITING_ROWS).map(({ rank, name, seated, longest, agreement, length, share }) => {
-    const made = row("", figure(longest, 2, " s"), percent(agreement), figure(length, 1), percent(seated ? share : null, 2));
-    made.firstChild.append(element("small", `#${rank}`), element("bdi", name));
-    made.className = longest > PROMISED_WAIT_S ? "down" : seated ? "" : "left";
+  const rows = found.slice(0, WAITING_ROWS).map(({ rank, name, running, wait, agreement, length, share }) => {
+    const now = running ? [percent(agreement), figure(length, 1), percent(share, 2)] : [NONE, NONE, NONE];
+    const made = row(figure(rank), "", figure(wait, 2, " s"), ...now);
+    made.children[1].append(element("bdi", name));
+    made.className = wait > PROMISED_WAIT_S ? "down" : running ? "" : "left";
     return made;
   });
-  $("waiting").replaceChildren(...rows);
+  fill($("waiting"), rows);
   $("listed").textContent = found.length ? `${rows.length} of ${figure(found.length)}, ranked every 10 s. Grey: reply over.` : "No phone.";
 }
 
 function showServers({ servers, primary }) {
   const unseen = ({ name, up }) => !up && primary?.standing.standbys.includes(name);
   $("unseen").hidden = !servers.some(unseen);
-  $("roles").replaceChildren(
-    ...servers.map((server) => {
+  fill(
+    $("roles"),
+    servers.map((server) => {
       const { name, up, view, standing } = server;
       const silent = unseen(server) ? "standby*" : "no answer";
       const role = up ? (standing?.role ?? "spare") + (view.status.draining ? ", draining" : "") : silent;
@@ -121,11 +138,11 @@ function showEvents(events, failovers) {
   const ours = events.filter(({ text }) => (text.match(/^[^ ]+, cell (\d+):/)?.[1] ?? watch.cell) == watch.cell);
   const time = (at) => new Date(at * 1000).toLocaleTimeString("en-GB");
   const lines = ours.reverse().map(({ at, text }) => element("li", element("time", time(at)), text));
-  $("events").replaceChildren(...lines);
+  fill($("events"), lines);
   // The last is often the cell's return home, and the one before it the failure.
   const date = (at) => new Date(at * 1000).toLocaleString("en-GB");
   const moves = failovers.slice(-2).map(({ at, server, reason }) => element("li", element("time", date(at)), `${server} took over: ${reason}`));
-  $("failover").replaceChildren(...moves.reverse());
+  fill($("failover"), moves.reverse());
 }
 
 async function refresh() {
@@ -139,15 +156,15 @@ async function refresh() {
   }
   showHealth(watch);
   if (paused) return;
-  const [samples, events] = [watch.merged("samples"), watch.merged("events")];
+  const [samples, events] = [watch.samples, watch.merged("events")];
   const failovers = events.filter(({ took }) => took?.cell === watch.cell).map((event) => ({ ...event, ...event.took }));
   const rows = watch.primary?.view.phones ?? [];
-  const phones = rows.map(([name, agreement, length, share, wait]) => ({ name, agreement, length, share, wait }));
+  const phones = rows.map(([name, agreement, length, share, wait, running = true]) => ({ name, agreement, length, share, wait, running }));
   ranking.take(phones, clock(), $("waiting").matches(":hover") && matchMedia("(hover: hover)").matches);
   showFigures(watch.primary, samples);
   showHistory(samples, failovers);
   showPhones(phones);
-  showRanking();
+  if (getSelection().isCollapsed || !getSelection().containsNode($("waiting"), true)) showRanking();
   showServers(watch);
   showEvents(events, failovers);
 }

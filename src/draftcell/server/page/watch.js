@@ -43,7 +43,9 @@ export class Watch {
   }
 
   #take(source, view) {
-    const local = (item) => ({ ...item, at: item.at + clock() - view.now, server: view.status.name });
+    // The offset stays put unless a clock has jumped, so that a line's time does not flicker.
+    if (!(Math.abs(clock() - view.now - source.offset) < 1)) source.offset = clock() - view.now;
+    const local = (item) => ({ ...item, at: item.at + source.offset, server: view.status.name });
     // A restarted server has forgotten what it did, so keep what was seen of its last life.
     if (source.view && source.view.status.start !== view.status.start) {
       source.before = { samples: source.samples.slice(-KEPT_S), events: source.events.slice(-KEPT_S) };
@@ -75,6 +77,12 @@ export class Watch {
   get primary() {
     const claims = this.servers.filter(({ standing }) => standing?.role === "primary");
     return claims.sort((one, other) => other.standing.epoch - one.standing.epoch)[0];
+  }
+
+  /** Without those of a primary that had been replaced, and did not know it. */
+  get samples() {
+    let epoch = 0;
+    return this.merged("samples").filter((sample) => (epoch = Math.max(epoch, sample.epoch)) === sample.epoch);
   }
 
   /** The samples or events of all servers, oldest first. */
