@@ -5,10 +5,11 @@ from array import array
 
 import pytest
 
-from draftcell.protocol.peer import Compare, Head, Holdings, Piece, encode
+from draftcell.protocol.peer import Compare, Filled, Head, Holdings, Piece, encode
 from draftcell.protocol.phone import Finish, Request
 from draftcell.replication import catch_up
 from draftcell.replication.catch_up import CatchUp
+from draftcell.sessions.disputes import Disputes
 from draftcell.sessions.table import Table
 
 CLOCK = 50
@@ -36,19 +37,24 @@ def contents(table):
     return {name: (length, second) for second in table.sums() for name, length in table.listing(second).items()}
 
 
-def exchange(ours, theirs, gives=True, steps=10_000, bytes_s=1e9):
+def begun(gives=True, disputes=None):
+    return CatchUp((0, 1, 1), gives, "s1", disputes or Disputes(0, lambda *found: pytest.fail(str(found))))
+
+
+def exchange(ours, theirs, gives=True, steps=10_000, bytes_s=1e9, disputes=None, their_epoch=0):
     """Returns the size of each message."""
-    attempt, sizes, now = CatchUp((0, 1, 1), gives), [], 0.0
+    attempt, sizes, now = begun(gives, disputes), [], 0.0
     step = attempt.compare(0, ours)
     while step is not None and len(sizes) < steps:
         if isinstance(step, Compare):
-            answer = catch_up.holdings(theirs, True, step)
+            answer = catch_up.holdings(theirs, True, their_epoch, step)
             sizes += [len(encode(step)), len(encode(answer))]
             attempt.compared(answer, ours)
         else:
-            assert all(theirs.merge(each) for each in step.pieces)
+            refused = [each for each in step.pieces if not theirs.merge(each)]
+            assert all(map(theirs.contradicts, refused))
             answer = catch_up.wanted_pieces(theirs, step)
-            assert all(ours.merge(each) for each in answer)
+            assert attempt.take(Filled(0, 1, 1, answer, [each.session for each in refused]), ours)[1]
             sizes += [len(encode(step)), len(encode(answer))]
             now += sum(sizes[-2:]) / bytes_s
             assert attempt.filled(answer, now, 0.0)
@@ -93,9 +99,40 @@ def test_copies_that_agree_exchange_only_checksums():
 
 @pytest.mark.parametrize("touched", [4, CLOCK])
 def test_a_session_that_leaves_its_second_during_the_comparison_is_filled_in(touched):
-    table, attempt = table_of([piece(1, 5, touched=1)]), CatchUp((0, 1, 1), gives=True)
+    table, attempt = table_of([piece(1, 5, touched=1)]), begun()
     differing = list(attempt.compare(0, table).sums)
     table.merge(news := piece(1, 8, touched, start=5))
     attempt.adopted([news] if touched < CLOCK else [])
-    attempt.compared(Holdings(0, 1, 1, False, 0, 0, differing, {}), table)
+    attempt.compared(Holdings(0, 1, 1, False, 0, 0, differing, {}, False, {}), table)
     assert attempt.next_step(0, table, 0.0).pieces == [piece(1, 8, touched)]
+
+
+def reply(tokens, touched):
+    whole = piece(1, 0, touched)
+    whole.tokens = array("I", tokens).tobytes()
+    return whole
+
+
+@pytest.mark.parametrize("page_sessions", [1, 1000])
+@pytest.mark.parametrize(("our_second", "their_second"), [(9, 9), (5, 9), (9, 5), (CLOCK, CLOCK)])
+@pytest.mark.parametrize(
+    ("our_text", "their_text"), [([1, 2, 3, 4, 5], [1, 2, 9]), ([1, 2, 9], [1, 2, 3, 4, 5]), ([1, 2, 3], [1, 2, 9])]
+)
+@pytest.mark.parametrize(
+    ("inherited", "their_epoch", "kept"),
+    [(True, 1, "ours"), (True, 9, "ours"), (False, 9, "theirs"), (False, 5, "theirs"), (False, 1, "both")],
+)
+def test_replies_that_differ_are_never_joined(
+    inherited, their_epoch, kept, our_text, their_text, our_second, their_second, page_sessions, monkeypatch
+):
+    monkeypatch.setattr(catch_up, "PAGE_SESSIONS", page_sessions)
+    ours, theirs, told = table_of([reply(our_text, our_second)]), table_of([reply(their_text, their_second)]), []
+    disputes = Disputes(5, lambda session, other: told.append(other))
+    if inherited:
+        disputes.inherit()
+    sizes = exchange(ours, theirs, steps=100, disputes=disputes, their_epoch=their_epoch)
+    texts = [table.get((1).to_bytes(12)).tokens.tolist() for table in (ours, theirs)]
+    assert texts == {"ours": [our_text] * 2, "theirs": [their_text] * 2, "both": [our_text, their_text]}[kept]
+    assert "s1" in told[0]
+    assert len(sizes) < 100
+    assert disputes.inherit() == (not inherited)

@@ -5,7 +5,6 @@ from array import array
 
 import pytest
 
-from draftcell.errors import BrokenPromiseError
 from draftcell.protocol.peer import Head, Piece
 from draftcell.protocol.phone import Finish, Request
 from draftcell.sessions.table import Table
@@ -51,7 +50,7 @@ def test_copies_may_meet_in_any_order_and_any_number_of_times(seed):
 def test_a_piece_joins_on_unless_it_leaves_a_gap(start, stop, length):
     table = table_of([piece(0, 0, 5, 1)])
     assert table.merge(piece(0, start, stop, 1)) == (length is not None)
-    assert table.sessions == table_of([piece(0, 0, length or 5, 1)]).sessions
+    assert [session.piece(0) for session in table.sessions.values()] == [piece(0, 0, length or 5, 1)]
 
 
 def test_a_piece_of_an_unknown_session_needs_its_head():
@@ -60,11 +59,12 @@ def test_a_piece_of_an_unknown_session_needs_its_head():
     assert not table.sessions
 
 
-def test_copies_that_contradict_each_other_are_an_error():
+def test_copies_that_contradict_each_other_are_not_joined():
     other = piece(1, 0, 9, 1)
     other.session = piece(0, 0, 0, 0).session
-    with pytest.raises(BrokenPromiseError):
-        table_of([piece(0, 0, 5, 1), other])
+    table = table_of([piece(0, 0, 5, 1)])
+    assert not table.merge(other)
+    assert table.get(other.session).tokens.tobytes() == piece(0, 0, 5, 1).tokens
 
 
 @pytest.mark.parametrize("seed", SEEDS)

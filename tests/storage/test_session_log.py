@@ -15,6 +15,7 @@ from draftcell.ports import Stored
 from draftcell.replication import session_log
 from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.archive import SUM_MODULUS, checksum
+from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.table import TOKEN_BYTES, owner
 
 RETENTION_S, SPAN_S = 45, 3
@@ -84,6 +85,10 @@ class Riders:
         for name, each in expected.items():
             sums[each.touched] = (sums.get(each.touched, 0) + checksum(name, len(each.tokens) // 4)) % SUM_MODULUS
         assert table.sums() == sums
+        text_sums = dict.fromkeys(sums, 0)
+        for name, each in expected.items():
+            text_sums[each.touched] = (text_sums[each.touched] + checksum(name, hash_of(each.tokens))) % SUM_MODULUS
+        assert table.text_sums() == text_sums
         for name in self.rng.sample(list(self.numbers), min(5, len(self.numbers))):
             assert ((session := table.get(name)) and session.piece(0)) == expected.get(name)
         recent = {each.head.phone for each in expected.values() if each.touched >= table.clock - 5}
@@ -99,6 +104,25 @@ class Riders:
         assert {int(number) for number in re.findall(rb"<prompt (\d+)>", data)} == held
         turns = {block for each in self.expected.values() for block in each.head.request.prefix if "turn" in block}
         assert {block.decode() for block in re.findall(rb"<turn of phone \d>", data)} == turns
+
+
+@pytest.mark.parametrize("archived", [False, True])
+@pytest.mark.parametrize("length", [5, LENGTH])
+def test_a_reply_that_was_overruled_stays_so_after_a_restart(archived, length, small_steps, tmp_path):
+    stale, others = piece(1), [piece(number) for number in range(2, 40 if archived else 2)]
+    shown = replace(piece(1, 0, length), tokens=bytes(length * TOKEN_BYTES))
+    fill(tmp_path, [stale, *others], at_once=1)
+
+    async def overrule():
+        async with opened(tmp_path) as (_, copy):
+            assert (stale.session not in copy.table.sessions) == archived
+            assert not copy.table.merge(shown)
+            take(copy, replace(shown, overrules=True))
+
+    asyncio.run(overrule())
+    assert reopened(tmp_path) == {each.session: each for each in (shown, *others)}
+    fill(tmp_path, later := [piece(number) for number in range(40, 80)], at_once=1)
+    assert reopened(tmp_path) == {each.session: each for each in (shown, *others, *later)}
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -61,6 +61,8 @@ class Piece(Struct, array_like=True, gc=False):
     tokens: bytes  # four bytes each, little-endian
     finish: Finish
     head: Head | None
+    before: int | None = None  # the running hash of any tokens before `start`; the last release gives none
+    overrules: bool = False  # a whole piece that replaces a reply which differs from it
 
 
 class Condition(Struct, array_like=True, frozen=True, gc=False):
@@ -126,10 +128,11 @@ class Compare(Step):
 
     seq: int
     sums: dict[int, int]
-    first: int = 0  # earlier seconds are left out
-    most: int = 0  # sessions to list in the answer, roughly; 0 for no limit
-    clock: int = 0
-    erasures: dict[bytes, int] = {}  # all that the primary knows of
+    first: int  # earlier seconds are left out
+    most: int  # sessions to list in the answer, roughly
+    clock: int
+    erasures: dict[bytes, int]  # all that the primary knows of
+    text_sums: dict[int, int] = {}
 
 
 class Holdings(Step):
@@ -138,19 +141,22 @@ class Holdings(Step):
     mark: int
     seconds: list[int]  # whose sums differ
     sessions: dict[bytes, tuple[int, int]]  # of those seconds: each one's length, and when it was touched
-    more: bool = False  # later seconds differ too
-    erasures: dict[bytes, int] = {}
+    more: bool  # later seconds differ too
+    erasures: dict[bytes, int]
+    hashes: dict[bytes, int] = {}  # of those sessions' replies
+    in_step_epoch: int = 0  # the last in which this copy held all that its primary did
 
 
 class Fill(Step):
     seq: int
     pieces: list[Piece]
     wanted: list[tuple[bytes, int]]  # sessions that the standby has more of, and from where
-    most_bytes: int = 0  # of those in the answer, roughly; 0 for no limit
+    most_bytes: int  # of those in the answer, roughly
 
 
 class Filled(Step):
     pieces: list[Piece]
+    differing: list[bytes] = []  # sessions whose pieces it refused, since it holds another text
 
 
 class Write(Step):
@@ -162,7 +168,7 @@ class Write(Step):
     clock: int
     mark: int
     pieces: list[Piece]
-    erasures: dict[bytes, int] = {}  # new ones
+    erasures: dict[bytes, int]  # new ones
 
 
 class Confirm(Step):

@@ -2,16 +2,21 @@
 
     (Compare -> Holdings -> (Fill -> Filled)*)+
 
-Each round compares one checksum for each second of the cell's clock, and mends one page of the seconds that differ.
+Each round compares the checksums of each second of the cell's clock, and mends one page of the seconds that differ.
 The last round is the first whose page holds them all. Mended seconds agree from then on, so an interrupted catch-up
 keeps its progress. Each Fill is sized to pass in a fraction of a second, since live writes queue behind it.
+
+Replies that differ are found by their hashes. The one that is kept is then sent whole.
 """
 
 from collections import deque
 from collections.abc import Iterable
 
-from draftcell.protocol.peer import Compare, Fill, Holdings, Piece, encode
-from draftcell.sessions.table import Table
+from msgspec.structs import replace
+
+from draftcell.protocol.peer import Compare, Fill, Filled, Holdings, Piece, encode
+from draftcell.sessions.disputes import Disputes, Keep
+from draftcell.sessions.table import Session, Table
 
 PAGE_SESSIONS = 4000
 CHUNK_SESSIONS = 500
@@ -27,18 +32,22 @@ def page(table: Table, seconds: list[int], most: int) -> tuple[list[int], Page]:
     """The first seconds, until they hold `most` sessions. The live ones never stop changing, so they stay together."""
     sessions: Page = {}
     for count, second in enumerate(seconds):
-        if most and len(sessions) >= most and second < table.clock - LIVE_S:
+        if len(sessions) >= most and second < table.clock - LIVE_S:
             return seconds[:count], sessions
         sessions |= {session: (length, second) for session, length in table.listing(second).items()}
     return seconds, sessions
 
 
-def holdings(table: Table, whole: bool, compare: Compare) -> Holdings:
+def holdings(table: Table, whole: bool, in_step_epoch: int, compare: Compare) -> Holdings:
     ours, theirs = table.sums(), compare.sums
-    differing = [s for s in sorted(ours.keys() | theirs) if s >= compare.first and ours.get(s) != theirs.get(s)]
+    unequal = {s for s in ours.keys() | theirs if ours.get(s) != theirs.get(s)}
+    unequal |= {s for s, total in table.text_sums().items() if compare.text_sums.get(s, total) != total}
+    differing = sorted(second for second in unequal if second >= compare.first)
     seconds, sessions = page(table, differing, compare.most)
-    standing, more = (whole, table.clock, table.mark), seconds != differing
-    return Holdings(compare.cell, compare.epoch, compare.sync, *standing, seconds, sessions, more, table.erasures)
+    listed = table.touched_in(set(seconds))
+    hashes = {session.id: session.hash_at(len(session.tokens)) for session in listed}
+    step, standing = (compare.cell, compare.epoch, compare.sync), (whole, table.clock, table.mark)
+    return Holdings(*step, *standing, seconds, sessions, seconds != differing, table.erasures, hashes, in_step_epoch)
 
 
 def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
@@ -46,7 +55,7 @@ def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
     pieces, size = [], 0
     for session_id, start in fill.wanted:
         session = table.get(session_id)
-        if session is None or size > fill.most_bytes > 0:
+        if session is None or size > fill.most_bytes:
             break
         pieces.append(session.piece(start))
         size += len(encode(pieces[-1]))
@@ -56,7 +65,7 @@ def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
 class CatchUp:
     """The primary's side of one attempt. It owns the page in hand, and the size of the next chunk."""
 
-    def __init__(self, step: tuple[int, int, int], gives: bool) -> None:
+    def __init__(self, step: tuple[int, int, int], gives: bool, name: str, disputes: Disputes) -> None:
         """`step` is the cell, the epoch and the attempt's number. Unless it `gives`, it only takes."""
         self.gives = gives
         self.holdings: Holdings | None = None
@@ -64,6 +73,12 @@ class CatchUp:
         self.asked_seq = 0  # the last write before the Compare or Fill that has yet to be answered
         self.moved_bytes = 0
         self._step = step
+        self._name = name  # of the other server
+        self._disputes = disputes
+        self._disputed: set[bytes] = set()  # among those to mend
+        self._put_off = False  # texts are left to differ, so no later round could find the copies agreed
+        self._their_epoch = 0
+        self._their_hashes: dict[bytes, int] = {}
         self._first = 0  # the second at which this round began
         self._next_first: int | None = None  # and at which the next will, unless this is the last
         self._compared_clock = 0
@@ -85,7 +100,7 @@ class CatchUp:
         self._live = {session.id: session.touched for session in table.touched_since(table.clock - LIVE_S)}
         first = max(self._first, table.mark)
         sums = {second: total for second, total in table.sums().items() if second >= first}
-        return Compare(*self._step, seq, sums, first, PAGE_SESSIONS, table.clock, table.erasures)
+        return Compare(*self._step, seq, sums, first, PAGE_SESSIONS, table.clock, table.erasures, table.text_sums())
 
     def adopted(self, pieces: list[Piece]) -> None:
         """Another copy's pieces can move a session to any past second, even to one on which both sums agreed."""
@@ -94,21 +109,43 @@ class CatchUp:
 
     def compared(self, holdings: Holdings, table: Table) -> None:
         self.holdings, self._theirs = holdings, holdings.sessions
+        self._their_hashes, self._their_epoch = holdings.hashes, holdings.in_step_epoch
+        self._disputes.met(holdings.in_step_epoch)
         seconds, ours = page(table, holdings.seconds, PAGE_SESSIONS) if self.gives else (holdings.seconds, {})
         if holdings.more or seconds != holdings.seconds:
             self._next_first = seconds[-1] + 1
         else:
-            self._next_first = 0 if self._first and self.gives else None
-        differing = [each for each in self._theirs | ours if self._theirs.get(each) != ours.get(each)]
+            self._next_first = 0 if self._first and self.gives and not self._put_off else None
+        theirs = self._theirs
+        differing = [each for each in theirs | ours if theirs.get(each) != ours.get(each) or self._differs(each, table)]
         self._to_mend = deque(dict.fromkeys([*differing, *(self._moved(seconds, table) if self.gives else ())]))
+
+    def take(self, filled: Filled, table: Table) -> tuple[list[Piece], bool]:
+        """Merge the answer to a Fill. Returns the pieces that the table now holds, and whether none left a gap."""
+        taken, joined = [], True
+        self._disputed.update(filled.differing)
+        for piece in filled.pieces:
+            if piece.touched < table.mark and table.get(piece.session) is None:
+                continue
+            if table.merge(piece):
+                taken.append(piece)
+            elif not table.contradicts(piece):
+                joined = False
+            elif not piece.start and self._disputes.keep(self._their_epoch) is Keep.THEIRS:
+                self._disputes.found(piece.session, self._name, Keep.THEIRS)
+                table.merge(replace(piece, overrules=True))
+                taken.append(piece)
+            else:
+                self._disputed.add(piece.session)
+        return taken, joined
 
     def filled(self, pieces: list[Piece], now: float, round_trip_s: float) -> bool:
         """False if the other copy no longer has what it listed."""
         answered, unanswered = self._wanted[: len(pieces)], self._wanted[len(pieces) :]
-        self._to_mend.extendleft(unanswered)
+        self._to_mend.extendleft([*unanswered, *sorted(self._disputed)])
         self._wanted = []
-        for session_id in answered:
-            del self._theirs[session_id]
+        for session_id in set(answered) - self._disputed:
+            self._theirs.pop(session_id, None)
         sent_at, size = self._sent
         size += len(encode(pieces))
         self.moved_bytes += size
@@ -143,6 +180,9 @@ class CatchUp:
         fill, size = Fill(*self._step, seq, [], [], self._chunk_bytes), 0
         while self._to_mend and size < self._chunk_bytes and len(fill.pieces) + len(fill.wanted) < CHUNK_SESSIONS:
             session = table.get(session_id := self._to_mend.popleft())
+            if session is not None and self._differs(session_id, table):
+                size += self._settle(session, fill)
+                continue
             their_length, their_touched = self._theirs.get(session_id, ABSENT)
             length, touched = (len(session.tokens), session.touched) if session is not None else ABSENT
             start = max(0, min(their_length, length))
@@ -153,3 +193,26 @@ class CatchUp:
                 fill.wanted.append((session_id, start))
                 self._wanted.append(session_id)
         return fill
+
+    def _differs(self, session_id: bytes, table: Table) -> bool:
+        """A longer copy's hash cannot be checked here. The piece that is then asked for shows it."""
+        if session_id in self._disputed or session_id not in self._theirs:
+            return session_id in self._disputed
+        session, (length, _) = table.get(session_id), self._theirs[session_id]
+        if session is None or length > len(session.tokens):
+            return False
+        return not session.begins_with(length, self._their_hashes.get(session_id))
+
+    def _settle(self, session: Session, fill: Fill) -> int:
+        """Returns the bytes that this adds to the Fill."""
+        self._disputed.discard(session.id)
+        if (kept := self._disputes.keep(self._their_epoch)) is Keep.THEIRS:
+            fill.wanted.append((session.id, 0))
+            self._wanted.append(session.id)
+            return 0
+        self._disputes.found(session.id, self._name, kept)
+        self._put_off |= kept is Keep.BOTH
+        if kept is Keep.BOTH or not self.gives:
+            return 0
+        fill.pieces.append(replace(session.piece(0), overrules=True))
+        return len(encode(fill.pieces[-1]))

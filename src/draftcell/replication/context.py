@@ -34,6 +34,7 @@ class Context:
     round_trip_s: Callable[[str], float] = lambda name: 0.0  # to another server, as measured; 0 until it has answered
     service_time: ServiceTime = field(default_factory=ServiceTime)
     silence: Silence = field(default_factory=Silence)
+    differences: int = 0  # times that this process, as the primary, found two texts for one session
 
     def longest_round_trip_s(self, names: Iterable[str]) -> float:
         """What a timer that waits for these servers adds."""
@@ -41,6 +42,11 @@ class Context:
 
     def log(self, sentence: str) -> None:
         logger.info("%s, cell %d: %s", self.me.name, self.cell, sentence)
+
+    def differed(self, session: bytes, other: str) -> None:
+        self.differences += 1
+        words = "%s, cell %d: an engine is not deterministic, as session %s has another text in %s"
+        logger.error(words, self.me.name, self.cell, session.hex(), other)
 
     def read_record(
         self, done: Callable[[Record | None, bytes | None], object], failed: Callable[[str], object]

@@ -4,7 +4,7 @@ import msgspec
 from msgspec import Struct
 
 from draftcell.protocol.peer import Piece, Record
-from draftcell.sessions.archive import Totals
+from draftcell.sessions.archive import Sums, Totals
 from draftcell.sessions.table import Erasures
 
 
@@ -15,6 +15,7 @@ class Checkpoint(Struct, array_like=True, gc=False):
     totals: Totals  # those that changed; all of them at the start of a log
     erasures: Erasures
     rewriting: bool  # older logs are still needed
+    text_sums: Sums = {}  # for those of the totals that have one
 
 
 class Entry(Struct, array_like=True, omit_defaults=True, gc=False):
@@ -25,6 +26,7 @@ class Entry(Struct, array_like=True, omit_defaults=True, gc=False):
     pieces: list[Piece]  # a session's first one in a log is whole, and names its prefix by digests
     texts: dict[str, str] = {}  # by digest: those that this log does not hold yet
     checkpoint: Checkpoint | None = None
+    in_step_epoch: int = 0
 
 
 entries = msgspec.msgpack.Decoder(Entry)

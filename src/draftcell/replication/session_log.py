@@ -16,7 +16,8 @@ from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.peer import Piece, Record, encode
 from draftcell.replication.log_format import Checkpoint, Entry, entries
 from draftcell.sessions import texts
-from draftcell.sessions.archive import EVERYTHING, Totals, Version
+from draftcell.sessions.archive import EVERYTHING, Sums, Totals, Version
+from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.table import TOKEN_BYTES, Erasures, Session, Table
 
 COMPACT_EVERY_ENTRIES = 250
@@ -34,6 +35,7 @@ class SessionLog:
         self.table = Table(disk.archive(cell))
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence
         self.whole = False  # it once completed a catch-up
+        self.in_step_epoch = 0  # the last in which it held all that its primary did
         self.discarded = False  # by this process, which a record may still list
         self.retention_s = retention_s
         self.written = 0
@@ -90,7 +92,7 @@ class SessionLog:
         """Drop the sessions of a cell that has long been held by others. The epoch stays."""
         self.table.clear()
         self.table.archive.clearings += 1
-        self.whole, self.discarded, self._purge, self._to_rewrite = False, True, True, None
+        self.whole, self.in_step_epoch, self.discarded, self._purge, self._to_rewrite = False, 0, True, True, None
         self._compact([], clear=True)
 
     def stalled_s(self, now: float) -> float:
@@ -101,30 +103,36 @@ class SessionLog:
         table, mark = self.table, 0
         known_texts: dict[str, str] = {}
         totals: Totals = {}
+        text_sums: Sums = {}
         erasures: Erasures = {}
         for entry in map(entries.decode, stored):
             self.record, self.whole, table.clock, mark = entry.record, entry.whole, entry.clock, entry.mark
+            self.in_step_epoch = entry.in_step_epoch
             known_texts |= entry.texts
             if (checkpoint := entry.checkpoint) is not None:
                 totals |= checkpoint.totals
+                for second in checkpoint.totals:
+                    text_sums.pop(second, None)
+                text_sums |= checkpoint.text_sums
                 erasures, self._purge = checkpoint.erasures, checkpoint.rewriting
                 for session_id in checkpoint.gone:
                     table.sessions.pop(session_id, None)
             for piece in entry.pieces:
                 if piece.head is not None:
                     piece.head = texts.joined(piece.head, known_texts.__getitem__)
+                piece.overrules = True  # the log is in the order in which the table changed
                 table.merge(piece)
-        table.archive.restore(totals)
+        table.archive.restore(totals, text_sums)
         table.erasures = erasures
         table.expire(mark)
         self._logged = dict.fromkeys(table.sessions)
         if reader := table.archive.reader:
             for session in table.sessions.values():
                 if (older := reader.find(session.id)) is not None:
-                    session.archived = older.touched, len(older.tokens) // TOKEN_BYTES
+                    session.archived = older.touched, len(older.tokens) // TOKEN_BYTES, hash_of(older.tokens)
 
-    def _standing_now(self) -> tuple[Record | None, bool, int, int]:
-        return self.record, self.whole, self.table.clock, self.table.mark
+    def _standing_now(self) -> tuple[Record | None, bool, int, int, int]:
+        return self.record, self.whole, self.table.clock, self.table.mark, self.in_step_epoch
 
     def _encode(self, pieces: list[Piece], checkpoint: Checkpoint | None) -> bytes:
         logged = self._logged
@@ -135,7 +143,7 @@ class SessionLog:
             if (each := piece if not piece.head and piece.session in logged else self._for_log(piece, new_texts))
         ]
         self._standing = self._standing_now()
-        entry = encode(Entry(*self._standing, kept, new_texts, checkpoint))
+        entry = encode(Entry(*self._standing[:4], kept, new_texts, checkpoint, self.in_step_epoch))
         self._log_bytes += len(entry)
         return entry
 
@@ -176,7 +184,8 @@ class SessionLog:
             self._to_rewrite, self._scrub = None, False
         rewriting = self._purge or self._to_rewrite is not None
         change, totals = table.archive.take_change(EVERYTHING if clear else table.mark, self.retention_s)
-        checkpoint = Checkpoint(gone, table.archive.totals | totals if rotate else totals, table.erasures, rewriting)
+        totals, sums = table.archive.totals | totals if rotate else totals, table.archive.text_sums
+        checkpoint = Checkpoint(gone, totals, table.erasures, rewriting, {s: sums[s] for s in totals if s in sums})
         compaction = Compaction(change, rotate, self._encode([*rewritten, *pieces], checkpoint), trim, scrub)
         self._compactions += 1
         self._begin_write()

@@ -86,7 +86,7 @@ class Standby:
         self._seq = message.seq
         self._copy.erase(message.erasures)
         carried = self._context.service_time.carry_forward(table, message.clock, self._context.clock.time())
-        self._reply(sender, carried, catch_up.holdings(table, self._copy.whole, message))
+        self._reply(sender, carried, catch_up.holdings(table, self._copy.whole, self._copy.in_step_epoch, message))
         return True
 
     def _write(self, sender: Member, write: peer.Write) -> bool:
@@ -105,6 +105,7 @@ class Standby:
             # Before this, a session here may look expired only because its news is still to come.
             table.expire(write.mark)
             self.in_step = self._copy.whole = True
+            self._copy.in_step_epoch = write.epoch
             if not write.deaf and not self._held_up(write, now := self._context.clock.time()):
                 self._context.service_time.note(table, now)
         confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, self._context.condition())
@@ -124,11 +125,13 @@ class Standby:
             return False
         table.clock = max([table.clock, *(piece.touched for piece in fill.pieces)])
         merged = [piece for piece in fill.pieces if table.merge(piece)]
-        if len(merged) < len(fill.pieces):
+        unmerged = len(fill.pieces) - len(merged)
+        differing = [piece.session for piece in fill.pieces if table.contradicts(piece)] if unmerged else []
+        if unmerged > len(differing):
             self._copy.save(merged)
             return False
         extras = catch_up.wanted_pieces(table, fill)
-        self._reply(sender, merged, peer.Filled(fill.cell, fill.epoch, fill.sync, extras))
+        self._reply(sender, merged, peer.Filled(fill.cell, fill.epoch, fill.sync, extras, differing))
         return True
 
     def _decline(self, sender: Member, message: peer.Step) -> None:

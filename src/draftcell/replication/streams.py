@@ -17,6 +17,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.timing import ABSENT_S, GIVE_UP_S, HEARTBEAT_S, SETTLE_S
+from draftcell.sessions.disputes import Disputes
 from draftcell.sessions.table import Erasures
 
 
@@ -50,6 +51,7 @@ class Streams:
         self._table = context.copy.table
         self._to_merge: Iterable[str] = ()
         self._syncs = 0
+        self._disputes = Disputes(context.copy.in_step_epoch, context.differed)
 
     @property
     def merging(self) -> bool:
@@ -86,6 +88,10 @@ class Streams:
 
     def promote(self, now: float) -> bool:
         """From the next write on, tell those who have been filled that they have everything. True if there are any."""
+        self._context.copy.in_step_epoch = self._epoch
+        if self._disputes.inherit():
+            for follower in self._in_sync.followers.values():
+                self.restart(follower, now)
         filled = [f for f in self._in_sync.followers.values() if f.stage == Stage.FILLED and f.fed]
         for follower in filled:
             follower.stage, follower.in_step_seq, follower.in_step_at = Stage.IN_STEP, self.seq + 1, now
@@ -109,7 +115,7 @@ class Streams:
                 catch_up.compared(message, self._table)
                 self._table.clock = max(self._table.clock, message.clock)
                 self._go_on(follower, sender, catch_up, now)
-            elif self._take(catch_up, message.pieces, now, self._context.round_trip_s(sender.name)):
+            elif self._take(catch_up, message, now, self._context.round_trip_s(sender.name)):
                 self._go_on(follower, sender, catch_up, now)
             else:
                 self.restart(follower, now)
@@ -129,15 +135,18 @@ class Streams:
         fed = follower.name in self._in_sync.fed
         if follower.catch_up is None and (fed or follower.name in self._to_merge):
             follower.log_at = now + ABSENT_S
-            follower.catch_up = CatchUp((self._context.cell, self._epoch, follower.sync), gives=fed)
+            step = self._context.cell, self._epoch, follower.sync
+            follower.catch_up = CatchUp(step, fed, follower.name, self._disputes)
             self._context.send(follower.name, follower.catch_up.compare(self.seq, self._table))
 
-    def _take(self, catch_up: CatchUp, pieces: list[Piece], now: float, round_trip_s: float) -> bool:
-        table = self._table
-        live = [piece for piece in pieces if piece.touched >= table.mark or table.get(piece.session) is not None]
-        adopted = [piece for piece in live if table.merge(piece)]
+    def _take(self, catch_up: CatchUp, filled: peer.Filled, now: float, round_trip_s: float) -> bool:
+        yielded = self._disputes.yielded
+        adopted, joined = catch_up.take(filled, self._table)
         self._adopt(adopted)
-        return catch_up.filled(pieces, now, round_trip_s) and len(adopted) == len(live)
+        for other in self._in_sync.followers.values():
+            if self._disputes.yielded > yielded and other.catch_up is not None and other.catch_up.comparing:
+                self.restart(other, now)  # its copy may agree with the text that was just given up
+        return catch_up.filled(filled.pieces, now, round_trip_s) and joined
 
     def _adopt(self, pieces: list[Piece]) -> None:
         if pieces:

@@ -10,7 +10,8 @@ SPANS_A_RETENTION = 15
 FILTER_SLOTS = 1 << 18
 EVERYTHING = 2**62  # a mark that every session is before
 
-Version = tuple[int, int]  # of a session: when it was last touched, and its length
+Version = tuple[int, int, int]  # of a session: when it was last touched, its length, and the hash of its reply
+Sums = dict[int, int]  # by second: a checksum of the sessions that were last touched in it
 Totals = dict[int, tuple[int, int]]  # by second: how many sessions were last touched in it, and their checksum
 
 
@@ -19,8 +20,8 @@ def span_s(retention_s: int) -> int:
     return max(1, retention_s // SPANS_A_RETENTION)
 
 
-def checksum(session_id: bytes, length: int) -> int:
-    return int.from_bytes(session_id) * (length + 1) % SUM_MODULUS
+def checksum(session_id: bytes, length_or_hash: int) -> int:
+    return int.from_bytes(session_id) * (length_or_hash + 1) % SUM_MODULUS
 
 
 class Archive:
@@ -28,6 +29,7 @@ class Archive:
 
     def __init__(self, reader: ArchiveReader | None) -> None:
         self.totals: Totals = {}
+        self.text_sums: Sums = {}  # of hashes. A second that a release without them wrote to has none.
         self.count = 0
         self.clearings = 0  # that the disk has yet to finish
         self._reader = reader
@@ -44,8 +46,9 @@ class Archive:
         """None while there is nothing to read."""
         return self._reader if self.count and not self.clearings else None
 
-    def restore(self, totals: Totals) -> None:
+    def restore(self, totals: Totals, text_sums: Sums) -> None:
         self.totals = {second: total for second, total in totals.items() if total[0]}
+        self.text_sums = {second: total for second, total in text_sums.items() if second in self.totals}
         self.count = sum(count for count, _ in self.totals.values())
         self._restored_until = max(self.totals, default=-1) + 1
 
@@ -68,6 +71,7 @@ class Archive:
     def expire(self, mark: int) -> None:
         for second in [second for second in self.totals if second < mark]:
             self.count -= self.totals.pop(second)[0]
+            self.text_sums.pop(second, None)
 
     def take_change(self, mark: int, retention_s: int) -> tuple[ArchiveChange, Totals]:
         """What to write, and the totals that it changes."""
@@ -76,9 +80,12 @@ class Archive:
         return taken
 
     def _tally(self, session_id: bytes, version: Version, sign: int) -> None:
-        second, length = version
+        second, length, text_hash = version
         count, total = self.totals.pop(second, (0, 0))
+        text_sum = self.text_sums.pop(second, None if count else 0)
         self._changed[second] = count + sign, (total + sign * checksum(session_id, length)) % SUM_MODULUS
         if count + sign:
             self.totals[second] = self._changed[second]
+            if text_sum is not None:
+                self.text_sums[second] = (text_sum + sign * checksum(session_id, text_hash)) % SUM_MODULUS
         self.count += sign

@@ -4,22 +4,25 @@ Everything here only grows: a reply by tokens, and `touched`, `clock`, `mark` an
 the larger of each, so copies can meet in any order. The clock counts the seconds that the cell has been served. A
 session has expired once the mark has passed the time it was last touched, which holds for every older copy of it too.
 An erasure is a mark for one phone's sessions.
+
+Two replies that differ are never joined. One replaces the other only when a primary says so, by the rule in `disputes`.
 """
 
 import hashlib
 from array import array
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Callable, Container, Iterable, Iterator
 from math import inf
+from operator import itemgetter
 from weakref import WeakValueDictionary
 
 from msgspec import Struct
 
-from draftcell.errors import BrokenPromiseError
 from draftcell.ports import ArchiveReader
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Head, Piece
 from draftcell.protocol.phone import Finish
-from draftcell.sessions.archive import SUM_MODULUS, Archive, Version, checksum
+from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, Version, checksum
 from draftcell.sessions.running_hash import EMPTY, hash_of
 
 TOKEN_TYPE = "I"
@@ -48,7 +51,7 @@ class Session(Struct, weakref=True):
 
     @property
     def version(self) -> Version:
-        return self.touched, len(self.tokens)
+        return self.touched, len(self.tokens), self.hash_at(len(self.tokens))
 
     def hash_at(self, position: int) -> int:
         """The hash of the reply's first tokens. It runs on from the last answer, unless that was further along."""
@@ -59,8 +62,19 @@ class Session(Struct, weakref=True):
 
     def piece(self, start: int) -> Piece:
         """What a copy that has `start` tokens is missing."""
-        tokens = self.tokens[start:].tobytes()
-        return Piece(self.id, self.touched, start, tokens, self.finish, None if start else self.head)
+        head, before = (None, self.hash_at(start)) if start else (self.head, None)
+        return Piece(self.id, self.touched, start, self.tokens[start:].tobytes(), self.finish, head, before)
+
+    def begins_with(self, length: int, text_hash: int | None) -> bool:
+        """Whether that is the start of this reply. A sender that gives no hash is taken at its word."""
+        return length <= len(self.tokens) and text_hash in (None, self.hash_at(length))
+
+    def contradicts(self, piece: Piece) -> bool:
+        if piece.start > len(self.tokens):
+            return False
+        held = self.tokens[piece.start :].tobytes()
+        agrees = piece.tokens.startswith(held) or held.startswith(piece.tokens)
+        return not (agrees and self.begins_with(piece.start, piece.before))
 
 
 class Table:
@@ -112,7 +126,7 @@ class Table:
             self._lent[session.id] = self.sessions.pop(session.id)
 
     def merge(self, piece: Piece) -> bool:
-        """Take what is new in the piece. False if it starts beyond this copy's end, and so cannot be joined on."""
+        """Take what is new in the piece. False if it cannot be joined on, for a gap or for a different text."""
         session = self.sessions.get(piece.session) or self.hold(piece.session)
         if session is None:
             if piece.head is None:
@@ -120,21 +134,22 @@ class Table:
             if self.erased(piece.head.phone, piece.touched):
                 return True
             session = self.open(piece.session, piece.head)
+        if session.contradicts(piece):
+            if piece.start or not piece.overrules:
+                return False
+            session.tokens, session.hashed = array(TOKEN_TYPE), (0, EMPTY)  # a new array, as caches refer to the old
         overlap = len(session.tokens) - piece.start
         if overlap < 0:
             return False
-        tokens = piece.tokens
-        if overlap:
-            held = session.tokens[piece.start :].tobytes()
-            if not (tokens.startswith(held) or held.startswith(tokens)):
-                raise BrokenPromiseError(f"two copies of session {session.id.hex()} hold different tokens")
-            tokens = tokens[overlap * TOKEN_BYTES :]
-        if tokens:
+        if tokens := piece.tokens[overlap * TOKEN_BYTES :]:
             session.tokens.frombytes(tokens)
             session.finish = piece.finish
         if piece.touched > session.touched:
             session.touched = piece.touched
         return True
+
+    def contradicts(self, piece: Piece) -> bool:
+        return (session := self.get(piece.session)) is not None and session.contradicts(piece)
 
     def expire(self, mark: int) -> None:
         if mark > self.mark:
@@ -164,19 +179,20 @@ class Table:
         self.sessions.clear()
         self._lent.clear()
         self.erasures = {}
-        self.archive.restore({})
+        self.archive.restore({}, {})
 
-    def sums(self) -> dict[int, int]:
+    def sums(self) -> Sums:
         """A checksum of ids and lengths for each second in which sessions were last touched.
 
         Two copies agree on every second but the last few, so they compare these and list only the rest.
         """
-        sums = {second: total for second, (_, total) in self.archive.totals.items()}
-        for session in self.in_memory():
-            sums[session.touched] = sums.get(session.touched, 0) + checksum(session.id, len(session.tokens))
-            if session.archived is not None and self._counted(session):
-                sums[session.archived[0]] -= checksum(session.id, session.archived[1])
-        return {second: total % SUM_MODULUS for second, total in sums.items() if total % SUM_MODULUS}
+        return self._summed({second: total for second, (_, total) in self.archive.totals.items()}, itemgetter(1))
+
+    def text_sums(self) -> Sums:
+        """The same for ids and hashes, in the seconds that have them. They tell replies of equal length apart."""
+        unknown = self.archive.totals.keys() - self.archive.text_sums.keys()
+        sums = self._summed(dict(self.archive.text_sums), itemgetter(2))
+        return {second: total for second, total in sums.items() if second not in unknown}
 
     def listing(self, second: int) -> dict[bytes, int]:
         """The length of each session that was last touched in that second."""
@@ -186,9 +202,13 @@ class Table:
         return listing
 
     def touched_since(self, since: int, until: float = inf) -> list[Session]:
-        reader, seconds = self.archive.reader, [second for second in self.archive.totals if since <= second < until]
-        pieces = [piece for second in seconds for piece in reader.touched_in(second)] if reader else []
-        return [session for session in self._with_memory(pieces) if since <= session.touched < until]
+        seconds = {*self.archive.totals, *(session.touched for session in self.in_memory())}
+        return self.touched_in({second for second in seconds if since <= second < until})
+
+    def touched_in(self, seconds: Container[int]) -> list[Session]:
+        reader, archived = self.archive.reader, [second for second in self.archive.totals if second in seconds]
+        pieces = [piece for second in archived for piece in reader.touched_in(second)] if reader else []
+        return [session for session in self._with_memory(pieces) if session.touched in seconds]
 
     def recent(self, since: int) -> list[Session]:
         """Of the sessions that were touched since that second: all in memory, and the last one of each phone."""
@@ -209,6 +229,14 @@ class Table:
             if session.archived != session.version:
                 self.sessions[session.id] = session
         return list(self.sessions.values())
+
+    def _summed(self, archived: Sums, part: Callable[[Version], int]) -> Sums:
+        sums = Counter(archived)
+        for session in self.in_memory():
+            sums[session.touched] += checksum(session.id, part(session.version))
+            if session.archived is not None and self._counted(session):
+                sums[session.archived[0]] -= checksum(session.id, part(session.archived))
+        return {second: total % SUM_MODULUS for second, total in sums.items() if total % SUM_MODULUS}
 
     def _with_memory(self, pieces: list[Piece]) -> list[Session]:
         return self.in_memory() + list(self._read(piece for piece in pieces if piece.session not in self.sessions))
