@@ -176,6 +176,16 @@ def test_no_flipped_bit_changes_what_is_loaded(tmp_path, monkeypatch):
     assert outcomes == {True, False}
 
 
+@pytest.mark.parametrize("number", [0, 3, 29])
+def test_a_session_whose_row_names_no_segment_is_found_missing(tmp_path, monkeypatch, number):
+    monkeypatch.setattr("draftcell.replication.session_log.COMPACT_AT_BYTES", 1000)
+    fill(tmp_path, [piece(n) for n in range(60)], at_once=3)
+    with closing(sqlite3.connect(tmp_path / FILE_NAME)) as db, db:
+        assert db.execute("UPDATE sessions SET segment = 0 WHERE id = ?", (piece(number).session,)).rowcount == 1
+    assert reopened(tmp_path) == {}
+    assert list(tmp_path.glob("corrupt-*"))
+
+
 @pytest.mark.parametrize("found_by", ["a read", "the check"])
 def test_damage_that_the_start_did_not_reach_restarts_the_server_empty(tmp_path, monkeypatch, found_by):
     monkeypatch.setattr(contents, "CHECKED_AT_START_BYTES", 0)

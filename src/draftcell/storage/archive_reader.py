@@ -12,6 +12,11 @@ from draftcell.storage.segments import Row, Segment, Segments, owner_key
 
 ROWS = "FROM segments CROSS JOIN sessions ON segment = segments.id WHERE cell = ?"
 IN_SECOND = "AND since <= ?2 AND ?2 < until AND touched = ?2"
+# A row's checksum is read only if a search finds the row, and a damaged segment number hides it and those after it.
+UNREACHABLE = (
+    "SELECT (SELECT count(*) FROM sessions) - total(segment = segments.id) "
+    "FROM segments CROSS JOIN sessions ON segment = segments.id"
+)
 CHECKED_A_STEP = 100
 READ_AHEAD_BYTES = 1 << 20
 SESSION_COST_BYTES = 2000  # checking one takes as long as checking this much more text
@@ -64,6 +69,8 @@ class SegmentReader:
 
 def check_sessions(db: sqlite3.Connection, segments: Segments) -> Iterator[int]:
     """Read every archived session, the newest segment first. Yields what each step cost, in bytes."""
+    if db.execute(UNREACHABLE).fetchone()[0]:
+        raise CorruptError("the index has sessions that no segment leads to")
     query = f"SELECT * FROM sessions WHERE segment = ? AND id > ? ORDER BY id LIMIT {CHECKED_A_STEP}"
     for number, segment in sorted(segments.open.copy().items(), reverse=True):
         # Read from end to end first, since a disk is far slower at reading in the order of the index.
