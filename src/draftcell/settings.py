@@ -28,6 +28,7 @@ Port = Annotated[int, Meta(ge=1, le=65_535)]
 Milliseconds = Annotated[float, Meta(ge=0, le=60_000)]
 Jitter = Annotated[float, Meta(ge=0, le=10)]  # a batch takes up to this fraction longer
 TokenLimit = Annotated[int, Meta(ge=1, le=2**31)]
+LEAST_FLOOR_TOKENS_S = 2.0
 PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "tetris", "naive", "verifier-only"]
 
 
@@ -58,8 +59,13 @@ class ControlSettings(Table, frozen=True, kw_only=True):
     tree_tokens: Annotated[int, Meta(ge=0, le=MAX_DRAFT_TOKENS)] = 0
     fill_slots: bool = False
     draft_ahead: bool = False  # for lockstep and loose
-    floor_tokens_s: Annotated[float, Meta(ge=0, le=1000)] = 2.0
+    floor_tokens_s: Annotated[float, Meta(ge=0, le=1000)] | None = None  # left out, it rises while that is cheap
+    admit_to_floor: bool = False
     equal_shares: bool = False
+
+    @property
+    def least_floor_tokens_s(self) -> float:
+        return LEAST_FLOOR_TOKENS_S if self.floor_tokens_s is None else self.floor_tokens_s
 
 
 class TlsSettings(Table, frozen=True, kw_only=True):

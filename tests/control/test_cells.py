@@ -82,6 +82,18 @@ def test_a_higher_floor_lifts_the_slowest_phones():
     assert run(scenario, floor_tokens_s=3.5).slowest_5_percent_tokens_s > 3.1
 
 
+def test_the_default_floor_nears_reading_speed_where_that_is_cheap():
+    default, least = run(small("rush-hour")), run(small("rush-hour"), floor_tokens_s=2)
+    assert default.slowest_5_percent_tokens_s > 4.5 > least.slowest_5_percent_tokens_s + 1
+    assert default.goodput_tokens_s > 0.98 * least.goodput_tokens_s
+
+
+def test_a_cell_can_seat_only_the_riders_who_can_have_the_floor():
+    scenario = small("token-cost", 40, count=110, reply_tokens=8000)
+    rates = [phone.tokens_s for phone in run(scenario, admit_to_floor=True, floor_tokens_s=5).phones if phone.tokens_s]
+    assert 40 < len(rates) < 100 and np.percentile(rates, 10) > 4.5
+
+
 def test_in_a_quiet_cell_no_phone_is_slower_than_with_no_drafts_and_a_fast_one_gains():
     scenario = small("rush-hour", count=6, reply_tokens=8000, draft_tokens_s=(20, 90), agreement=0.85)
     rates = [[phone.tokens_s for phone in run(scenario, policy).phones] for policy in ("flow", "verifier-only")]

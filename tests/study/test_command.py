@@ -25,7 +25,7 @@ def made_up(**broken):
             return Run(goodput_tokens_s=None if arm.floor_tokens_s == 5 else 9000)
         control, count = arm.control, scenario.phones[0].count
         return Run(
-            goodput_tokens_s=5000 - 100 * control.floor_tokens_s - abs(control.draft_length - 6),
+            goodput_tokens_s=5000 - 100 * control.least_floor_tokens_s - abs(control.draft_length - 6),
             draft_length=control.draft_length,
             broken=broken.get(control.policy, []),
             shares=[1 / (phone + 2) for phone in range(count)],

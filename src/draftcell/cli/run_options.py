@@ -28,7 +28,9 @@ class PolicyOptions:
     draft_ahead
         Under `lockstep` and `loose`, a phone drafts for the next round while the others are verified.
     floor
-        The tokens a second that `flow` tries to give every phone.
+        The tokens a second that `flow` tries to give every phone. Left out, it is from 2 to 5, as far as that is cheap.
+    admit_to_floor
+        Under `flow`, seat only as many phones as can have that floor, or 5 if it is left out.
     equal_shares
         Split the uplink equally, to see what choosing shares is worth.
     seed
@@ -39,7 +41,8 @@ class PolicyOptions:
     tree_tokens: Length = 0
     fill_slots: bool = False
     draft_ahead: bool = False
-    floor: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=1000))] = _CONTROL.floor_tokens_s
+    floor: Annotated[float | None, Parameter(validator=validators.Number(gte=0, lte=1000))] = None
+    admit_to_floor: bool = False
     equal_shares: bool = False
     seed: int | None = None
 
@@ -51,6 +54,7 @@ class PolicyOptions:
             fill_slots=self.fill_slots,
             draft_ahead=self.draft_ahead,
             floor_tokens_s=self.floor,
+            admit_to_floor=self.admit_to_floor,
             equal_shares=self.equal_shares,
         )
 

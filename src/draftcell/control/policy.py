@@ -76,7 +76,7 @@ class Policy(ABC):
         # The wait is the phone's word, so it cannot reach back beyond a turn that this server gave it.
         new_here = self.served_at[seat] == -np.inf
         self.served_at[seat] = max(self.served_at[seat], now - waited_s)
-        kept_s = self.cost.batch_s() if new_here else RESERVE_S / 2
+        kept_s = self.cost.batch_s() / 2 if new_here else RESERVE_S / 2
         return self._first_order(seat, now, now - self.served_at[seat] > kept_s)
 
     def stop(self, seat: int, now: float) -> None:
@@ -117,7 +117,7 @@ class Policy(ABC):
         return MAX_SEATS
 
     def floor_tokens_s(self) -> float:
-        return self.settings.floor_tokens_s
+        return self.settings.least_floor_tokens_s
 
     def excused_s(self, seat: int) -> float:
         return self.uploads.excused_s(seat) if self.active[seat] else self.reserves.reconnecting_s(seat)

@@ -4,6 +4,7 @@ import numpy as np
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
 from draftcell.control.estimates.crowd import FLOOR, Flags, Floats
+from draftcell.control.flow.floor import RateFloor
 from draftcell.control.flow.options import Choice, Terms
 
 PRICE_MEMORY_S = 1.0
@@ -19,16 +20,13 @@ PRECIOUS_FILLERS = 0.85  # the slot price below which fillers are too few
 TOLERABLE_IDLE = 0.03
 MESSAGE_GAIN = 2.0  # tokens for each second that the verifier idles
 DEAREST_MESSAGE = 0.5
-FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
-FLOOR_MATCHES = 0.7  # the most of the matched tokens that it may count on
-STARVED_TOKENS = 1.5  # that each turn would have to yield for the floor
 MATCHED_SMOOTHING = 0.012  # at each batch
 
 
 class Market:
     """Supply is measured, since the verifier may be shared with other cells, or helped by lenders."""
 
-    def __init__(self, cost: VerifierCost, floor_tokens_s: float, padded: bool) -> None:
+    def __init__(self, cost: VerifierCost, floor: RateFloor, padded: bool) -> None:
         self.slot_price = 1.0  # in tokens: the lowest bid that gets into a batch
         self.least_price = 0.0  # for a slot in a batch that has room, which it still makes longer
         self.check_price = LEAST_TOKEN_PRICE  # for the time that a drafted token takes to check
@@ -41,8 +39,7 @@ class Market:
         self.batches = 0  # picked at home
         self.slots_s = self.home_slots_s = cost.max_batch / self.turn_s
         self.lending = False
-        self.starved = False  # turns are so few that nearly every phone is behind the floor
-        self.floor_tokens_s = self._wanted_floor = floor_tokens_s
+        self.floor = floor
         self._cost = cost
         self._token_cutoff = 0.0
         self._matched = 0.5  # drafted tokens, in a turn
@@ -60,7 +57,11 @@ class Market:
     def terms(self) -> Terms:
         longest_s = max(self.patience_s - SLACK_S, self.beat_s) + self.turn_s
         prices = self.slot_price, self.token_price, self.message_price
-        return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor_tokens_s)
+        return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor.tokens_s)
+
+    @property
+    def starved(self) -> bool:
+        return self.floor.starved
 
     @property
     def gap_s(self) -> float:
@@ -140,7 +141,7 @@ class Market:
         self.uplink_price = min(max(self.uplink_price * min(max(excess**0.3, 0.7), 1.4), 1e-3), 1e6)
 
     def planned(self, choice: Choice, active: Flags, filler: Flags) -> None:
-        """Take stock of a new plan. The floor is lowered evenly if the slots cannot pay for it."""
+        """Take stock of a new plan."""
         in_batches = choice.profit * self.turn_s / choice.cycle_s
         self._hurry = float(np.where(filler, max(1 - self.slot_price, 0) / self.turn_s, in_batches) @ active)
         cost = self._cost
@@ -150,14 +151,12 @@ class Market:
         if not self._padded:
             round_s = int(active.sum()) / slots_s * (1 - self._prefilling)  # or prefill would ease its own limit
             self.pace_s = min(max(PACE_ROUNDS * round_s, QUICKEST_PACE_S), LONGEST_WAIT_S)
-        affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / choice.tokens))
-        self.floor_tokens_s += SMOOTHING * (min(self._wanted_floor, affordable) - self.floor_tokens_s)
-        self.starved = not self._padded and STARVED_TOKENS * slots_s < self._wanted_floor * len(active)
-        if self._padded:  # plans may promise more than the uplink carries, and nobody waits for a draft while behind
-            measured = (FLOOR_SLOTS + FLOOR_MATCHES * self._matched) * slots_s / len(active)
-            self.floor_tokens_s = min(self.floor_tokens_s, measured)
+        rates = choice.tokens / np.where(choice.profit > 0, choice.cycle_s, self.pace_s)
+        losses = (self.slot_price + self.token_price * choice.lengths - choice.tokens).clip(0)
+        losses = np.where(choice.profit > 0, max(self.slot_price - 1, 0) * choice.tokens, losses)  # by bare turns
+        self.floor.review(rates, choice.tokens, losses, slots_s, self._matched)
         self._derive()
 
     def _derive(self) -> None:
         self.patience_s = self.pace_s - self.turn_s - 1.5 * self.beat_s  # from one turn's end to the next pick
-        self.floor_token_s = 1 / max(self.floor_tokens_s, 1e-3)
+        self.floor_token_s = 1 / max(self.floor.tokens_s, 1e-3)

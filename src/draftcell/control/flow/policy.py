@@ -15,6 +15,7 @@ from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, Verifier
 from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, fill_uplink
 from draftcell.control.flow.auction import SURE, Auction
 from draftcell.control.flow.bidder import Bidder
+from draftcell.control.flow.floor import RateFloor
 from draftcell.control.flow.grants import Grants
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.options import Options
@@ -40,7 +41,7 @@ class Flow(Policy):
 
     def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
         super().__init__(settings, cell, cost)
-        self.market = Market(cost, settings.floor_tokens_s, self.uplink.padded)
+        self.market = Market(cost, RateFloor(settings, self.uplink.padded), self.uplink.padded)
         self._auction = Auction()
         self.bidders = [Bidder(seat, 0.0, self.market, self._auction, draft) for seat, draft in enumerate(self.drafts)]
         self._grants = Grants(self.uplink, self.estimates.crowd, self.estimates.links)
@@ -88,7 +89,10 @@ class Flow(Policy):
         return self.market.pace_s, LONGEST_WAIT_S
 
     def floor_tokens_s(self) -> float:
-        return self.market.floor_tokens_s
+        return self.market.floor.tokens_s
+
+    def seats_at_floor(self) -> int:
+        return self.market.floor.seats
 
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
         if outcomes:

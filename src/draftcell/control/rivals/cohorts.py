@@ -121,7 +121,7 @@ class Cohorts(Policy):
         if not len(seats):
             return
         crowd = self.estimates.crowd[seats]
-        timetabler = Timetabler(crowd, self.uplink, self.cost, self.settings.floor_tokens_s)
+        timetabler = Timetabler(crowd, self.uplink, self.cost, self.settings.least_floor_tokens_s)
         best = timetabler.solve(self._cohort[seats])
         self._plans += 1
         if self._plans % REGROUP_EVERY == 0:

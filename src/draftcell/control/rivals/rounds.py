@@ -130,7 +130,7 @@ class Rounds(Policy):
         crowd = self.estimates.crowd[seats]
         per_token_s = self.cost.per_token_s * self._stretch
         largest_share = 1 / len(seats) if self.settings.equal_shares else 1.0
-        floor, ahead_s = self.settings.floor_tokens_s, self._ahead_s(now, seats)
+        floor, ahead_s = self.settings.least_floor_tokens_s, self._ahead_s(now, seats)
         return Round(crowd, self.uplink, verify_s, per_token_s, longest_s, floor, largest_share, ahead_s)
 
     def _ahead_s(self, now: float, seats: Ints) -> Floats | float:

@@ -1,0 +1,54 @@
+"""The rate that `flow` gives every phone. Unless the operator names one, it is as near reading speed as comes cheap."""
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import Floats
+from draftcell.protocol.limits import MAX_SEATS
+from draftcell.settings import LEAST_FLOOR_TOKENS_S, ControlSettings
+
+READING_TOKENS_S = 5.0
+MOST_COST = 0.01  # of the goodput
+FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
+FLOOR_MATCHES = 0.7  # the most of the matched tokens that it may count on
+STARVED_TOKENS = 1.5  # that each turn would have to yield for the floor
+SMOOTHING = 0.3
+FLOORS = np.linspace(LEAST_FLOOR_TOKENS_S, READING_TOKENS_S, 7)
+TRUSTED = np.linspace(0.4, 1.0, len(FLOORS))  # where even a small rise is dear, it costs over twice the estimate
+
+
+def cheap_floor(rates: Floats, tokens: Floats, losses: Floats, most_loss_s: float) -> float:
+    """The highest floor that loses no more than so many tokens a second, beyond what the least floor loses.
+
+    Phones would have `rates` with no floor. Each further turn gives one of them `tokens`, and costs the cell `losses`.
+    """
+    lost = (np.maximum(FLOORS[:, None] - rates, 0) / tokens) @ losses
+    spent = np.maximum.accumulate((lost - lost[0]) / TRUSTED)
+    return READING_TOKENS_S if spent[-1] <= most_loss_s else float(np.interp(most_loss_s, spent, FLOORS))
+
+
+class RateFloor:
+    """Owns the floor in force, and how many phones could have the one that is wanted."""
+
+    def __init__(self, settings: ControlSettings, padded: bool) -> None:
+        self.tokens_s = settings.least_floor_tokens_s
+        self.starved = False  # turns are so few that nearly every phone is behind the floor
+        self.seats = 1 if settings.admit_to_floor and settings.floor_tokens_s != 0 else MAX_SEATS
+        self._named = settings.floor_tokens_s
+        self._limits_seats = settings.admit_to_floor
+        self._padded = padded
+
+    def review(self, rates: Floats, tokens: Floats, losses: Floats, slots_s: float, matched: float) -> None:
+        """The floor is lowered evenly if the slots cannot pay for it. A turn has lately matched so many tokens."""
+        wanted = READING_TOKENS_S if self._named is None else self._named
+        affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / tokens))
+        if self._padded:  # plans may promise more than the uplink carries, and nobody waits for a draft while behind
+            affordable = min(affordable, (FLOOR_SLOTS + FLOOR_MATCHES * matched) * slots_s / len(tokens))
+        if self._limits_seats and wanted:
+            # A seat cannot be taken back, so this counts on no more than turns have really given.
+            tokens_s = min(len(tokens) * affordable, FLOOR_SLOTS * slots_s * (1 + FLOOR_MATCHES * matched))
+            self.seats = min(int(tokens_s / wanted), MAX_SEATS)
+        elif self._named is None:
+            wanted = cheap_floor(rates, tokens, losses, MOST_COST * slots_s * (1 + matched))
+        self.tokens_s += SMOOTHING * (min(wanted, affordable) - self.tokens_s)
+        self.tokens_s = min(self.tokens_s, affordable) if self._padded else self.tokens_s
+        self.starved = not self._padded and STARVED_TOKENS * slots_s < wanted * len(tokens)
