@@ -18,8 +18,8 @@ WORDS = SENTENCE.split(" ")
 REQUESTS = 12
 LEAST_WORDS = 4
 MOST_PARTS = 3  # of a trial request
-BRIEF_PROMPT_TOKENS = 200
-BRIEF_REPLY_TOKENS = 20
+BRIEF_PROMPT_TOKENS = 100
+BRIEF_REPLY_TOKENS = 8
 BRIEF_TEMPERATURE = 1.5
 
 
@@ -216,6 +216,10 @@ def _expected(job: Job, reply: Verdict) -> Verdict:
 
 
 async def verify(verifier: Verifier, jobs: list[Job]) -> list[Verdict]:
+    return (await run_batch(verifier, jobs)).verdicts
+
+
+async def run_batch(verifier: Verifier, jobs: list[Job]) -> Verified:
     """A verifier fails by raising in a callback, and here that error is raised to the caller."""
     loop = asyncio.get_running_loop()
     done: asyncio.Future[Verified] = loop.create_future()
@@ -223,6 +227,6 @@ async def verify(verifier: Verifier, jobs: list[Job]) -> list[Verdict]:
     loop.set_exception_handler(lambda _, context: done.set_exception(context.get("exception", RuntimeError(context))))
     try:
         verifier.submit(jobs, done.set_result)
-        return (await done).verdicts
+        return await done
     finally:
         loop.set_exception_handler(before)

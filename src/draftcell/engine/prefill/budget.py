@@ -2,9 +2,10 @@
 
 Replies grow until `max_tokens`. If all grow at one rate, the cache is fullest just before one of them ends, and the
 server can always make them do so, by giving everyone bare turns. So a session is admitted if that peak fits.
+An engine may also limit the number of sequences. Each then counts as at least its equal part of the cache.
 """
 
-from math import inf
+from math import ceil, inf
 
 import numpy as np
 
@@ -26,6 +27,7 @@ class CacheBudget:
         self.free = 0  # for more text that is only kept warm
         self.may_grow = NO_LIMIT  # a reply with more tokens than this still to come gets only the turns that are due
         self._cache = cache
+        self._key_tokens = cache.limit / cache.most_keys if cache.most_keys < NO_LIMIT else 0
         self._claims: dict[int, tuple[int, float]] = {}  # by cell: tokens, and until when
         self._wanted = 0, -inf  # the same, for a new session here that only those claims keep out
 
@@ -65,20 +67,23 @@ class CacheBudget:
     def refresh(self, now: float) -> None:
         self.peak, self.may_grow = self._forecast(now)
         texts = self._cache.texts
-        warm = sum(text.entry.held for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
+        kept = (text for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
+        warm = int(sum(max(text.entry.held, self._key_tokens) for text in kept))
         self.free = max(int(WARM_PART * self._cache.limit) - self.peak - warm, 0)
 
     def _most(self, text: Text) -> int:
-        return text.prompt_tokens + text.longest
+        return max(text.prompt_tokens + text.longest, ceil((1 + len(text.shared)) * self._key_tokens))
 
     def _forecast(self, now: float) -> tuple[int, int]:
         live = [text for text in self._cache.texts if now < text.live_until]
         if not live:
             return 0, NO_LIMIT
-        shared = sum(part.tokens for part in {part for text in live for part in text.shared})
+        parts = {part for text in live for part in text.shared}
+        shared = sum(part.tokens for part in parts)
         to_come = np.array([text.longest - len(text.tokens) for text in live])
         order = np.argsort(-to_come)
         to_come, lengths = to_come[order], np.array([text.entry.tokens + len(text.tokens) for text in live])[order]
         totals = shared + lengths.cumsum() + to_come * np.arange(1, len(live) + 1)
         too_full = to_come[totals > FULL_PART * self._cache.limit]
-        return int(totals.max()), int(too_full.min(initial=NO_LIMIT))
+        by_keys = ceil((len(live) + len(parts)) * self._key_tokens)
+        return max(int(totals.max()), by_keys), int(too_full.min(initial=NO_LIMIT))

@@ -14,6 +14,7 @@ from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import ASK_AGAIN_S, Contests
 from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
+from draftcell.engine.seating.vetting import Vetting
 from draftcell.models.base import Verifier
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
@@ -83,6 +84,7 @@ class SessionManager:
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
+        self._vetting = Vetting(verifier)
         self._starting: dict[Seat, Start] = {}
         self._inherited = False
         self._review_at = 0.0
@@ -135,6 +137,7 @@ class SessionManager:
             self._inherit(now)
         seats.served_s += elapsed_s
         seats.table.tick(now)
+        self._seat_vetted(now)
         deferred, self._deferred = self._deferred, {}
         for connection, message in deferred.items():
             self._request(connection, message, now)
@@ -185,6 +188,8 @@ class SessionManager:
         self._scheduler.outbox.flush()
 
     def erasing(self, erasures: Erasures, now: float) -> None:
+        self._deferred |= self._vetting.asks  # they may quote what is erased, so they are composed again
+        self._vetting.asks.clear()
         for seat in list(self._seats.by_phone.values()):
             if seat.session is not None and seat.session.touched < erasures.get(owner(seat.phone), 0):
                 if seat.connection is not None and (seat.running or seat.state is STARTING):
@@ -248,7 +253,7 @@ class SessionManager:
                 seats.await_request(seat)
 
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
-        if not self.open or now < connection.account.answer_at:
+        if not self.open or now < connection.account.answer_at or connection.account.vetting:
             self._deferred[connection] = message
         elif self._table.erased(connection.phone, self._table.clock):
             self._refuse(connection, message.ticket, (1.0, "this phone's sessions are being erased"), now)
@@ -265,9 +270,20 @@ class SessionManager:
         except MissingTextError as error:
             connection.send(encode(Error(ask.ticket, MISSING_TEXT, str(error))))
             return
-        if reason := objection(request) or unobeyed(request, self._verifier.obeys) or self._verifier.objection(request):
+        if reason := objection(request) or unobeyed(request, self._verifier.obeys):
             connection.send(encode(Error(ask.ticket, "bad_request", reason)))
             return
+        self._vetting.start(connection, ask, request)
+        self._seat_vetted(now)
+
+    def _seat_vetted(self, now: float) -> None:
+        for connection, ask, request, reason in self._vetting.finished(now):
+            if reason:
+                connection.send(encode(Error(ask.ticket, "bad_request", reason)))
+            else:
+                self._open(connection, ask, request, now)
+
+    def _open(self, connection: PhoneConnection, ask: Ask, request: Request, now: float) -> None:
         name = self._composer.session_id(connection.phone, request)
         if (session := self._table.get(name)) is not None:
             self._resume(connection, Resume(ask.ticket, name, 0), now, new=not session.tokens)
@@ -396,6 +412,7 @@ class SessionManager:
         if (seat := self._uploading.pop(connection, None)) is not None:
             self._seats.end_request(seat)
         self._deferred.pop(connection, None)
+        self._vetting.asks.pop(connection, None)
         self._migrations.cancel(connection)
 
     def _vacate(self, seat: Seat, now: float) -> None:
