@@ -33,6 +33,7 @@ COMMANDS = {
         "erase": "Erase one rider's sessions from every copy.",
         "switch-model": "Change the fleet's model, ending its saved sessions.",
         "conform": "Check that an engine's replies are exact.",
+        "samples": "Make the file of sample replies that servers guess from.",
         "adopt-store": "Move the fleet to a new record store, after the old one was lost.",
         "secret": "Make the secret that signs tokens.",
         "token": "Print tokens for phones, operators and scrapers.",
@@ -47,6 +48,7 @@ COMMANDS = {
         "check": "Merge histories, and check them against the promises.",
     },
     "Simulate": {
+        "plan": "Measure an engine, and say how many riders a station can serve.",
         "simulate": "Run a scenario in virtual time.",
         "chaos": "Check the promises under seeded random faults.",
         "scale": "Show how costs grow with the number of cells.",

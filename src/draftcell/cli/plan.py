@@ -1,0 +1,103 @@
+"""`draftcell plan`"""
+
+import asyncio
+import os
+import signal
+from functools import partial
+from multiprocessing import get_context
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Annotated
+
+import msgspec
+from cyclopts import Parameter, validators
+from msgspec.structs import replace
+
+from draftcell.engine.prefill.budget import NEW_PART
+from draftcell.errors import UserError
+from draftcell.lab.plan.costs import measure_costs
+from draftcell.lab.plan.riders import KINDS, Kind, most_riders
+from draftcell.lab.plan.texts import Recorder, read_samples, record_samples
+from draftcell.lab.scenario.spec import Scenario, load_scenario
+from draftcell.models.load import load_drafter, load_tried_verifier
+from draftcell.net.clock import RealClock
+from draftcell.protocol.limits import MAX_ADMITTED
+from draftcell.settings import ModelSettings, load_fleet
+from draftcell.textfile import read_text
+
+
+def plan(
+    model: str | None = None,
+    /,
+    *,
+    fleet: Path | None = None,
+    rate: Annotated[float, Parameter(validator=validators.Number(gte=0.5, lte=1000))] = 5.0,
+    crowd: str = "ranked",
+    samples: Path | None = None,
+    system_file: Path | None = None,
+    drafter: str | None = None,
+    processes: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
+) -> None:
+    """Measure an engine on this machine, and say how many riders a station can serve with each kind of draft.
+
+    It simulates riders who ask without pause, and finds the most at which 95% get the rate, nobody is refused and
+    every promise holds. Run it on an idle server.
+
+    Example: `draftcell plan HuggingFaceTB/SmolLM2-360M-Instruct --rate 5`
+
+    Parameters
+    ----------
+    model
+        A model's name, or plugin:NAME. The default is the fleet file's.
+    fleet
+        Take the settings under `[model]` from this fleet file.
+    rate
+        Tokens a second for each rider.
+    crowd
+        A scenario file, or a packaged one's name, for its phones, uplink and text.
+    samples
+        A file from `draftcell samples`. Riders ask some of its questions, and the rest are the server's corpus.
+    system_file
+        The system prompt that the samples were made with.
+    drafter
+        The phones' model, which guesses along the samples. Without one, phones do not draft them.
+    processes
+        How many simulations run at once. The default is one for each core.
+    """
+    if samples is None and (drafter or system_file):
+        raise UserError("--drafter and --system-file need --samples; without them, the crowd's agreements are used")
+    if samples is not None:
+        read_samples(samples)  # so that a bad file is reported before a model is loaded
+    settings = load_fleet(fleet).model if fleet else ModelSettings()
+    settings, scenario = replace(settings, name=model or settings.name), load_scenario(crowd)
+    system = read_text(system_file).strip() if system_file else ""
+
+    async def measure(folder: Path) -> tuple[Scenario, int]:
+        verifier = await load_tried_verifier(settings, RealClock())
+        measured = replace(scenario, verifier=await measure_costs(verifier))
+        print("[verifier]", msgspec.toml.encode(measured.verifier).decode(), sep="\n", flush=True)
+        if samples is not None:
+            if drafter and load_drafter(drafter, settings.threads).tokenizer != verifier.tokenizer:
+                raise UserError(f"--drafter {drafter}: its tokenizer is not the model's")
+            recorder = Recorder(verifier.text, partial(load_drafter, drafter, settings.threads) if drafter else None)
+            replies, corpus = await record_samples(samples, system, verifier.text, recorder, folder)
+            measured = replace(measured, replies=replies, corpus=corpus)
+        return measured, min(MAX_ADMITTED, int(NEW_PART * verifier.cache_sequences))
+
+    with TemporaryDirectory(prefix="draftcell-plan-") as folder:
+        measured, most = asyncio.run(measure(Path(folder)))
+        drafts = samples is None or drafter is not None
+        kinds = [kind for kind in KINDS if (measured.corpus or not kind.corpus) and (drafts or kind.ranked is None)]
+        _print_riders(measured, kinds, rate, most, min(processes or len(os.sched_getaffinity(0)), len(kinds)))
+    if not measured.corpus:
+        print("To see what the server's own guesses add, give --samples.")
+
+
+def _print_riders(scenario: Scenario, kinds: list[Kind], rate: float, most: int, processes: int) -> None:
+    print(f"{f'At {rate:g} tokens/s':26}{'riders':>8}{'tokens/s':>10}{'median':>8}{'slowest 5%':>12}", flush=True)
+    with get_context("spawn").Pool(processes, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
+        answers = pool.imap(partial(most_riders, scenario, rate=rate, most=most), kinds)
+        for kind, served in zip(kinds, answers, strict=True):
+            rates = f"{served.goodput_tokens_s:10.0f}{served.median_tokens_s:8.1f}"
+            full = "  (the most that it admits)" if served.riders == most else ""
+            print(f"{kind.name:26}{served.riders:8}{rates}{served.slowest_5_percent_tokens_s:12.1f}{full}", flush=True)

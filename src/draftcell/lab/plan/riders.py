@@ -1,0 +1,89 @@
+"""The largest crowd that gets a given rate, found by simulating crowds of a few sizes."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import accumulate, pairwise
+
+from msgspec.structs import replace
+
+from draftcell.errors import UserError
+from draftcell.lab.scenario import yardstick
+from draftcell.lab.scenario.spec import Scenario, draw_phones
+from draftcell.lab.sim.run import simulate
+from draftcell.settings import ControlSettings
+
+CLOSE_ENOUGH = 1.05  # between a crowd that is served and one that is not
+NEVER_TOKENS_S = 0.001
+
+
+@dataclass(frozen=True)
+class Kind:
+    name: str
+    ranked: int | None  # a phone's guesses for each step, as in a scenario; None if it does not draft
+    corpus: bool = False
+
+
+KINDS = (
+    Kind("no drafts", None),
+    Kind("chains", 0),
+    Kind("ranked guesses", 4),
+    Kind("the server's corpus", None, corpus=True),
+    Kind("corpus and chains", 0, corpus=True),
+    Kind("corpus and ranked guesses", 4, corpus=True),
+)
+
+
+@dataclass(frozen=True)
+class Served:
+    riders: int = 0
+    goodput_tokens_s: float = 0.0
+    median_tokens_s: float = 0.0
+    slowest_5_percent_tokens_s: float = 0.0
+    in_time: bool = True  # nobody was refused, and every promise held
+
+
+def most_riders(scenario: Scenario, kind: Kind, rate: float, most: int) -> Served:
+    """The rate is that of the slowest 5%, with the wait for each first token."""
+
+    def serve(riders: int) -> Served:
+        report = simulate(station(scenario, kind, riders), ControlSettings(floor_tokens_s=rate))
+        rates = report.goodput_tokens_s, report.median_tokens_s, report.slowest_5_percent_tokens_s
+        return Served(riders, *rates, in_time=report.held and not report.refusals)
+
+    batch = station(scenario, kind, scenario.verifier.max_batch)
+    try:
+        first = yardstick.figures(batch, draw_phones(batch))["verifier_only"] / rate
+    except UserError:
+        first = 1
+    return search(serve, rate, round(first), most)
+
+
+def search(serve: Callable[[int], Served], rate: float, first: int, most: int) -> Served:
+    """Goodput changes slowly with the crowd, so each run's rate points to the next size. Each narrows the range."""
+    best, too_many, riders = Served(), most + 1, min(max(first, 1), most)
+    while too_many > max(best.riders + 1, best.riders * CLOSE_ENOUGH) or best.riders < most == too_many - 1:
+        served = serve(riders)
+        if served.in_time and served.slowest_5_percent_tokens_s >= rate:
+            best = served
+            riders = round(riders * max(served.slowest_5_percent_tokens_s / rate, CLOSE_ENOUGH))
+        else:
+            too_many = riders
+            riders = int(riders * min(served.slowest_5_percent_tokens_s / rate, 1 / CLOSE_ENOUGH) * served.in_time)
+        if too_many > most:
+            riders = min(riders, most)
+        elif not best.riders < riders < too_many:
+            riders = (best.riders + too_many) // 2
+        riders = max(riders, best.riders + 1)
+    return best
+
+
+def station(scenario: Scenario, kind: Kind, riders: int) -> Scenario:
+    """The scenario's first cell with that many riders, who come early, stay and ask without pause."""
+    groups = [group for cell, group in scenario.placed() if cell == scenario.cells[0] and group.count]
+    ends = [0, *accumulate(group.count for group in groups)]
+    counts = [last - first for first, last in pairwise(round(riders * end / ends[-1]) for end in ends)]
+    steady = {"cell": 0, "cells": 1, "join_s": (0.0, scenario.warmup_s / 2), "stay_s": None, "move_s": None}
+    drafts = {"ranked": kind.ranked or 0} | ({"draft_tokens_s": NEVER_TOKENS_S} if kind.ranked is None else {})
+    phones = [replace(g, count=n, think_s=0.0, **steady, **drafts) for g, n in zip(groups, counts, strict=True) if n]
+    corpus = scenario.corpus if kind.corpus else None
+    return replace(scenario, servers=3, lend=False, faults=(), phones=tuple(phones), corpus=corpus)
