@@ -3,6 +3,7 @@
 from collections import deque
 from dataclasses import dataclass
 from statistics import median
+from typing import TYPE_CHECKING
 
 from draftcell.cell.handover.handover import Handover
 from draftcell.cell.handover.lag import Stalls
@@ -38,6 +39,9 @@ from draftcell.replication.primary import Primary
 from draftcell.settings import CellSettings, Fleet
 from draftcell.uplink.shares import ShareTable
 
+if TYPE_CHECKING:
+    from draftcell.guess.merger import Corpus
+
 GOODPUT_WINDOW_S = 5
 ASKING_BYTES_S = 5000  # the most that a phone with no seat is counted on to have
 PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
@@ -59,6 +63,7 @@ class Resources:
     draining: bool = False
     stopping: bool = False  # the drain's deadline is near
     generation: int = 0  # of the fleet's model
+    corpus: "Corpus | None" = None
 
     def seats(self) -> int:
         return sum(len(scheduler.seats) for scheduler in self.loop.schedulers)
@@ -99,7 +104,9 @@ class Service:
         self._padded = settings.bytes_per_draft_token > 0
         self._links = links
         self._uplink_bytes_s = settings.capacity_mbit_s * 1e6 / 8
-        controller = make_controller(fleet.control, settings, resources.cost, tls=fleet.tls is not None)
+        controller = make_controller(
+            fleet.control, settings, resources.cost, fleet.tls is not None, lambda: resources.corpus
+        )
         shaper = fleet.url(settings.shaper) if settings.shaper else None
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)

@@ -7,9 +7,11 @@ from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, named_server
 from draftcell.net.admin_client import AdminClient, AdminError
 from draftcell.settings import Fleet, ServerSettings, load_fleet
 
+RELOAD_WITHIN_S = 300.0  # a large corpus is indexed first
+
 
 def reload(*servers: str, fleet: FleetFile = LOCAL_FLEET) -> None:
-    """Make servers read their fleet files, secrets and certificates again.
+    """Make servers read their fleet files, secrets, certificates and corpus again.
 
     Exits with 1 if any did not; those keep their old settings. Each server reads the copy on its own machine, so put
     the new file there first.
@@ -31,7 +33,7 @@ def reload(*servers: str, fleet: FleetFile = LOCAL_FLEET) -> None:
 async def _reload(fleet: Fleet, servers: list[ServerSettings]) -> int:
     async def ask(server: ServerSettings) -> bool:
         try:
-            if postponed := (await admin.call("POST", server, "/reload")).postponed:
+            if postponed := (await admin.call("POST", server, "/reload", RELOAD_WITHIN_S)).postponed:
                 print(f"{server.name}: {postponed}")
         except AdminError as error:
             print(error, file=sys.stderr)

@@ -259,11 +259,6 @@ class Policy(ABC):
         sizes = list(map(len, worths))
         return np.fromiter(chain.from_iterable(worths), float, sum(sizes)), sizes
 
-    def _rank_tokens(self, seats: Ints, lengths: Ints) -> tuple[Floats, Ints]:
-        worths, sizes = self._worths(seats, lengths)
-        order = (-worths).argsort()
-        return worths[order], np.repeat(np.arange(len(sizes)), sizes)[order]
-
     def _tick(self, now: float) -> None:
         """Shares are equal unless a policy plans its own."""
         if now >= self._equalised_at + EQUALISE_EVERY_S:

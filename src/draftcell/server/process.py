@@ -27,6 +27,7 @@ from draftcell.ports import Dialled, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
+from draftcell.server.corpus import CorpusLoader, glance
 from draftcell.server.front.port import PhonePort
 from draftcell.server.front.wire import Options
 from draftcell.server.host import HostChecks
@@ -74,6 +75,8 @@ async def run_server(launch: Launch) -> None:
         raise UserError(f"{launch.fleet_file}: servers: none is named {launch.name}; the names are {names}")
     if not fleet.records.etcd and Path(fleet.records.sqlite).resolve().is_relative_to(launch.data.resolve()):
         raise UserError(f"records.sqlite must lie outside the data folder {launch.data}, or the two are lost together")
+    if fleet.corpus:
+        glance(fleet.corpus)
     host, security = launch.listen or server.host, Security(fleet)
     security.credentials.check_listening(host)
     if not (fleet.tls or fleet.plaintext or is_loopback(host)):
@@ -85,7 +88,10 @@ async def run_server(launch: Launch) -> None:
         phones = PhonePort(clock, partial(_phone_options, host, server.port, most_bytes))
         stack.push_async_callback(phones.close)
         node, store, binding = await _build_node(launch, fleet, security, clock, stack)
-        reloader = Reloader(launch.fleet_file, node, security, store, phones, listens_on_host=launch.listen is None)
+        corpus, checks = CorpusLoader(launch.name, node.resources), node.host_concerns
+        node.host_concerns = lambda: (*checks(), *corpus.concerns())
+        stack.callback(asyncio.create_task(corpus.start()).cancel)
+        reloader = Reloader(launch.fleet_file, node, security, store, phones, corpus, launch.listen is None)
         app = admin_app(node, security.credentials, reloader.reload, phones.pid)
         access = PeerAccess(launch.name, security.credentials)
         peers = partial(listen, tls=security.server_tls, authorized=access.allows)

@@ -9,6 +9,7 @@ from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.net.security import Security
 from draftcell.replication.context import logger
+from draftcell.server.corpus import CorpusLoader
 from draftcell.server.front.port import PhonePort
 from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.store import Store
@@ -21,7 +22,14 @@ class Reloader:
     """Owns the rule that a reload applies whole or not at all, and says what it could not apply."""
 
     def __init__(
-        self, file: Path, node: Node, security: Security, store: Store, phones: PhonePort, listens_on_host: bool
+        self,
+        file: Path,
+        node: Node,
+        security: Security,
+        store: Store,
+        phones: PhonePort,
+        corpus: CorpusLoader,
+        listens_on_host: bool,
     ) -> None:
         self._file = file
         self._one_at_a_time = asyncio.Lock()
@@ -29,6 +37,7 @@ class Reloader:
         self._security = security
         self._store = store
         self._phones = phones
+        self._corpus = corpus
         self._started_with = node.resources.fleet
         (self._me,) = [server for server in self._started_with.servers if server.name == node.me.name]
         self._own_keys = (*PORTS, "host") if listens_on_host else PORTS
@@ -46,12 +55,14 @@ class Reloader:
                 raise UserError(f"{key}: changing this needs a restart")
             newer = self._security.read_again(fleet, (fleet.server(node.me.name) or self._me).host)
             self._check_rotation(newer)
+            use_corpus = await self._corpus.prepare(fleet.corpus)
             await self._store.read_credentials()
             await self._phones.reload(fleet)
         except UserError as error:
             raise UserError(f"{error}; nothing was reloaded") from error
         self._security.become(newer)
         node.reload(fleet)
+        use_corpus()
         later = _applies_later(before, fleet, node)
         logger.info("%s: reloaded%s", node.me.name, later and f"; {later}")
         return later

@@ -61,7 +61,7 @@ class Bidder:
         self._paid_until = max(self._paid_until, now - DEEP_DEBT_S / 2)  # time between replies is not owed
         self._batch = self._market.batches
 
-    def served(self, now: float, batch: float, checked: int, gained: int, guessed: int = 0) -> None:
+    def served(self, now: float, batch: float, checked: int, gained: int, guessed: int) -> None:
         """It has had a turn in this batch. One that was served at the first chance, with no draft, is a filler."""
         market, paid_until = self._market, self._paid_until
         if type(self.order) is TreeOrder and not self.filler:

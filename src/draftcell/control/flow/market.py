@@ -41,7 +41,7 @@ class Market:
         self.lending = False
         self.floor = floor
         self._cost = cost
-        self._token_cutoff = 0.0
+        self._token_cutoff = self._guessed = 0.0
         self._matched = 0.5  # drafted tokens, in a turn
         self._size = float(cost.max_batch)
         self.pace_s = LONGEST_WAIT_S if padded else QUICKEST_PACE_S  # the longest wait that it plans for
@@ -57,7 +57,7 @@ class Market:
     def terms(self) -> Terms:
         longest_s = max(self.patience_s - SLACK_S, self.beat_s) + self.turn_s
         prices = self.slot_price, self.token_price, self.message_price
-        return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor.tokens_s)
+        return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor.tokens_s, self._guessed)
 
     @property
     def starved(self) -> bool:
@@ -100,8 +100,13 @@ class Market:
         self._matched += MATCHED_SMOOTHING * (tokens - 1 - self._matched)
         self.turn_s += 0.1 * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
 
-    def settle(self) -> None:
-        """Learn from the batches since the last call."""
+    def settle(self, guessed: float = 0.0, guesses: float = 0.0) -> None:
+        """Learn from the batches since the last call.
+
+        Any turn gains the tokens that the server has `guessed`, for the price of checking its `guesses`. Bids and the
+        slot price leave both out, so that price is below 0 where a slot is worth filling for them alone.
+        """
+        self._guessed, free = guessed, max(guessed - self.token_price * guesses, 0.0)
         cost, elapsed_s = self._cost, self._last_at - self._settled_at
         if not self._batches or elapsed_s <= 0:
             return
@@ -116,10 +121,11 @@ class Market:
         self.lending = self._batches > self._home_batches
         self._size += SMOOTHING * (self._slots / self._batches - self._size)
         # A second of the verifier is worth the slots that it could have held, and the phones' time.
-        second_price = (self.slot_price * self._size + self._hurry * self.turn_s) / cost.predict(round(self._size), 0)
+        worth = (self.slot_price + free) * self._size + self._hurry * self.turn_s
+        second_price = worth / cost.predict(round(self._size), 0)
         self.check_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
         self.token_price = max(self.check_price, self._token_cutoff)
-        self.least_price = min(second_price * cost.per_sequence_s, self.slot_price)
+        self.least_price = min(second_price * cost.per_sequence_s - free, self.slot_price)
         self._price_messages(elapsed_s)
         self._cutoffs = 0.0
         self._batches = self._home_batches = self._slots = self._home_slots = 0
@@ -151,10 +157,11 @@ class Market:
         if not self._padded:
             round_s = int(active.sum()) / slots_s * (1 - self._prefilling)  # or prefill would ease its own limit
             self.pace_s = min(max(PACE_ROUNDS * round_s, QUICKEST_PACE_S), LONGEST_WAIT_S)
-        rates = choice.tokens / np.where(choice.profit > 0, choice.cycle_s, self.pace_s)
+        tokens = choice.tokens + self._guessed
+        rates = tokens / np.where(choice.profit > 0, choice.cycle_s, self.pace_s)
         losses = (self.slot_price + self.token_price * choice.lengths - choice.tokens).clip(0)
         losses = np.where(choice.profit > 0, max(self.slot_price - 1, 0) * choice.tokens, losses)  # by bare turns
-        self.floor.review(rates, choice.tokens, losses, slots_s, self._matched)
+        self.floor.review(rates, tokens, losses, slots_s, self._matched)
         self._derive()
 
     def _derive(self) -> None:

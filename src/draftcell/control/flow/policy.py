@@ -33,6 +33,7 @@ SPARE_LENGTHS = 3  # weighed beyond the longest in use
 LEND_WITHIN_S = LONGEST_WAIT_S - RESERVE_S  # a longer wait could not absorb a failed loan
 MOVE_PRICE = 0.5  # tokens for moving a session to another verifier that has a cache, which must catch up
 NO_VERIFIER = -1
+SPARE_GUESSES = 0.8  # the server guesses down to this part of the going price, which varies
 FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
 
 
@@ -140,10 +141,18 @@ class Flow(Policy):
         if lengths.sum() <= most and not self.trust.ranked[seats].any():
             market.rationed(0.0)
             return lengths
-        worths, owners = self._rank_tokens(seats, lengths)
-        paying = int(np.count_nonzero(worths > market.check_price))
-        market.rationed(float(worths[most]) if paying > most else 0.0)
-        return np.bincount(owners[: min(paying, most)], minlength=len(seats))
+        return self._share_out(*self._worths(seats, lengths), most)
+
+    def _least_worth(self) -> float:
+        return max(self.market.check_price, SPARE_GUESSES * self.market.token_price)
+
+    def _ration(self, worths: Floats, seats: int, most: int) -> int:
+        paying = int(np.count_nonzero(worths > self.market.check_price))
+        unseen = (
+            self._least_worth() if self.guesses.checking and self.market.token_price > self.market.check_price else 0.0
+        )
+        self.market.rationed(float(worths[most]) if paying > most else unseen)
+        return min(paying, most)
 
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         if resumed:
@@ -154,7 +163,7 @@ class Flow(Policy):
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         seat = outcome.seat
-        self.bidders[seat].served(now, self._batch, outcome.checked, outcome.gained)
+        self.bidders[seat].served(now, self._batch, outcome.checked, outcome.gained, outcome.guessed)
         order = self._order(seat, now, outcome.held, outcome.remaining)
         if self._grants.on and order.send_at and outcome.gained > outcome.checked > 0:
             self._grants.matched(seat, self.bidders[seat].plan.profit)
@@ -195,7 +204,7 @@ class Flow(Policy):
     def _plan_steps(self, now: float) -> Iterator[None]:
         """One step at each tick, since a fast verifier would run dry during all of them together."""
         market, last_price = self.market, self.market.slot_price
-        market.settle()
+        market.settle(self.guesses.tokens, self.guesses.checked)
         self.estimates.token_price = market.token_price
         if not len(seats := self._refresh(now)):
             return

@@ -10,6 +10,7 @@ from tempfile import TemporaryDirectory
 from msgspec import Struct
 
 from draftcell.errors import UserError
+from draftcell.guess.load import load_corpus
 from draftcell.history import History
 from draftcell.lab.check.events import merge_histories, read_history
 from draftcell.lab.cluster.fleet import Cluster, cluster_for
@@ -19,6 +20,8 @@ from draftcell.lab.cluster.usage import Usage
 from draftcell.lab.faults.schedule import Faults
 from draftcell.lab.report.report import Report, assess, write_report
 from draftcell.lab.scenario.spec import Scenario
+from draftcell.models.standin.recording import Ids
+from draftcell.models.standin.words import Words
 from draftcell.net.clock import RealClock
 from draftcell.settings import ControlSettings
 from draftcell.tomlfile import write_toml
@@ -101,6 +104,9 @@ class _Run:
 def run_bench(scenario: Scenario, setup: Setup, out: Path) -> Report:
     """Leave report.json, history.jsonl and the processes' logs in `out`."""
     out = out.absolute()
+    load_corpus(
+        scenario.corpus, Ids() if scenario.replies else Words()
+    )  # which reports a bad file, and compiles once for all the servers
     try:
         (out / LOGS).mkdir(parents=True, exist_ok=True)
         for stale in (out / "report.json", out / "history.jsonl", *(out / LOGS).glob("*.log")):
