@@ -16,6 +16,7 @@ from draftcell.lab.plan.riders import KINDS, Served, search, station
 from draftcell.lab.plan.texts import Recorder, record_samples
 from draftcell.models.load import load_text, load_verifier
 from draftcell.models.standin.recording import END_ID, load_recording
+from draftcell.models.text import reply_text
 from draftcell.net.clock import RealClock
 from draftcell.settings import ModelSettings
 from draftcell.tomlfile import write_toml
@@ -53,7 +54,7 @@ def test_a_station_keeps_its_groups_in_proportion():
 
 def test_no_question_that_is_asked_has_its_reply_in_the_corpus(tmp_path):
     text = load_text("hash")
-    replies = {f"question {n}": f"It leaves from platform {n}." for n in range(20)}
+    replies = {f"question {n}": reply_text(text, range(5000 + n, 5010 + n)) for n in range(20)}
     lines = [json.dumps({"question": question, "reply": reply}) for question, reply in replies.items()]
     (file := tmp_path / "samples.jsonl").write_text("\n".join(lines * 2))
     asked, corpus = asyncio.run(record_samples(file, "", text, Recorder(text, None), tmp_path))
