@@ -1,10 +1,12 @@
 """The live page in Chromium, as an operator uses it."""
 
 import signal
+import time
+from itertools import pairwise
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
-from real_fleet import real_fleet, riders
+from real_fleet import real_fleet, riders, until
 from tools import need
 
 from draftcell.settings import ModelSettings
@@ -85,3 +87,41 @@ def test_a_failover_outlasts_a_reload_and_a_restart_of_the_server_that_took_over
         expect(page.locator("#health")).to_have_class("good")
         expect(page.locator("#events")).to_contain_text("a is lost")
         expect(page.locator("#goodput-plot line.mark")).to_have_count(2)
+
+
+def seconds(locator):
+    return float(locator.inner_text().removesuffix(" s").replace("\N{EN DASH}", "0"))
+
+
+def test_a_stall_shows_as_it_grows_and_its_whole_wait_stays(tmp_path, page):
+    with real_fleet(tmp_path) as fleet, riders(fleet, ["ada"]) as times:
+        page.goto(at_localhost(fleet, "a"))
+        longest, worst = page.locator("#wait"), page.locator("#waiting td").filter(has_text=" s")
+        expect(worst).to_have_count(1)
+        for name in "bc":
+            fleet.kill(name)
+        for least_s in (2, 4):
+            until(lambda least_s=least_s: min(seconds(longest), seconds(worst)) > least_s, within_s=10)
+        assert seconds(longest) < time.monotonic() - times[-1] + 0.5
+        shown = len(times)
+        fleet.start("b")
+        until(lambda: len(times) > shown + 30 and seconds(longest) < 2)
+        assert seconds(worst) == pytest.approx(max(b - a for a, b in pairwise(times)), abs=0.7)
+
+
+def test_an_exact_name_comes_first_with_its_rank_apart_and_a_selection_lasts(tmp_path, page):
+    names = [str(number) for number in (*range(80, 90), 18, 8)]
+    with real_fleet(tmp_path) as fleet, riders(fleet, names):
+        page.goto(at_localhost(fleet, "a"))
+        expect(page.locator("#listed")).to_contain_text("of 12")
+        assert float(page.inner_text("#floor")) == pytest.approx(fleet.cell("a")["floor_tokens_s"], abs=3)
+        page.fill("#search", "8")
+        cells = page.locator("#waiting tr").first.locator("td").all_inner_texts()
+        assert 1 <= int(cells[0]) <= 12 and cells[1] == "8"
+
+        line = page.locator("#events li").last
+        line.select_text()
+        selected, lines = page.evaluate("String(getSelection())"), page.locator("#events li").count()
+        fleet.kill("c")
+        until(lambda: page.locator("#events li").count() > lines)
+        assert page.evaluate("String(getSelection())") == selected != ""

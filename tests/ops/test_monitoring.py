@@ -52,6 +52,8 @@ def test_metrics_count_what_the_phones_saw_and_health_follows_progress(tmp_path)
         assert 0 < seen["spec_decode_num_accepted_tokens_total"] <= seen["spec_decode_num_draft_tokens_total"]
         assert seen["save_seconds_count"] == seen["batch_seconds_count"] > 0
         assert seen["longest_wait_seconds"] >= 0.03  # a batch takes that long
+        row = json.loads(fleet.run("status", "--json").stdout)["cells"][0]
+        assert seen["floor_tokens_per_second"] == row["floor_tokens_s"] == ControlSettings().floor_tokens_s
         assert (seen["role primary"], seen["standbys"], standby["role standby"], standby["serving"]) == (1, 2, 1, 0)
 
         text = fleet.http("a", "/metrics")[1]

@@ -17,6 +17,7 @@ from draftcell.replication.context import logger
 from draftcell.server.metrics.worst import WorstWaits
 
 SAMPLE_EVERY_S = 1.0
+PAUSED_S = 2 * SAMPLE_EVERY_S
 KEPT_SAMPLES = 120
 KEPT_EVENTS = 50
 TAKEOVER = re.compile(r"\S+, cell (\d+): primary in epoch (\d+): (.*)")
@@ -94,6 +95,7 @@ class Live(logging.Handler):
         self._samples: dict[int, deque[Sample]] = {}
         self._totals: dict[tuple[int, int], Totals] = {}  # by cell and epoch
         self._unconfirmed: dict[tuple[int, int], deque[Sample]] = {}
+        self._sampled_at = self._steady_until = 0.0
         self._worst: dict[tuple[int, int], WorstWaits] = {}
 
     def emit(self, record: logging.LogRecord) -> None:
@@ -113,7 +115,9 @@ class Live(logging.Handler):
             logger.removeHandler(self)
 
     def sample(self) -> None:
-        cells, before = self._node.cells, self._totals
+        cells, before, now = self._node.cells, self._totals, self._time()
+        self._steady_until = now + PAUSED_S if now < self._sampled_at + PAUSED_S else now
+        self._sampled_at = now
         self._samples = {number: self._samples.get(number, deque(maxlen=KEPT_SAMPLES)) for number in cells}
         # A second in which this server took over would show as a slump, since another served the rest of it.
         self._totals = {_epoch(cell): self._count(cell) for cell in cells.values() if cell.service is not None}
@@ -157,9 +161,13 @@ class Live(logging.Handler):
         if cell is not None:
             record = cell.replica.record
             holders = filter(None, map(fleet.server, record.names if record else []))
-            view.cell, view.phones = cell.settings.id, _phones(cell, self._worst.get(_epoch(cell)))
+            view.cell = cell.settings.id
             view.servers = {server.name: fleet.admin_url(server) for server in holders}
-            view.samples = [*self._samples.get(view.cell, ()), *self._unconfirmed.get(_epoch(cell), ())]
+            view.samples = list(self._samples.get(view.cell, ()))
+            # A stall shows as it grows, unless this process has just been paused and so has probably been replaced.
+            if _confirmed(cell) or view.now < self._steady_until:
+                view.samples += self._unconfirmed.get(_epoch(cell), ())
+                view.phones = _phones(cell, self._worst.get(_epoch(cell)))
             if (takeover := self._takeovers.get(view.cell)) and takeover not in view.events:
                 view.events.insert(0, takeover)
             if (prefill := node.resources.prefill).needed:
