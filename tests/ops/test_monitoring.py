@@ -41,7 +41,7 @@ def test_metrics_count_what_the_phones_saw_and_health_follows_progress(tmp_path)
 
         return await asyncio.gather(*map(ask, range(5)))
 
-    with real_fleet(tmp_path, secure=True, control=ControlSettings(policy="fifo")) as fleet:
+    with real_fleet(tmp_path, secure=True, control=ControlSettings(policy="fifo", floor_tokens_s=3.5)) as fleet:
         tokens = sum(map(len, asyncio.run(ask_all())))
         seen, standby = readings(fleet, "a"), readings(fleet, "b")
         assert seen["generation_tokens_total"] == seen["request_generation_tokens_sum"] == tokens
@@ -53,7 +53,7 @@ def test_metrics_count_what_the_phones_saw_and_health_follows_progress(tmp_path)
         assert seen["save_seconds_count"] == seen["batch_seconds_count"] > 0
         assert seen["longest_wait_seconds"] >= 0.03  # a batch takes that long
         row = json.loads(fleet.run("status", "--json").stdout)["cells"][0]
-        assert seen["floor_tokens_per_second"] == row["floor_tokens_s"] == ControlSettings().floor_tokens_s
+        assert seen["floor_tokens_per_second"] == row["floor_tokens_s"] == 3.5
         assert (seen["role primary"], seen["standbys"], standby["role standby"], standby["serving"]) == (1, 2, 1, 0)
 
         text = fleet.http("a", "/metrics")[1]

@@ -10,17 +10,13 @@ from draftcell.protocol.phone import encode
 from draftcell.protocol.shaper import Shares
 from draftcell.settings import Fleet
 
-EVERY_S = 2.0
-READ_EVERY_S = 5.0
-SHAPER_EVERY_S = 10.0
-ANSWER_WITHIN_S = 4.0
+EVERY_S = 4.0  # a probe that is not answered by the next round has failed
 
 
 class ShaperProbe:
     """One empty change of epoch 0, which a shaper refuses. Any answer will do."""
 
-    def __init__(self, network: Network, url: str, cell: int, done: Callable[[str], object], now: float) -> None:
-        self.sent_at = now
+    def __init__(self, network: Network, url: str, cell: int, done: Callable[[str], object]) -> None:
         self._done: Callable[[str], object] | None = done
         self._link: Link = network.dial(url, self)
         self._link.send(encode(Shares(cell, 0, 0, False, {})))
@@ -43,7 +39,7 @@ class Probes:
         self.shaper_failures: dict[int, str] = {}
         self._cells = cells
         self._network = network
-        self._due_at = self._read_at = -inf
+        self._due_at = -inf
         self._reading = False
         self._shapers: dict[int, ShaperProbe] = {}
 
@@ -56,9 +52,9 @@ class Probes:
         for cell in standing_by.values():
             self._call_members(cell)
             if cell.settings.shaper:
-                self._call_shaper(cell.settings.id, fleet.url(cell.settings.shaper), now)
-        if self._cells and not self._reading and (self.records_failure or now >= self._read_at + READ_EVERY_S):
-            self._reading, self._read_at = True, now
+                self._call_shaper(cell.settings.id, fleet.url(cell.settings.shaper))
+        if self._cells and not self._reading:
+            self._reading = True
             next(iter(self._cells.values())).context.read_record(lambda *_: self._read(""), self._read)
 
     def _read(self, failure: str) -> None:
@@ -71,11 +67,9 @@ class Probes:
             if member.name != context.me.name:
                 context.send(member.name, PreVote(context.cell, 0))
 
-    def _call_shaper(self, cell: int, url: str, now: float) -> None:
-        last = self._shapers.get(cell)
-        if last is not None and now > last.sent_at + ANSWER_WITHIN_S:
-            last.closed("no answer in time")
-        if last is None or now > last.sent_at + (ANSWER_WITHIN_S if self.shaper_failures.get(cell) else SHAPER_EVERY_S):
-            self._shapers[cell] = ShaperProbe(
-                self._network, url, cell, lambda why: self.shaper_failures.update({cell: why}), now
-            )
+    def _call_shaper(self, cell: int, url: str) -> None:
+        if cell in self._shapers:
+            self._shapers[cell].closed("no answer in time")
+        self._shapers[cell] = ShaperProbe(
+            self._network, url, cell, lambda why: self.shaper_failures.update({cell: why})
+        )
