@@ -29,6 +29,12 @@ export class Chain {
     return this.final.length + this.draft.length;
   }
 
+  /** How many of a turn's tokens were sent as drafts. */
+  won(tokens) {
+    const sent = this.draft.slice(0, Math.max(this.#sentTo - this.final.length, 0));
+    return tokens.findIndex((token, index) => token !== sent[index] || index === tokens.length - 1);
+  }
+
   /** Appends final tokens, and says whether the rest of the chain still stands. */
   commit(tokens) {
     const agrees = tokens.every((token, index) => token === this.draft[index]);

@@ -1,6 +1,7 @@
 // Runs the app's drafter one step at a time. A model has one cache, so a new run starts only once the last has
 // ended, even if that was for another reply.
 import { PhoneError } from "./error.js";
+import { Rest } from "./rest.js";
 import { isCount } from "./wire.js";
 
 const PACE_WEIGHT = 0.2;
@@ -14,6 +15,8 @@ function checkGuesses(guesses) {
 }
 
 export class Drafting {
+  rest = new Rest();
+
   #drafter;
   #session = null;
   #abort = new AbortController();
@@ -44,7 +47,7 @@ export class Drafting {
   async wake() {
     if (this.#busy || !this.#drafter) return;
     this.#busy = true;
-    while (this.#run?.signal.aborted || (this.#session?.chain.wantsMore && !this.#run?.done)) {
+    while (this.#run?.signal.aborted || (this.#session?.chain.wantsMore && !this.#run?.done && !this.rest.resting)) {
       const session = this.#session;
       const signal = this.#run?.signal ?? this.#abort.signal;
       try {

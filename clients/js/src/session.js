@@ -32,6 +32,8 @@ export class Session extends EventTarget {
   /** When the last draft with a stamp was sent. */
   #timedAt = -Infinity;
   #progressAt = performance.now();
+  /** When the last order came, if it asked for a draft. */
+  #orderedAt = null;
 
   constructor(request, ticket, drafting, quoter) {
     super();
@@ -159,6 +161,9 @@ export class Session extends EventTarget {
     }
     const fresh = ack.tokens.slice(known);
     if (fresh.length > 0) this.#progressAt = performance.now();
+    if (fresh.length > 0 && this.#orderedAt !== null) {
+      this.#drafting.rest.turned(performance.now() - this.#orderedAt, this.chain.won(fresh));
+    }
     if (!this.chain.commit(fresh)) this.#drafting.restart(this);
     if (ack.finish !== 0) {
       this.leave();
@@ -167,6 +172,7 @@ export class Session extends EventTarget {
     }
     if (fromPrimary && answered) {
       this.chain.follow(ack);
+      this.#orderedAt = ack.order.draft_max > 0 ? performance.now() : null;
       // Heavy drafts alone cannot tell the server a long round trip from a weak channel.
       if (this.#links.padding > 0 && performance.now() - this.#aliveAt >= ALIVE_MS) this.#sendAlive();
       this.#sendDraft();

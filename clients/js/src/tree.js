@@ -4,6 +4,7 @@ import { MOST_IN_A_DRAFT, timingOf } from "./chain.js";
 
 const PLAIN = { least: 1, ripe: 0, top_up: 0, power: 1, scale: 1 };
 const SENT_WORTH = 0.5; // the verifier gives the token after a sent guess, so only deeper steps are kept
+const LEAST_WORTH = 0.02; // of a step beyond those that the cell waits for
 const NO_ORDER = { ...PLAIN, send_at: 0, step: 0, send_max: 0, draft_max: 0 };
 
 const codeOf = (confidence) => Math.min(Math.max(Math.round(-32 * Math.log(confidence)), 0), 255);
@@ -40,7 +41,8 @@ export class Tree {
     if (steps >= Math.min(this.#order.draft_max, 2 * MOST_IN_A_DRAFT)) return null;
     const ahead = this.#ripe && !this.#order.step;
     const worth = (leaf) => leaf.worth * (ahead && this.#sent.has(`${leaf.path}`) ? SENT_WORTH : 1);
-    return leaves.reduce((best, leaf) => (best && worth(best) >= worth(leaf) ? best : leaf), null)?.path ?? null;
+    const paying = leaves.filter((leaf) => worth(leaf) >= LEAST_WORTH || steps < this.#order.send_at);
+    return paying.reduce((best, leaf) => (best && worth(best) >= worth(leaf) ? best : leaf), null)?.path ?? null;
   }
 
   get timing() {
@@ -63,6 +65,10 @@ export class Tree {
 
   clear() {
     this.#answers.clear();
+  }
+
+  won(tokens) {
+    return tokens.filter((_, index) => index > 0 && this.#sent.has(`${tokens.slice(0, index)}`)).length;
   }
 
   /** Appends final tokens, and says whether the last step still stands. What stands is sent afresh. */

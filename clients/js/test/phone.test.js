@@ -223,6 +223,22 @@ test("while every dial fails, the others are dialled only straight after the fir
     assert.ok(failures.some((first) => first.url === A && at >= first.at && at - first.at <= 200));
 });
 
+test("a drafter that wins nothing rests, until the turns slow down", async (t) => {
+  const script = new Script(t);
+  let position = 0;
+  const turns = (count, ms) => Array.from({ length: count }, () => [wait(ms), ack(A, position++, [10], 4)]).flat();
+  await script.run(...admitted(), ...turns(20, 20), { do: "draft", tokens: [11] }, ...turns(20, 20));
+  await script.run({ check: "drafter stopped" }, ...turns(2, 200), { do: "draft", tokens: [11] });
+});
+
+test("a drafter that wins a token in every fifth turn does not rest", async (t) => {
+  const script = new Script(t);
+  await script.run(...admitted(), ack(A, 0, [], 1));
+  for (let turn = 0; turn < 70; turn++) {
+    await script.run({ do: "draft", tokens: [11] }, ack(A, script.reply.tokens.length, turn % 5 ? [10] : [11, 10], 1));
+  }
+});
+
 test("a phone with no drafter gets its tokens", (t) =>
   new Script(t, null).run(...admitted(), ack(A, 0, [10], 4), sent(), { check: "tokens", final: [10] }));
 

@@ -6,23 +6,27 @@ from collections.abc import Callable, Sequence
 from math import inf
 
 from draftcell.client.links import Links
+from draftcell.client.rest import Rest
 from draftcell.models.base import Drafter
+from draftcell.models.chats import common_length
 from draftcell.ports import Clock
 from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_DRAFT_TOKENS
 from draftcell.protocol.packed import pack
 from draftcell.protocol.phone import Ack, Alive, Draft, Request, encode, encode_draft
 
-HEAD_START_TOKENS = 8  # drafted while the phone waits to be admitted
+HEAD_START_TOKENS = 8  # drafted while the phone waits to be admitted, unless its last reply needed no drafts
 PACE_WINDOW_TOKENS = 32
 LARGEST_COUNT = 2**31 - 1
 NEVER = sys.maxsize
 
 
 class Pace:
-    """The drafter's recent time for a token. It outlives sessions."""
+    """The drafter's recent time for a token, and its rests. It outlives sessions."""
 
     def __init__(self) -> None:
         self.seconds = 0.0
+        self.rest = Rest()
+        self.ordered = True  # the cell asked for a draft in the latest session
         self._tokens = 0
 
     def observe(self, seconds: float) -> None:
@@ -46,15 +50,23 @@ class Drafting(ABC):
         self._timed_at = -inf  # when the last draft with a stamp was sent
         self._obeying = False  # the stamp is this primary's
         self._token_began_at = 0.0
+        self._wanted = False  # the last order, or the app, asked for a draft
+        self._head_start, pace.ordered = HEAD_START_TOKENS * pace.ordered, False
 
     @property
     @abstractmethod
     def tokens(self) -> list[int]:
         """The likeliest guess at what follows the final text."""
 
-    @abstractmethod
     def advance(self, reply: Sequence[int], new: list[int]) -> None:
-        """`new` has become final at the end of `reply`."""
+        """`new` has become final at the end of `reply`. A shown draft also pays if it is still ahead."""
+        won, now = self._advance(reply, new), self._clock.time()
+        if self._wanted:
+            self._pace.rest.turned(now, now - self._acked_at, won + bool(self.least_ahead and self.tokens))
+
+    @abstractmethod
+    def _advance(self, reply: Sequence[int], new: list[int]) -> int:
+        """Returns how many of `new` were sent as drafts. The last is always the verifier's own."""
 
     @abstractmethod
     def obey(self, ack: Ack) -> None: ...
@@ -71,10 +83,16 @@ class Drafting(ABC):
 
     def _heard(self, ack: Ack) -> None:
         self._obeying, self._stamp, self._acked_at = True, ack.stamp, self._clock.time()
+        self._wanted = bool(ack.order.draft_max or self.least_ahead)
+        self._pace.ordered |= self._wanted
         if self.links.padding and self._acked_at >= self._alive_at:
             # Heavy drafts alone cannot tell the server a long round trip from a weak channel.
             self._alive_at = self._acked_at + ALIVE_EVERY_S
             self.links.send(encode(self.alive(self._acked_at)))
+
+    def _ahead(self, ordered: int) -> int:
+        """How far to draft."""
+        return max(ordered, self.least_ahead) if self._clock.time() >= self._pace.rest.until else 0
 
     def _held_ms(self, now: float) -> int:
         return min(int((now - self._acked_at) * 1000), LARGEST_COUNT)
@@ -107,14 +125,15 @@ class Chain(Drafting):
         self._send_max = 0
         self._draft_max = 0
         drafter.begin(request, (), self._add)
-        self._run_to(HEAD_START_TOKENS)
+        self._run_to(self._ahead(self._head_start))
 
     @property
     def tokens(self) -> list[int]:
         return self._tokens
 
-    def advance(self, reply: Sequence[int], new: list[int]) -> None:
+    def _advance(self, reply: Sequence[int], new: list[int]) -> int:
         """The chain lives on only if it foresaw all of `new`."""
+        won = common_length(self._tokens[: max(self._sent - self._start, 0)], new[:-1]) if len(new) > 1 else 0
         self._start = len(reply)
         if self._tokens[: len(new)] == new:
             del self._tokens[: len(new)]
@@ -122,6 +141,7 @@ class Chain(Drafting):
             self._tokens.clear()
             self._sent = self._draft_max = 0
             self._drafter.begin(self._request, reply, self._add)
+        return won
 
     def obey(self, ack: Ack) -> None:
         order, origin = ack.order, ack.position + len(ack.tokens)
@@ -129,7 +149,7 @@ class Chain(Drafting):
         self._step = order.step
         self._send_max = min(origin + min(order.send_max, MAX_DRAFT_TOKENS), self._request.max_tokens)
         self._send_at = min(origin + order.send_at, self._send_max) if order.send_at > 0 else NEVER
-        self._run_to(origin + max(order.draft_max, self.least_ahead))
+        self._run_to(origin + self._ahead(order.draft_max))
         if self._start + len(self._tokens) >= self._send_at:
             self._send(self._acked_at)
 

@@ -6,7 +6,7 @@ from operator import itemgetter
 
 from msgspec.structs import astuple
 
-from draftcell.client.drafting import HEAD_START_TOKENS, NEVER, Drafting, Pace
+from draftcell.client.drafting import NEVER, Drafting, Pace
 from draftcell.client.links import Links
 from draftcell.models.base import Guesses, RankedDrafter
 from draftcell.ports import Clock
@@ -15,6 +15,7 @@ from draftcell.protocol.phone import Ack, Request, TreeOrder
 from draftcell.protocol.trees import chances, confidence_code
 
 SENT_WORTH = 0.5  # the part of its worth that a sent guess has for drafting ahead
+LEAST_WORTH = 0.02
 
 Path = tuple[int, ...]  # guesses that follow one another, from the end of the final text
 
@@ -37,7 +38,7 @@ class Tree(Drafting):
         super().__init__(clock, pace, links, request, grew)
         self._drafter = drafter
         self._reply: Sequence[int] = ()
-        self._order = TreeOrder(draft_max=HEAD_START_TOKENS)
+        self._order = TreeOrder(draft_max=self._head_start)
         self._answers: dict[Path, Guesses] = {}  # every step taken, even on branches that this order leaves out
         self._asked: Path | None = None  # the step under way
         self._sent: dict[Path, int] = {}  # each one's place among the tokens that the primary holds
@@ -54,9 +55,10 @@ class Tree(Drafting):
             path += (guesses[0][0],)
         return list(path)
 
-    def advance(self, reply: Sequence[int], new: list[int]) -> None:
+    def _advance(self, reply: Sequence[int], new: list[int]) -> int:
         """Only the branch that foresaw all of `new` lives on, and it is sent afresh."""
         final, depth = tuple(new), len(new)
+        won = sum(final[:end] in self._sent for end in range(1, depth))
         self._reply, self._sent, self._send_at = reply, {}, NEVER
         self._answers = {path[depth:]: guesses for path, guesses in self._answers.items() if path[:depth] == final}
         if self._asked is not None and self._asked[:depth] == final:
@@ -65,6 +67,7 @@ class Tree(Drafting):
             self._abandon()
         self._rebuild()
         self._step()
+        return won
 
     def obey(self, ack: Ack) -> None:
         self._heard(ack)
@@ -117,11 +120,15 @@ class Tree(Drafting):
         return leaves[0] if leaves else None
 
     def _step(self) -> None:
-        if self._steps >= min(max(self._order.draft_max, self.least_ahead), 2 * MAX_DRAFT_TOKENS):
+        if self._steps >= min(self._ahead(self._order.draft_max), 2 * MAX_DRAFT_TOKENS):
             self._abandon()
-        elif self._asked is None and (leaf := self._best_leaf()):
+        elif self._asked is None and (leaf := self._best_leaf()) and self._pays(-leaf[0]):
             self._asked, self._token_began_at = leaf[1], self._clock.time()
             self._drafter.guess(self._request, self._reply, leaf[1], self._guessed)
+
+    def _pays(self, worth: float) -> bool:
+        """Beyond the steps that the cell waits for, a long shot is not worth the drafter's time."""
+        return worth >= LEAST_WORTH or self._steps < max(self._order.send_at, self.least_ahead)
 
     def _abandon(self) -> None:
         if self._asked is not None:
