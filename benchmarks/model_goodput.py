@@ -21,7 +21,7 @@ from typing import Literal
 
 import cyclopts
 import numpy as np
-from model_prompts import DRAFTER, REPLY_TOKENS, TARGET, Recording, recordings, system_prompt
+from model_prompts import DRAFTER, QUESTIONS, REPLY_TOKENS, TARGET, Recording, recordings, system_prompt
 from model_replay import PlainReplay, RankedReplay
 from msgspec.structs import replace
 
@@ -129,10 +129,16 @@ def main(
     warmup_s: float = 10,
     seconds: float = 30,
     faults: bool = False,
+    questions: Path | None = None,
+    corpus: Path | None = None,
     logs: Path | None = None,
 ) -> int:
-    """`confident` drafts are chains with confidences. `live` runs the drafter itself, on the phones' cores."""
-    recorded, text, seeds = recordings(system_tokens), load_text(TARGET), itertools.count()
+    """`confident` drafts are chains with confidences. `live` runs the drafter itself, on the phones' cores.
+
+    `questions` has one on each line. Make the `corpus` with `draftcell samples`, from other questions.
+    """
+    recorded = recordings(system_tokens, questions.read_text().splitlines() if questions else QUESTIONS)
+    text, seeds = load_text(TARGET), itertools.count()
     allowed = sorted(os.sched_getaffinity(0))
 
     def new_drafter(kind: Drafts):
@@ -161,7 +167,8 @@ def main(
         with closing(Ports()) as ports, closing(Children(logs or folder / "logs")) as children:
             fleet = fleet_for(load_scenario("quiet"), ControlSettings(policy=policy), ports)
             model, prefixes = ModelSettings(name=TARGET, threads=cores), {"help": system_prompt(system_tokens)}
-            save_fleet(folder / FLEET_FILE, replace(fleet, model=model, prefixes=prefixes))
+            samples = corpus and str(corpus.absolute())
+            save_fleet(folder / FLEET_FILE, replace(fleet, model=model, prefixes=prefixes, corpus=samples))
             os.sched_setaffinity(0, allowed[: cores * len(fleet.servers)])
             cluster = Cluster(folder, children, ports, histories=logs)
             os.sched_setaffinity(0, allowed[cores * len(fleet.servers) :] or allowed)

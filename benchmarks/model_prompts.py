@@ -1,6 +1,7 @@
 """What the real-model benchmarks ask, the library's own replies to it, and the drafter's guesses."""
 
 import random
+import zlib
 from pathlib import Path
 
 import msgspec
@@ -35,12 +36,12 @@ def system_prompt(tokens: int) -> str:
     return prompt
 
 
-def recordings(system_tokens: int) -> list[Recording]:
+def recordings(system_tokens: int, questions: list[str] = QUESTIONS) -> list[Recording]:
     """Each question after one system prompt, with the reply of `generate`. The first call takes minutes."""
-    path = RECORDED / f"replies-{system_tokens}.json"
+    path = RECORDED / f"replies-{system_tokens}-{zlib.crc32(repr(questions).encode()):08x}.json"
     if not path.exists():
         path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(msgspec.json.encode(_record(system_prompt(system_tokens))))
+        path.write_bytes(msgspec.json.encode(_record(system_prompt(system_tokens), questions)))
     return msgspec.json.decode(path.read_bytes(), type=list[Recording])
 
 
@@ -57,13 +58,13 @@ def guesses_along(request: Request, reply: list[int]) -> list[Guesses]:
     return [ranked_guesses(scores(row, request, position)) for position, row in enumerate(logits)]
 
 
-def _record(system: str) -> list[Recording]:
+def _record(system: str, questions: list[str]) -> list[Recording]:
     import torch
     from transformers import AutoModelForCausalLM
 
     text, asked = load_text(TARGET), []
     network = AutoModelForCausalLM.from_pretrained(TARGET, dtype="float32")
-    for question in QUESTIONS:
+    for question in questions:
         prefix, prompt = chat_blocks(text, [ChatMessage("system", system), ChatMessage("user", question)])
         request = Request(prompt, 0, REPLY_TOKENS, prefix=prefix)
         ids = text.encode(request.text)
