@@ -5,26 +5,30 @@ from planted import caught, planted
 from simulated import running
 
 from draftcell.lab.sim.chaos import CROWD, PROMISING, Storm, run_seed
+from draftcell.lab.sim.pressures import PRESSURES
 from draftcell.lab.sim.world import ViolationError
 
 FOUND_BUGS = (27, 110, 121, 128, 161, 202, 274, 521, 554, 640, 704, 908, 939, 1085, 1212, 1771, 2360, 3705)
 
 
 @pytest.mark.parametrize("seed", FOUND_BUGS)
-def test_a_seed(seed):
+def test_a_seed(seed, monkeypatch):
+    monkeypatch.setattr(Storm, "_press", lambda storm, pressure: None)
     outcome = run_seed(seed)
     assert outcome.failure == ""
     assert outcome.faults and outcome.checks
 
 
 def test_most_seeds_judge_every_wait_and_some_seat_hundreds(monkeypatch):
-    runs = []
+    runs, pressed = [], []
     monkeypatch.setattr(Storm, "_run", lambda storm, run: runs.append((storm.outcome.seed, run)))
+    monkeypatch.setattr(Storm, "_press", lambda storm, pressure: pressed.append(storm.outcome.fleet))
     for seed in range(1000):
         run_seed(seed)
     monkeypatch.undo()
     assert len({seed for seed, run in runs if run.orderly and run.policies == PROMISING}) > 500
-    outcome = run_seed(next(seed for seed, run in runs if run.orderly and run.crowded))
+    assert len(pressed) > 150 and set(pressed) == {draw.__name__ for draw in PRESSURES}
+    outcome = run_seed(next(seed for seed, run in runs if run.orderly and run.crowded), only="second")
     assert (outcome.failure, outcome.waits_judged) == ("", True)
     assert outcome.most_seated >= CROWD
 

@@ -44,14 +44,28 @@ def test_a_scenario_gives_the_same_history_in_any_process(tmp_path):
 
 
 def test_a_seed_replays_exactly_in_any_process():
-    first, second = (draftcell("chaos", "--replay", 4, hash_seed=number) for number in (1, 2))
+    first, second = (draftcell("chaos", "--replay", 4, "--only", "first", hash_seed=number) for number in (1, 2))
     assert (first.returncode, first.stdout) == (0, second.stdout)
     assert "* repair" in first.stdout
 
 
+def test_each_seeds_outcome_is_written_and_is_the_same_alone(tmp_path):
+    greedy = "chaos", "--only", "greedy_phone", "--out"
+    assert draftcell(*greedy, tmp_path / "all", "--seeds", 2, "--jobs", 1).returncode == 0
+    assert draftcell(*greedy, tmp_path / "one", "--replay", 1, hash_seed=1).returncode == 0
+    rows = [json.loads(line) for name in ("all", "one") for line in (tmp_path / name).read_text().splitlines()]
+    assert [(row["seed"], row["fleet"], row["failure"]) for row in rows] == [(n, "greedy_phone", "") for n in (0, 1, 1)]
+    assert rows[1] == rows[2]
+
+
 @pytest.mark.parametrize(
     ("arguments", "complaint"),
-    [(("chaos", "--seeds", 0), "--seeds"), (("scale", 3), "from 10"), (("simulate", "quiet", "--floor=-1"), "--floor")],
+    [
+        (("chaos", "--seeds", 0), "--seeds"),
+        (("chaos", "--only", "bus"), "train"),
+        (("scale", 3), "from 10"),
+        (("simulate", "quiet", "--floor=-1"), "--floor"),
+    ],
 )
 def test_bad_input_gets_one_line(arguments, complaint):
     result = draftcell(*arguments)

@@ -4,16 +4,29 @@ import os
 import signal
 import sys
 from collections import Counter
+from collections.abc import Iterator
+from functools import partial
 from multiprocessing import Pool
+from pathlib import Path
+from typing import BinaryIO
 
+import msgspec
 from rich.console import Console
 from rich.progress import track
 
 from draftcell.errors import UserError
-from draftcell.lab.sim.chaos import CROWD, Outcome, run_seed
+from draftcell.lab.sim.chaos import CROWD, FLEETS, Outcome, run_seed
 
 
-def chaos(*, seeds: int = 100, first: int = 0, jobs: int | None = None, replay: int | None = None) -> None:
+def chaos(
+    *,
+    seeds: int = 100,
+    first: int = 0,
+    jobs: int | None = None,
+    replay: int | None = None,
+    only: str | None = None,
+    out: Path | None = None,
+) -> None:
     """Run simulated fleets through random faults, checking safety at every step and progress afterwards.
 
     Examples: `draftcell chaos --seeds 10000`, `draftcell chaos --replay 1234`
@@ -28,18 +41,23 @@ def chaos(*, seeds: int = 100, first: int = 0, jobs: int | None = None, replay: 
         How many to make at once. The default is one for each core.
     replay
         Make only the run with this seed, and print its faults and the servers' log.
+    only
+        Run just this one of each seed's fleets, such as `train`. A failure names its fleet.
+    out
+        A file for each seed's outcome, as a line of JSON, written as the seed ends.
     """
     for flag, value, least in (("seeds", seeds, 1), ("first", first, 0), ("jobs", jobs, 1), ("replay", replay, 0)):
         if value is not None and not least <= value < 2**31:
             raise UserError(f"--{flag}: must be from {least} to {2**31 - 1}")
-    if replay is not None:
-        outcomes = [_shown(run_seed(replay, print))]
-    else:
-        with Pool(min(jobs or os.cpu_count() or 1, seeds), signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
-            runs = pool.imap_unordered(run_seed, range(first, first + seeds))
-            console = Console(stderr=True)
-            shown = track(runs, "Seeds", seeds, console=console, transient=True, disable=not sys.stdout.isatty())
-            outcomes = [_shown(outcome) for outcome in shown]
+    if only not in (None, *FLEETS):
+        raise UserError(f"--only: must be one of {', '.join(FLEETS)}")
+    try:
+        file = Path(out or os.devnull).open("wb", buffering=0)  # noqa: SIM115
+    except OSError as error:
+        raise UserError(f"{out}: {error.strerror}") from error
+    with file:
+        runs = _runs(range(first, first + seeds), jobs, only) if replay is None else [run_seed(replay, print, only)]
+        outcomes = [_shown(outcome, file) for outcome in runs]
     failed = sum(bool(outcome.failure) for outcome in outcomes)
     faults = sum((outcome.faults for outcome in outcomes), Counter[str]())
     print(
@@ -57,7 +75,14 @@ def chaos(*, seeds: int = 100, first: int = 0, jobs: int | None = None, replay: 
     sys.exit(1 if failed else 0)
 
 
-def _shown(outcome: Outcome) -> Outcome:
+def _runs(seeds: range, jobs: int | None, only: str | None) -> Iterator[Outcome]:
+    with Pool(min(jobs or os.cpu_count() or 1, len(seeds)), signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
+        runs, console = pool.imap_unordered(partial(run_seed, only=only), seeds), Console(stderr=True)
+        yield from track(runs, "Seeds", len(seeds), console=console, transient=True, disable=not sys.stdout.isatty())
+
+
+def _shown(outcome: Outcome, file: BinaryIO) -> Outcome:
+    file.write(msgspec.json.encode(outcome) + b"\n")
     if outcome.failure:
-        print(f"seed {outcome.seed}: {outcome.failure}", flush=True)
+        print(f"seed {outcome.seed}, fleet {outcome.fleet}: {outcome.failure}", flush=True)
     return outcome

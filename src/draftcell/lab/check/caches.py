@@ -116,10 +116,10 @@ class Caches:
             if lacking := process.use(name, text_tokens(self.prefixes.get(name, ""))):
                 self._broken(batch, f"served a session without {lacking} tokens of the prefix {name}")
 
-    def finish(self, t: float) -> None:
+    def finish(self, t: float, outsiders: bool) -> None:
         for server, process in self._processes.items():
             self._check_size(server, process)
-        for session in sorted(self._produced.keys() - self._replies.keys()):
+        for session in () if outsiders else sorted(self._produced.keys() - self._replies.keys()):
             self._verdicts.broken("bench", t, f"a batch held {session}, which is neither a session nor a prefix")
         for session, reply in self._replies.items():
             if max(reply.shown, reply.stored or 0) > self._produced.get(session, 0):

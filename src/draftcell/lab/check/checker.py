@@ -28,6 +28,7 @@ class Checker:
     def __init__(self, scenario: Scenario, policy: str, clock_slack_s: float = 0.0, waits_from_s: float = -inf) -> None:
         self.scenario = scenario
         self.policy = policy
+        self.outsiders = False  # the simulator also runs phones that leave no events, and batches hold their texts
         self.phones: list[PhoneSpec] = draw_phones(scenario)
         self.verdicts = Verdicts()
         self.waits = Waits(self.verdicts, scenario.cells, policy in BASELINES, clock_slack_s, waits_from_s)
@@ -110,7 +111,7 @@ class Checker:
             self._stop_waiting(phone, end_s)
         self._batches.finish(end_s)
         if self._has_cache:
-            self._caches.finish(end_s)
+            self._caches.finish(end_s, self.outsiders)
             self._primaries.finish(end_s)
         for reply in self.replies.values():
             reads_s = (*self._reads_s[reply.cell], self._now_s)

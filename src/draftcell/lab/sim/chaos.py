@@ -2,7 +2,7 @@
 
 Every seed runs a small fleet, which most often meets a storm of faults. Most seeds then run a second fleet, whose
 faults come one at a time so that every wait can be judged. Some second fleets have hundreds of phones. A third
-fleet, in a quarter of the seeds, has verifiers with a cache.
+fleet, in a quarter of the seeds, has verifiers with a cache. In a fifth of the seeds, a last fleet is under pressure.
 """
 
 import logging
@@ -19,12 +19,14 @@ from typing import get_args
 from msgspec import Struct
 from msgspec.structs import replace
 
-from draftcell.lab.check.checker import BASELINES
+from draftcell.lab.check.checker import BASELINES, Checker
 from draftcell.lab.check.waits import RESUME_WITHIN_S
+from draftcell.lab.phones.greedy import Greedy
 from draftcell.lab.scenario.overrides import overridden
 from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec, draw_phones
 from draftcell.lab.sim.faults import LATE_DISK_S, Repair
 from draftcell.lab.sim.machine import Hardware, Machine
+from draftcell.lab.sim.pressures import PRESSURES, Pressure
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.world import ViolationError
 from draftcell.replication import catch_up
@@ -87,6 +89,9 @@ THIRD_RUNS = {
 }
 
 
+FLEETS = ("first", "second", "third", *(draw.__name__ for draw in PRESSURES))
+
+
 class Outcome(Struct):
     seed: int
     failure: str = ""
@@ -96,16 +101,17 @@ class Outcome(Struct):
     simulated_s: float = 0.0
     waits_judged: bool = False  # every wait of a run was held to the promises, also during its faults
     most_seated: int = 0  # in one cell at once
+    fleet: str = ""  # the last that ran, which is the one that failed
 
 
-def run_seed(seed: int, narrate: Callable[[str], object] | None = None) -> Outcome:
-    """Any exception from the core counts as a failure, as it would stop a real server."""
+def run_seed(seed: int, narrate: Callable[[str], object] | None = None, only: str | None = None) -> Outcome:
+    """`only` names one of `FLEETS`. Any exception from the core counts as a failure, as it would stop a real server."""
     storm, log = Storm(seed, narrate), logging.getLogger("draftcell")
     handler, level = _Narrator(storm), log.level
     log.addHandler(handler)
     log.setLevel(logging.INFO if narrate else logging.CRITICAL)
     try:
-        storm.run()
+        storm.run(only)
     except ViolationError as error:
         storm.outcome.failure = str(error)
     except Exception:
@@ -129,16 +135,26 @@ class Storm:
         if self._narrate is not None:
             self._narrate(f"{self.trial.now_s if self.trial else 0:8.3f}  {sentence}")
 
-    def run(self) -> None:
-        self._run(Run(orderly=self._rng.random() < 0.15))
+    def run(self, only: str | None = None) -> None:
+        """Each fleet has a random stream of its own, so it runs alone just as it does among the others."""
+        if only in (None, "first"):
+            self._begin("first")
+            self._run(Run(orderly=self._rng.random() < 0.15))
         for name, runs in ("second", SECOND_RUNS), ("third", THIRD_RUNS):
-            self._rng = random.Random(
-                f"{name}/{self.outcome.seed}"
-            )  # so that changes to one run leave the others alone
-            if run := self._rng.choices(list(runs), list(runs.values()))[0]:
-                self.trial, self._may_forget_at = None, 0.0
-                self.say(f"A {name} fleet")
+            self._rng = random.Random(f"{name}/{self.outcome.seed}")
+            if (run := self._rng.choices(list(runs), list(runs.values()))[0]) and only in (None, name):
+                self._begin(name)
                 self._run(run)
+        weights = [*PRESSURES.values(), 1 - sum(PRESSURES.values())]
+        (drawn,) = random.Random(f"pressure/{self.outcome.seed}").choices([*PRESSURES, None], weights)
+        for draw in PRESSURES:
+            if (draw is drawn and only is None) or draw.__name__ == only:
+                self._begin(draw.__name__)
+                self._press(draw(random.Random(f"{draw.__name__}/{self.outcome.seed}")))
+
+    def _begin(self, fleet: str) -> None:
+        self.trial, self._may_forget_at, self.outcome.fleet = None, 0.0, fleet
+        self.say(f"Fleet: {fleet}")
 
     def _run(self, run: Run) -> None:
         rng, outcome, orderly = self._rng, self.outcome, run.orderly
@@ -162,11 +178,38 @@ class Storm:
             waits_from_s = self._one_at_a_time(trial) if orderly else self._all_at_once(trial)
             trial.settle()
             trial.run_to(waits_from_s)
-            seat_changes = trial.conclude(waits_from_s).tally.seat_changes.values()
-        outcome.epochs += sum(record.epoch for cell in scenario.cells if (record := trial.record(cell)))
+            self._count(trial, trial.conclude(waits_from_s))
+        outcome.waits_judged |= orderly and control.policy not in BASELINES
+
+    def _press(self, pressure: Pressure) -> None:
+        """Every wait is judged. With no fault, a cell has nothing to gain by moving."""
+        scenario = replace(pressure.scenario, seed=self.outcome.seed)
+        self.say(str(pressure))
+        trial = self.trial = Trial(scenario, ControlSettings(), pressure.hardware, scenario.seed)
+        for fault in scenario.faults:
+            trial.faults.plan(fault)
+            self.outcome.faults[fault.kind] += 1
+        trial.run_for(pressure.for_s / 2)
+        if pressure.greedy:
+            spec = replace(draw_phones(scenario)[0], phone=-1, channel=1.0)
+            url = trial.fleet.phone_url(trial.fleet.servers[trial.primary().number])
+            Greedy(trial.world, partial(trial.stations[0].dial, spec), url, 0, str(spec.phone), pressure.greedy)
+        trial.run_for(pressure.for_s / 2)
+        checker = trial.conclude(outsiders=bool(pressure.greedy))
+        if checker.waits.handovers and not scenario.faults:
+            raise ViolationError(f"with no fault, cells changed servers {checker.waits.handovers.total()} times")
+        for reply in checker.replies.values():
+            waited_s = (checker.scenario.duration_s if reply.admitted_s is None else reply.admitted_s) - reply.asked_s
+            if waited_s > pressure.starts_within_s:
+                raise ViolationError(f"{reply}, of {reply.prompt_tokens} tokens, waited {waited_s:.0f} s to start")
+        self._count(trial, checker)
+        self.outcome.waits_judged = True
+
+    def _count(self, trial: Trial, checker: Checker) -> None:
+        outcome, seat_changes = self.outcome, checker.tally.seat_changes.values()
+        outcome.epochs += sum(record.epoch for cell in trial.scenario.cells if (record := trial.record(cell)))
         outcome.checks += trial.watch.checks
         outcome.simulated_s += trial.now_s
-        outcome.waits_judged |= orderly and control.policy not in BASELINES
         outcome.most_seated = max(outcome.most_seated, *(max(accumulate(changes)) for changes in seat_changes))
 
     def _one_at_a_time(self, trial: Trial) -> float:

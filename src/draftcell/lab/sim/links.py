@@ -160,7 +160,7 @@ class End:
     def _arrive(self, data: bytes) -> None:
         if not self.open:
             self._reset(RETRANSMIT_S)
-        elif self._process is None or not self._process.paused:
+        elif self._process is None or not (self._process.paused or self._process.busy_s):
             self._tell(data)
         else:
             self._process.run(self, partial(self._tell, data))

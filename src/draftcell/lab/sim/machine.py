@@ -8,6 +8,7 @@ from msgspec import Struct
 from draftcell.cell.node import Node
 from draftcell.engine.batch_event import batch_event
 from draftcell.lab.phones.rider import Recorder
+from draftcell.lab.sim.cpu import BusyProcess
 from draftcell.lab.sim.disk import Folder
 from draftcell.lab.sim.links import Host, Port
 from draftcell.lab.sim.network import Backhaul, Dialler
@@ -22,13 +23,14 @@ from draftcell.settings import Fleet, ServerSettings
 
 
 class Hardware(Struct, frozen=True, kw_only=True):
-    """How long things take. The defaults are those of a bench run on one machine. Computing takes no time."""
+    """How long things take. The defaults are those of a bench run on one machine, but computing takes no time."""
 
     hop_s: float = 0.0002  # one way between servers, besides the scenario's distance between stations
     jitter_s: float = 0.0005
     sync_s: float = 0.002
     record_s: float = 0.003
     launch_s: float = 0.6
+    call_s: float = 0.0  # each function call of the core; about 2e-6 on a real core
     clock_error: float = 0.0  # the most that a server's clock runs fast or slow, as a fraction
     clock_offset_s: float = 0.0  # the most that it is ahead
 
@@ -56,7 +58,8 @@ class Machine:
     def start(self, fleet: Fleet) -> None:
         backhaul, hardware, world = self._backhaul, self._hardware, self._backhaul.world
         rate = 1 + hardware.clock_error * world.rng.uniform(-1, 1)
-        process = self.process = Process(world, rate, hardware.clock_offset_s * world.rng.random())
+        clock = world, rate, hardware.clock_offset_s * world.rng.random()
+        process = self.process = BusyProcess(*clock, hardware.call_s) if hardware.call_s else Process(*clock)
         self.host.process, self.host.powered = process, True
         self.folder.mount(process)
         self.member = Member(self.name, world.rng.randrange(1, 2**48))

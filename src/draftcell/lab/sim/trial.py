@@ -24,7 +24,7 @@ class Trial(Cluster):
         self.begin()
         self.faults.keep_backups()
 
-    def conclude(self, waits_from_s: float = -inf) -> Checker:
+    def conclude(self, waits_from_s: float = -inf, outsiders: bool = False) -> Checker:
         """Run on for a while, and raise unless the history keeps every promise and no phone met an undue error.
 
         Waits and share floors count from `waits_from_s`, for faults so many that no promise of time covers them.
@@ -44,6 +44,7 @@ class Trial(Cluster):
                     raise ViolationError(f"at {row['t']:.3f} s, phone {row['phone']} was told: {row['message']}")
                 row["event"] = "leave"  # it was away for the whole retention time, and its wait is still judged
         checker = Checker(scenario, self.fleet.control.policy, waits_from_s=waits_from_s)
+        checker.outsiders = outsiders
         for promise, verdict in checker.judge(as_events(rows)).items():
             if not verdict.held:
                 raise ViolationError(f"{promise} was broken {verdict.examples[0]}")
