@@ -4,7 +4,7 @@ import pytest
 from sim import test_prefill as cached
 from simulated import Probe, events, running
 
-from draftcell.engine.recovery.guard import MOST_COLD_S
+from draftcell.engine.recovery.bounds import MOST_COLD_S
 from draftcell.protocol import phone as wire
 
 

@@ -2,14 +2,12 @@
 
 from collections import Counter
 from itertools import pairwise
-from types import SimpleNamespace
 
 import msgspec
 import pytest
 from simulated import RIDERS, Probe, events, flowing
 
 from draftcell.engine.lending.lender import Lender
-from draftcell.engine.recovery.move import PlannedMove
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
@@ -271,7 +269,7 @@ def hosted_on_a_helper(**verifier):
     sim.run_for(15)
     sim.faults.inject("kill")
     sim.run_for(8)
-    (host,) = service(sim).scheduler.placement.hosts
+    (host,) = (helper for helper in service(sim).helpers.all.values() if helper.sessions)
     return sim, sim.machines[host.name]
 
 
@@ -390,19 +388,6 @@ def test_no_session_is_admitted_to_a_verifier_that_has_hung():
     assert not probe.all(wire.Admit)
 
 
-def test_a_move_that_may_be_under_way_admits_no_long_cold_text():
-    """The estimate hovers about its limit, and the successor may have been asked while it was just under."""
-    sim = running(3, for_s=8)
-    move, heirs = PlannedMove(), service(sim).guard._heirs
-    move.want("s1", 0.0)
-    move.assess(heirs, 0.0)
-    assert move.ready(0.0)
-    assert heirs.admit(100, 600, most_s=5)
-    move.assess(heirs, 0.25)
-    assert not move.ready(0.25)
-    assert not move.admits(101, 600, 0.25)
-
-
 @pytest.mark.parametrize(("phones", "servers", "lend"), [(1, 3, False), (2, 3, False), (1, 8, True)])
 def test_a_quiet_cells_prefix_stays_known_to_be_warm_between_its_sessions(phones, servers, lend):
     short = {"prompt_bytes": 100, "reply_tokens": 30, "join_s": 0}
@@ -413,15 +398,6 @@ def test_a_quiet_cells_prefix_stays_known_to_be_warm_between_its_sessions(phones
     sim.faults.inject("kill")
     sim.run_for(8)
     sim.conclude()
-
-
-def test_a_standby_with_room_does_not_pass_a_warm_one_if_it_could_not_prefill_in_time():
-    sim = running(3, for_s=8, cache_tokens=8000)
-    guard, (warm, empty) = service(sim).guard, service(sim).helpers.all.values()
-    warm.stock = msgspec.structs.replace(warm.stock, room=0)
-    guard._inheriting = lambda heirs: SimpleNamespace(seconds=lambda: 2.2 if heirs == [warm] else 4.5)
-    assert guard._rank_standbys([warm, empty], lend=False) == [warm]
-    assert empty.cold
 
 
 @pytest.mark.parametrize("lend", [False, True])

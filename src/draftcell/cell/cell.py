@@ -189,6 +189,8 @@ class Cell:
         elif service is not None and isinstance(message, peer.Stock):
             service.helpers.answered(sender.name, message, service.scheduler.placement.seats)
         elif service is not None and isinstance(message, peer.Fetched):
+            if message.host not in ("", self.context.me.name):
+                service.scheduler.placement.cached_at[message.session] = message.host, now
             service.session_manager.fetched(message, now)
         else:
             self.replica.receive(sender, message)
@@ -234,7 +236,11 @@ class Cell:
             service.primary.survey.settle(settled)
 
     def _answer(self, sender: Member, fetch: peer.Fetch, final: bool) -> None:
-        self.context.send(sender.name, migrations.answer(fetch, self.context.copy.table, final))
+        answer = migrations.answer(fetch, self.context.copy.table, final)
+        if self.service is not None:
+            lend, me = self._resources.fleet.lend, self.context.me.name
+            answer.host = self.service.scheduler.placement.checker(fetch.session, me, lend)
+        self.context.send(sender.name, answer)
 
     # From the phones.
 

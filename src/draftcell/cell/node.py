@@ -237,15 +237,16 @@ class Node:
         if self._stopped:
             return
         if isinstance(message, peer.Need):
-            if resources.fleet.lend and not resources.draining:
+            if resources.prefill.needed or (resources.fleet.lend and not resources.draining):
                 self.lender.offers.needed(sender.name, message.cell)
         elif isinstance(message, peer.Borrow):
-            self.lender.borrowed(sender.name, message)
+            led = None if resources.fleet.lend else [number for number, cell in self.cells.items() if cell.service]
+            self.lender.borrowed(sender.name, message, led)
             resources.loop.wake()
         elif isinstance(message, peer.Warm):
             runner, now = resources.loop.runner, self._clock.time()
             working = runner.measured and not (runner.hung(now, resources.stalls.woke_at) or resources.stalls.stalling)
-            self._send(sender.name, self.lender.stock(message, resources.loop.running(), working, resources.draining))
+            self._send(sender.name, self.lender.stock(message, resources.checked(), working, resources.draining))
             resources.loop.wake()
         elif (cell := self.cells.get(message.cell)) is not None:
             if isinstance(message, peer.Offer | peer.Lent):

@@ -12,7 +12,7 @@ from draftcell.cell.handover.rule import Plight
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.engine.lending.borrower import Borrower
-from draftcell.engine.lending.helpers import Helpers
+from draftcell.engine.lending.helpers import Helpers, pool
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.meter import CellMeter
@@ -72,6 +72,10 @@ class Resources:
         """The seats whose turns this server's own verifier gives."""
         return self.seats() - sum(scheduler.placement.away for scheduler in self.loop.schedulers)
 
+    def checked(self) -> int:
+        """Of those, the ones with a session."""
+        return sum(scheduler.at_home for scheduler in self.loop.schedulers)
+
     def room(self) -> int:
         """For the sessions of a cell that moves here."""
         return max(capacity.sessions(self.cost, after_loss=True) - self.sessions(), 0)
@@ -111,7 +115,8 @@ class Service:
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch)
-        placement, outbox = Placement(resources.prefill, self.helpers), Outbox(primary, clock, self._next_batch_at)
+        placement = Placement(context.cell, resources.prefill, self.helpers, controller.waits_s)
+        outbox = Outbox(primary, clock, self._next_batch_at)
         self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
         self.scheduler = CellScheduler(primary, table, controller, seats, outbox, resources.verifier, placement, meter)
         migrations = Migrations(context.cell, primary.epoch, resources.holders, context.send)
@@ -129,7 +134,7 @@ class Service:
         self._progress = Progress(seats, placement, self.helpers)
         self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard.ready_for)
-        self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)
+        self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
         resources.loop.schedulers.append(self.scheduler)
 
@@ -137,6 +142,7 @@ class Service:
         self._resources.loop.schedulers.remove(self.scheduler)
         now = self._context.clock.time()
         for text in self.scheduler.placement.texts.values():
+            text.entry.began_in = None
             self._resources.lender.texts.keep(self._context.cell, text, now)
         self.session_manager.close(now)
         self._resources.prefill.budget.refresh(now)
@@ -160,7 +166,7 @@ class Service:
             resources.fleet.lend and self.scheduler.running and sessions > PACKED_BATCHES * resources.verifier.max_batch
         )
         neighbours = resources.fleet.neighbours(self._context.me.name) if packed else []
-        self.borrower.tick(now, neighbours, resources.verifier.max_batch)
+        self.borrower.tick(now, elapsed_s, neighbours, resources.verifier.max_batch)
         self.scheduler.tick(now)
         if now - self._counts[-1][0] >= 1:
             self._counts.append((now, self.scheduler.meter.tokens))
@@ -225,14 +231,13 @@ class Service:
         return runner.ends_at if self.scheduler.running > self._resources.verifier.max_batch else 0.0
 
     def _surroundings(self) -> Surroundings:
-        """Helpers are the home's neighbours and theirs, so that whoever inherits the cell finds what they hold."""
         fleet, loop, me = self._resources.fleet, self._resources.loop, self._context.me.name
         standbys = [member.name for member in self.primary.membership.record.standbys]
-        nearby = [name for near in fleet.neighbours(self._home) for name in (near, *fleet.neighbours(near))]
-        lenders = [name for name in dict.fromkeys((self._home, *nearby, *standbys)) if name != me and fleet.lend]
+        nearby = pool([server.name for server in fleet.servers], self._home) if fleet.lend else []
+        lenders = [name for name in dict.fromkeys((*nearby, *standbys)) if name != me and fleet.lend]
         others_s = [other.placement.recovery_s for other in loop.schedulers if other is not self.scheduler]
-        sessions = sum(scheduler.at_home for scheduler in loop.schedulers)
-        return Surroundings(standbys, lenders, me == self._home, others_s, sessions, self._resources.draining)
+        own = self._resources.lender.summary(self._context.cell, self._resources.checked(), self._resources.draining)
+        return Surroundings(standbys, lenders, me == self._home, others_s, own, self.scheduler.running)
 
     def _seats_elsewhere(self) -> int:
         return self._resources.sessions() - len(self.scheduler.seats)

@@ -53,7 +53,7 @@ class CellScheduler:
     @property
     def at_home(self) -> int:
         """The sessions that this server's own verifier checks."""
-        return len(self.placement.texts) - self.placement.away if self.placement.texts else self.running
+        return max((len(self.placement.texts) or self.running) - self.placement.away, 0)
 
     def start(self, seat: Seat, now: float, waited_s: float, excused_s: float = 0.0) -> None:
         """Admit the seat's session, show the phone all that it lacks, and give it turns."""
@@ -88,7 +88,7 @@ class CellScheduler:
             text = placement.add(seat.number, session, new, now)
             if new:
                 self.meter.prompted(text.prompt_tokens, text.missing())
-        elif not new and seat.session is None and seat.number in placement.unadmitted:
+        elif not new and seat.session is None and placement.unadmitted[seat.number]:
             placement.place(seat.number, new, now)  # the last primary had admitted it
 
     def forget(self, seat: Seat, now: float) -> None:
@@ -186,9 +186,7 @@ class CellScheduler:
             else:
                 seat.settle()
         if outcomes:
-            self.deadlines.served(numbers := [seat.number for seat in gained])
-            if self.placement.texts:
-                self.placement.served(numbers, now)
+            self.deadlines.served([seat.number for seat in gained])
             self.outbox.when_saved(partial(self.meter.acknowledged, now, outcomes))
             self.outbox.time_save(self.controller.saved)
             self._acks.gained(gained, self.controller.verified(now, outcomes), now)

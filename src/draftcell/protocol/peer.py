@@ -297,6 +297,8 @@ class Stock(Message):
     prefixes: list[bytes] = []  # the keys of the first parts that it holds whole
     hashes: bool = False  # as in an offer
     sessions: int = 0  # that it checks for all other cells
+    turns_s: float = 0.0  # that its verifier can give, with no drafts
+    leaving_s: float = 0.0  # within which it should have nothing left to check, if it is leaving
 
 
 class Loan(Struct, array_like=True, gc=False):

@@ -21,6 +21,7 @@ class GuestTexts:
 
     def __init__(self, prefill: Prefill) -> None:
         self.cold: dict[int, bool] = {}  # by cell, as its primary last said
+        self.sessions: dict[int, int] = {}  # the same, that it counts on this verifier to check
         self._prefill = prefill
         self._sweep_at = 0.0
         self._polls: dict[int, int] = {}
@@ -58,12 +59,13 @@ class GuestTexts:
         if warm.poll < self._polls.get(cell, 0):
             return {}  # from a deposed primary
         self._heard_at[cell], self._polls[cell], self.cold[cell] = now, warm.poll, warm.cold
+        self.sessions[cell] = warm.sessions or 0
         for session in warm.forget:
             self.forget(cell, session, now)
         for excerpt, rank, within_s in warm.orders:
             if (text := self.extend(cell, excerpt, now)) is not None:
                 queue.add(text, Rank(rank), now + within_s)
-                if rank == Rank.URGENT:
+                if rank <= Rank.NEW:
                     text.live_until = now + max(within_s, 0) + LIVE_S
         return {
             session: (len(text.tokens), text.missing(), text.rank if queue.holds(text) else Rank.NONE)
@@ -83,6 +85,7 @@ class GuestTexts:
             self._prefill.close(text, now)
 
     def forget_cell(self, cell: int, now: float) -> None:
+        self.sessions.pop(cell, None)
         for session in list(self._cells[cell]):
             self.forget(cell, session, now)
 
@@ -99,5 +102,6 @@ class GuestTexts:
         for cell, texts in self._cells.items():
             if now > self._heard_at.get(cell, -FORGET_AFTER_S) + FORGET_AFTER_S:
                 self._polls.pop(cell, None)
+                self.sessions.pop(cell, None)
                 for session in [session for session, text in texts.items() if now > text.lent_at + FORGET_AFTER_S]:
                     self.forget(cell, session, now)

@@ -1,16 +1,19 @@
-"""A primary's view of the other verifiers that hold some of its cell's text.
+"""A primary's view of the other verifiers that may hold some of its cell's text.
 
 It polls each with its orders, and the answer lists all that the helper holds of the cell. So a lost message, a restart
-or a new primary needs no repair of its own.
+or a new primary needs no repair of its own. Helpers with nothing to do share a fixed number of polls.
 """
 
 from array import array
 from collections.abc import Mapping
+from math import inf
 from typing import cast
 
 import numpy as np
 
+from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank, Text
+from draftcell.engine.recovery.bounds import SILENT_S
 from draftcell.models.base import NO_LIMIT, Job
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Excerpt, Loan, Stock, Warm
@@ -18,11 +21,17 @@ from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
 from draftcell.sessions.running_hash import hash_of
 
-SILENT_S = 0.3  # besides two round trips
-FIRST_ANSWER_S = 0.12  # that a new primary waits for every helper, before it places its sessions
-POLL_AGAIN_S = 0.5
+POOL = 32  # servers
+CALM_POLLS_S = 16
+QUICK_POLL_S = SILENT_S / 6  # while a phone waits for the helper's prefill
 NOTHING = -NO_LIMIT
 NO_STOCK = Stock(0, 0, {})
+
+
+def pool(servers: list[str], home: str) -> list[str]:
+    """The servers nearest to a cell's home in the ring. Whoever inherits the cell then finds what they hold."""
+    at, nearest = servers.index(home), (step * side for step in range(POOL) for side in (1, -1))
+    return list(dict.fromkeys(servers[(at + step) % len(servers)] for step in nearest))[:POOL]
 
 
 class Helper:
@@ -35,12 +44,13 @@ class Helper:
         self.warm = np.full(MAX_SEATS, NOTHING)  # the reply's length less the tokens that its cache lacks
         self.ordered = np.full(MAX_SEATS, NOTHING)  # the same, once its queue has been prefilled
         self.rank = np.full(MAX_SEATS, int(Rank.NONE))
+        self.lendable = np.zeros(MAX_SEATS, dtype=bool)  # may take the slots that it offers, whoever their host is
         self.orders: dict[int, tuple[Rank, float]] = {}  # for the next poll, with their deadlines
-        self.unwanted: list[bytes] = []
+        self.unwanted: dict[bytes, None] = {}
         self.cold = False  # another standby would make a much quicker primary
         self.claim = 0  # the cache that the cell counts on there
-        self.offered_at = -np.inf
-        self.polled_at = -np.inf
+        self.sessions = 0  # of the cell, that it checks
+        self.offered_at = self.polled_at = self.poll_at = -inf
         self.poll = 0  # the one that awaits an answer
         self.silent_s = 0.0
         self.known: dict[int, tuple[bytes, int]] = {}  # the session, and the length of the reply that it has
@@ -52,15 +62,26 @@ class Helper:
     @property
     def idle(self) -> bool:
         """It has no riders, and is not filling its batches with this cell's turns."""
-        return self.stock.idle and self.offered_at < self.polled_at - POLL_AGAIN_S
+        return self.stock.idle and self.offered_at < self.polled_at - SILENT_S
 
     def order(self, seat: int, length: int, rank: Rank, deadline: float = 0.0) -> None:
         self.orders[seat] = rank, deadline
         self.ordered[seat], self.rank[seat] = length, rank
 
+    def mark(self, cold: bool) -> None:
+        if cold != self.cold:
+            self.cold, self.poll_at = cold, -inf
+
+    def forget(self, text: Text, seat: int) -> None:
+        """It is to drop the text, at once if it would otherwise prefill it for nothing."""
+        self.unwanted[text.entry.key] = None
+        if self.rank[seat] <= Rank.NEW:
+            self.poll_at = -inf
+        self.clear(seat)
+
     def clear(self, seat: int) -> None:
         self.warm[seat] = self.ordered[seat] = NOTHING
-        self.rank[seat] = Rank.NONE
+        self.rank[seat], self.lendable[seat] = Rank.NONE, False
         self.orders.pop(seat, None)
         self.known.pop(seat, None)
 
@@ -77,11 +98,13 @@ class Helper:
         return Loan(excerpt, job.draft, job.parents[: len(job.draft)], hosted)
 
     def take_stock(self, stock: Stock, seats: Mapping[bytes, int]) -> None:
-        self.stock, self.known, self.unwanted = stock, {}, []
+        had, self.stock, self.known = bool(self.known), stock, {}
+        if not (had or stock.texts):
+            return
         rows = []
         for session, (length, missing, rank) in stock.texts.items():
-            if (seat := seats.get(session)) is None:
-                self.unwanted.append(session)
+            if (seat := seats.get(session)) is None or session in self.unwanted:
+                self.unwanted[session] = None
             else:
                 self.known[seat] = session, length
                 rows.append((seat, length - missing, length if rank < Rank.NONE else length - missing, rank))
@@ -99,56 +122,81 @@ class Helpers:
 
     def __init__(self, context: Context, epoch: int) -> None:
         self.all: dict[str, Helper] = {}
+        self.answers: list[Helper] = []  # that have not been acted on
         self.changed = False  # one has come or gone
+        self.hurried = False  # many phones wait for prefill, so every queue is watched
         self._context = context
         self._polls = epoch << 32
-        self._first_at = np.inf
+        self._numbered: dict[int, Helper] = {}
+        self._followed: dict[str, Helper] = {}
+        self._unheard: dict[Helper, float] = {}  # and until when its first answer is waited for
+        self.numbered = self._numbered.get
 
     def named(self, name: str) -> Helper:
         if name not in self.all:
-            self.all[name] = Helper(name, len(self.all) + 1)
+            number = len(self.all) + 1
+            self.all[name] = self._numbered[number] = Helper(name, number)
         return self.all[name]
+
+    def up(self) -> list[Helper]:
+        return [helper for helper in self._followed.values() if helper.up]
+
+    def follow(self, names: list[str], now: float) -> None:
+        before, self._followed = self._followed, {name: self.named(name) for name in names}
+        for name in before.keys() - self._followed.keys():
+            self.lost(name)
+        for name, helper in self._followed.items():
+            if name not in before:
+                self._unheard[helper] = now + 2 * QUICK_POLL_S + self._two_trips_s(helper)
+                helper.poll_at = -inf
 
     def heard_all(self, now: float) -> bool:
         """Every helper has had the time to answer its first poll."""
-        waited_s = now - self._first_at
-        late = [helper for helper in self.all.values() if helper.poll and not helper.up]
-        return waited_s >= 0 and all(waited_s > FIRST_ANSWER_S + self._two_trips_s(helper) for helper in late)
+        self._unheard = {helper: until for helper, until in self._unheard.items() if now < until}
+        return not self._unheard
 
-    def poll(self, names: list[str], texts: Mapping[int, Text], now: float) -> None:
-        self._first_at = min(self._first_at, now)
-        for name in self.all.keys() - names:
-            self.lost(name)
-        for helper in map(self.named, names):
-            if helper.poll and now < helper.polled_at + POLL_AGAIN_S + self._two_trips_s(helper):
-                continue
-            orders = []
-            for seat, (rank, deadline) in helper.orders.items():
-                text = texts[seat]
-                excerpt = helper.excerpt(seat, text.entry.key, text.request, text.tokens)
-                orders.append((excerpt, int(rank), deadline - now))
-            self._polls += 1
-            warm = Warm(self._context.cell, self._polls, orders, helper.unwanted, helper.claim, helper.cold)
-            helper.poll, helper.polled_at, helper.orders, helper.unwanted = self._polls, now, {}, []
-            self._context.send(helper.name, warm)
-
-    def answered(self, name: str, stock: Stock, seats: Mapping[bytes, int]) -> None:
-        if (helper := self.all.get(name)) is not None and stock.poll == helper.poll:
-            self.changed |= helper.up != (stock.tokens_s > 0)
-            helper.poll, helper.silent_s = 0, 0.0
-            helper.take_stock(stock, seats)
-
-    def tick(self, elapsed_s: float) -> None:
-        for helper in self.all.values():
-            if helper.poll and helper.up:
+    def tick(self, now: float, elapsed_s: float, texts: Mapping[int, Text]) -> None:
+        for helper in self._followed.values():
+            if not helper.poll:
+                if helper.orders or now >= helper.poll_at or (self.hurried and now > helper.polled_at + QUICK_POLL_S):
+                    self._poll(helper, texts, now)
+            elif helper.up:
                 helper.silent_s += elapsed_s
                 if helper.silent_s > SILENT_S + self._two_trips_s(helper):
                     self.lost(helper.name)
+            elif now > helper.polled_at + 2 * SILENT_S + self._two_trips_s(helper):
+                self._poll(helper, texts, now)
+
+    def answered(self, name: str, stock: Stock, seats: Mapping[bytes, int]) -> None:
+        if (helper := self._followed.get(name)) is None or stock.poll != helper.poll:
+            return
+        self.changed |= helper.up != (stock.tokens_s > 0)
+        helper.poll, helper.silent_s = 0, 0.0
+        helper.take_stock(stock, seats)
+        self._unheard.pop(helper, None)
+        self.answers.append(helper)
+        rank = min((rank for _, _, rank in stock.texts.values()), default=Rank.NONE)
+        calm_s = len(self._followed) / CALM_POLLS_S if rank == Rank.NONE and helper.up else 0.0
+        every_s = QUICK_POLL_S if rank <= Rank.NEW else max(calm_s, REFRESH_EVERY_S)
+        helper.poll_at = min(helper.poll_at, helper.polled_at + every_s)
 
     def lost(self, name: str) -> None:
-        if (helper := self.all.get(name)) is not None and helper.up:
-            self.changed, helper.orders = True, {}
-            helper.take_stock(NO_STOCK, {})
+        if (helper := self.all.get(name)) is not None:
+            self._unheard.pop(helper, None)
+            self.changed |= helper.up
+            for seat in [*helper.known, *helper.orders]:
+                helper.clear(seat)
+            helper.stock, helper.poll_at = NO_STOCK, helper.polled_at + REFRESH_EVERY_S
+
+    def _poll(self, helper: Helper, texts: Mapping[int, Text], now: float) -> None:
+        orders = []
+        for seat, (rank, deadline) in helper.orders.items():
+            text = texts[seat]
+            orders.append((helper.excerpt(seat, text.entry.key, text.request, text.tokens), int(rank), deadline - now))
+        self._polls += 1
+        state = helper.claim, helper.cold, helper.sessions
+        self._context.send(helper.name, Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state))
+        helper.poll, helper.polled_at, helper.poll_at, helper.orders, helper.unwanted = self._polls, now, inf, {}, {}
 
     def _two_trips_s(self, helper: Helper) -> float:
         return 2 * self._context.round_trip_s(helper.name)

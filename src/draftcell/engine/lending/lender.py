@@ -4,8 +4,11 @@ A lender commits nothing and keeps nothing but text that the borrower also has, 
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass
+from math import inf
+
+from msgspec.structs import replace
 
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.lending.guests import LIVE_S, GuestTexts
@@ -22,6 +25,7 @@ from draftcell.sessions.table import TOKEN_BYTES
 
 MOST_WAITING_BATCHES = 3
 DUE_KEPT_S = 1.0
+LEAVE_WITHIN_S = 12.0  # for a draining server's text to move, of the 25 s that SIGTERM gives it
 TOP_UPS = 2  # a borrower's knowledge of the cache is a little old
 
 
@@ -54,6 +58,7 @@ class Lender:
         self._cost = cost
         self._clock = clock
         self._send = send
+        self._leave_by = inf
         self._offered: deque[Guests] = deque()  # for spare slots
         self._due: deque[Guests] = deque()  # whose text is cached only here
 
@@ -63,23 +68,36 @@ class Lender:
 
     def stock(self, warm: Warm, sessions: int, working: bool, leaving: bool) -> Stock:
         """Take a primary's orders, and say what is held for it. `sessions` are those of this server's own cells."""
+        self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time())
+        texts = self.texts.warm(warm, self._clock.time())
+        stock = self.summary(warm.cell, sessions, leaving)
+        return replace(stock, poll=warm.poll, texts=texts, tokens_s=stock.tokens_s * working)
+
+    def summary(self, cell: int, sessions: int, leaving: bool) -> Stock:
+        """What this verifier could do for a cell."""
         prefill, now = self._prefill, self._clock.time()
-        prefill.budget.claim(warm.cell, warm.claim, now)
-        texts = self.texts.warm(warm, now)
-        tokens_s = prefill.pace.tokens_s(sessions + self.texts.live(now)) * working
+        self._leave_by = min(self._leave_by, now + LEAVE_WITHIN_S) if leaving else inf
+        every = sessions + sum(self.texts.sessions.values())
         cache = prefill.queue.tokens(Rank.URGENT), prefill.budget.offered(now), prefill.budget.free
-        state = not sessions, leaving, prefill.cache.prefixes()
-        return Stock(warm.cell, warm.poll, texts, tokens_s, *cache, *state, hashes=True)
+        stock = Stock(
+            cell, 0, {}, prefill.pace.tokens_s(every), *cache, not sessions, leaving, prefill.cache.prefixes()
+        )
+        stock.hashes, stock.sessions = True, every - self.texts.sessions.get(cell, 0)
+        stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.max_batch / self._cost.batch_s()
+        return stock
 
     def offer(self, planned_at: float, own: int) -> None:
         self.offers.offer(planned_at, own, self.due + sum(len(group.loans) for group in self._offered))
 
-    def borrowed(self, server: str, borrow: Borrow) -> None:
+    def borrowed(self, server: str, borrow: Borrow, led: Container[int | None] | None = None) -> None:
+        """Without lending, only sessions that began in a cell which this server has `led` ever since are checked."""
         now = self._clock.time()
         loans: list[tuple[Text, Job] | None] = []
         for loan in borrow.loans:
             excerpt = loan.excerpt
-            if (text := self.texts.extend(borrow.cell, excerpt, now)) is None:
+            if (text := self.texts.extend(borrow.cell, excerpt, now)) is None or not (
+                led is None or text.entry.began_in in led
+            ):
                 loans.append(None)
                 continue
             if loan.hosted:

@@ -20,7 +20,7 @@ class Rank(IntEnum):
 class Entry:
     """What the verifier holds under one key: a shared part, or a session's own text."""
 
-    __slots__ = ("children", "held", "job", "key", "parent", "reply", "texts", "tokens", "used_at")
+    __slots__ = ("began_in", "children", "held", "job", "key", "parent", "reply", "texts", "tokens", "used_at")
 
     def __init__(self, key: bytes, tokens: int, parent: "Entry | None") -> None:
         self.key = key
@@ -28,6 +28,7 @@ class Entry:
         self.parent = parent
         self.held = 0  # once the batches that have been planned have prefilled
         self.reply = b""  # the tokens from which it holds what it does of a reply
+        self.began_in: int | None = None  # the cell that this server led when the session began there
         self.children = 0
         self.texts: list[Text] = []
         self.job: Job | None = None  # the check whose tokens will join those held

@@ -1,1 +1,1 @@
-"""Where a cell's text is cached, so that the loss of any one verifier is made good in time."""
+"""Which verifier checks each of a cell's sessions, and which others keep its text warm."""

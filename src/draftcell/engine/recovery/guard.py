@@ -1,33 +1,31 @@
-"""One rule ties a cell's sessions to the promise that they resume in time: the text that is cold on the verifiers that
-would inherit them must fit what those can prefill in the time left, with slack.
+"""A cell's review of its pool of verifiers, which keeps its cold text within the bounds, and admits by them.
 
-With lending, every helper inherits a part. Without it, one standby inherits everything.
+With lending, every helper would inherit a part of the text. Without it, one standby would inherit everything.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import ceil, inf
 
-from draftcell.engine.lending.helpers import Helper, Helpers
+import numpy as np
+
+from draftcell.control.estimates.crowd import Flags, Floats
+from draftcell.engine.lending.helpers import Helpers
+from draftcell.engine.lending.overflow import Overflow
+from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.heirs import Heirs
-from draftcell.engine.recovery.move import PlannedMove
-from draftcell.engine.recovery.placement import Placement
-from draftcell.engine.recovery.scatter import Scatter
-from draftcell.engine.recovery.sizes import Sizes
-from draftcell.engine.recovery.warming import Warming
-from draftcell.engine.seating.admission import LINE_KEPT_S
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.engine.recovery.bounds import EXPOSED_S, MOST_COLD_S, recoverable, slow_standbys
+from draftcell.engine.recovery.copies import Copies
+from draftcell.engine.recovery.holdings import Heirs, Holdings
+from draftcell.engine.recovery.hosts import rehost
+from draftcell.engine.recovery.placement import NOWHERE, Placement
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
+from draftcell.protocol.peer import Stock
 from draftcell.protocol.phone import Request
 
-REVIEW_EVERY_S, HOSTED_REVIEW_EVERY_S = 0.25, 0.1
-COLD_S = 1.0  # of prefill that a recovery is kept to
-ONE_SHORT = 1.45  # times that, if an heir is lost too, which leaves the time for that heir's own recovery
-LEAST_COLD = 0.75  # times that, however few the heirs are
-MOST_COLD_S = 2.5  # no session is admitted past this
-MOVE_COLD_S = 0.25  # that it is brought down to for a planned move
-MUCH_QUICKER_S = 0.5
-REWARMING_S = 10.0  # after a drained neighbour has stopped, while the other heirs take on its part
+FULL_BATCHES = 2  # of sessions; a verifier with fewer has empty slots, so text is worth bringing to it
+UNNOTICED = 0.03  # of a busy verifier's time
+RATE_SMOOTHING = 0.03  # of a session's rate of tokens, at each review
 
 
 @dataclass
@@ -38,29 +36,26 @@ class Surroundings:
     lenders: list[str]  # the servers that may check its sessions, if any
     at_home: bool
     others_s: list[float]  # the recoveries of the other cells that this server leads, which would be lost with it
-    sessions: int  # that this server checks, in all its cells
-    draining: bool
+    own: Stock  # this server's verifier
+    running: int  # of the cell's sessions
 
 
 class RecoveryGuard:
-    """Owns the estimate of how long a recovery would take now, and acts to keep it short."""
+    """Owns the estimate of how long a recovery would take now, and the wish for a planned move."""
 
     def __init__(self, placement: Placement, helpers: Helpers, surroundings: Callable[[], Surroundings]) -> None:
         self.inheritable_at = inf  # when other verifiers last worked and had room for the sessions' text
-        self.stalled = False  # this process has just been paused for long, and may soon have to hand over
+        self.overflow = Overflow(helpers)
         self._placement = placement
         self._helpers = helpers
         self._surroundings = surroundings
-        self._warming = Warming(placement.prefill.pace)
-        self._sizes = Sizes({}, set())
-        self._heirs = self._inheriting([])
-        self._others_s = 0.0
-        self._room = inf
-        self._recovering = False
-        self._relieving_until = 0.0  # a neighbour's drain has left text cold for a while, so new sessions can wait
-        self._stays_on = False  # after a drain's handover, this verifier may check the text that is still cold
-        self._review_at = self._resuming_until = 0.0
-        self._move = PlannedMove()
+        self._holdings = Holdings(placement, Stock(0, 0, {}, placement.prefill.pace.tokens_s(0)), [], [])
+        self._heirs = Heirs(self._holdings, self._holdings.rows([]))
+        self._movers: Heirs | None = None  # those that would be left with the text by the move that is wanted
+        self._successor, self._wanted_at, self._ready_at = "", -inf, -inf
+        self._others_s, self._room = 0.0, inf
+        self._reviewed_at = self._resuming_until = -inf
+        self._lengths, self._tokens_s = np.zeros(MAX_SEATS), np.ones(MAX_SEATS)
 
     @property
     def recovery_s(self) -> float:
@@ -69,12 +64,15 @@ class RecoveryGuard:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
-        if not placement.prefill.needed:
-            return
-        helpers.tick(elapsed_s)
-        if now >= self._review_at or helpers.changed or (placement.homeless and helpers.heard_all(now)):
+        while helpers.answers:
+            placement.stocked(helpers.answers.pop())
+        due = now >= self._reviewed_at + REFRESH_EVERY_S
+        if due and not placement.prefill.needed:
+            around, self._reviewed_at = self._surroundings(), now
+            placement.spilled = self.overflow.review(around.own, around.lenders, around.running, now)
+        elif due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
             self._review(now)
-            self._review_at = now + (HOSTED_REVIEW_EVERY_S if placement.hosts else REVIEW_EVERY_S)
+        helpers.tick(now, elapsed_s, placement.texts)
 
     def objection(self, session: bytes, request: Request, now: float) -> str:
         if not (prefill := self._placement.prefill).needed:
@@ -85,119 +83,162 @@ class RecoveryGuard:
         return "the prompt and max_tokens together are more than this server's cache holds" if too_long else ""
 
     def has_room(self, session: bytes, request: Request, now: float, new: bool) -> bool:
-        prefill = self._placement.prefill
-        if not prefill.needed or session in self._placement.seats:
+        placement, prefill = self._placement, self._placement.prefill
+        if not prefill.needed or session in placement.seats:
             return True
-        too_cold = self.recovery_s > MOST_COLD_S and now >= self._relieving_until
-        if new and (self._placement.homeless or too_cold or now < self._resuming_until):
+        if new and (self.recovery_s > MOST_COLD_S or now < self._resuming_until):
             return False
         text = prefill.cache.open(session, request)
-        fits = prefill.budget.admits(text, new, self._room, now)
+        if new and placement.destination(text) is not None:
+            fits = True
+        elif new and self._holdings.leaving[0] and self._movers is not None and not self._ready(now):
+            fits = False  # a drain is waiting for the text that there is
+        else:
+            fits = prefill.budget.admits(text, new, self._room, now)
         prefill.close(text, now)
         if not (fits or new):
-            self._resuming_until = now + LINE_KEPT_S  # the next room is for that session
+            self._resuming_until = now + PROMISED_WAIT_S  # the next room is for that session
         return fits
 
     def admit(self, seat: int, now: float) -> bool:
         """A session starts once it can have a turn, since it is owed one soon after its first ack.
 
-        A new one also waits until enough of its text is warm elsewhere.
+        A new one also waits until enough of its text is warm elsewhere, and for sessions that resume.
         """
-        placement = self._placement
-        if seat not in placement.unadmitted:
+        placement, holdings = self._placement, self._holdings
+        if not placement.unadmitted[seat]:
             return placement.cached(seat)
-        if self.stalled or self._recovering or placement.homeless or not placement.cached(seat):
+        if self._helpers.hurried or placement.homeless or not placement.cached(seat):
             return False
-        text = placement.texts[seat]
-        whole = text.entry.tokens + self._sizes.private(text.shared)
-        held = [part for part in text.shared[:1] if any(part.key in h.stock.prefixes for h in self._heirs.helpers)]
-        cold = whole - self._sizes.private(held)
-        if not (self._move.admits(seat, whole, now) and self._heirs.admit(seat, cold, MOST_COLD_S - self._others_s)):
+        text, heirs = placement.texts[seat], np.flatnonzero(self._heirs.rows).tolist()
+        warm = [p for p in text.shared[:1] if any(p.key in holdings.helpers[row - 1].stock.prefixes for row in heirs)]
+        cold = text.entry.tokens + holdings.private(text.shared) - holdings.private(warm)
+        # A move that has just been ready may be under way, so it must still fit with each new session.
+        moving = self._movers is not None and now < self._ready_at + EXPOSED_S
+        if (moving and self._movers and not self._movers.admit(seat, cold, EXPOSED_S)) or not self._heirs.admit(
+            seat, cold, MOST_COLD_S - self._others_s
+        ):
             return False
-        placement.recovery_s = self._heirs.seconds()
-        placement.unadmitted.remove(seat)
+        placement.recovery_s, placement.unadmitted[seat] = self._heirs.seconds(), False
         return True
 
     def ready_for(self, successor: str, now: float) -> bool:
-        """Warm the verifiers for a planned move, and say whether it could be made now. Ask until it is made."""
-        self._move.want(successor, now)
-        return not self._placement.texts or self._move.ready(now) or (self._stays_on and self._move.overdue(now))
+        """Move text for a planned handover, and say whether it could be made now. Ask until it is made."""
+        if successor != self._successor:
+            self._movers, self._helpers.changed = None, True
+        self._successor, self._wanted_at = successor, now
+        return not self._placement.texts or self._ready(now)
 
-    def outrun(self, now: float) -> bool:
-        return bool(self._placement.texts) and self._move.outrun(now)
+    def _ready(self, now: float) -> bool:
+        if ready := self._movers is not None and self._movers.seconds() <= EXPOSED_S:
+            self._ready_at = now
+        return ready
 
     def _review(self, now: float) -> None:
         placement, helpers, around = self._placement, self._helpers, self._surroundings()
-        helpers.changed, self._stays_on = False, around.draining and bool(around.lenders)
-        sizes = self._sizes = Sizes(placement.texts, placement.unadmitted)
-        lenders = [helper for helper in map(helpers.named, around.lenders) if helper.up]
-        if any(helper.stock.leaving for helper in lenders):
-            self._relieving_until = now + REWARMING_S
-        scatter = Scatter(placement, sizes, [helper for helper in lenders if helper.stock.hashes], around.sessions)
-        if helpers.heard_all(now) or not around.lenders:
-            homeless = placement.homeless
-            scatter.rehost()
-            if homeless:
-                placement.prefill.budget.refresh(now)
-        scatter.supply(around.at_home, now)
-        urgent = placement.prefill.queue.tokens(Rank.URGENT) > placement.prefill.pace.with_checks
-        hosted = sum(int(seats.sum()) for seats in placement.hosts.values())
-        self._recovering = urgent or hosted < placement.away - MAX_SEATS // 100
-        self._warming.measure(sizes, now)
-        listed = [helper for helper in map(helpers.named, around.standbys) if helper.up]
-        standbys = [helper for helper in listed if not helper.stock.leaving] or listed  # while none can replace them
-        quickest = self._rank_standbys(standbys, bool(around.lenders))
-        heirs = [helper for helper in lenders if not helper.stock.leaving] if around.lenders else quickest
-        self._assess(heirs, around)
-        text = int(sizes.whole[sizes.admitted].sum())
-        if not text or (heirs and text <= self._room) or self.inheritable_at == inf:
-            self.inheritable_at = now
-        if helpers.heard_all(now) and not self._recovering:
-            self._warm(standbys, around, now)
-        helpers.poll(list(dict.fromkeys(around.standbys + around.lenders)), placement.texts, now)
+        elapsed_s, self._reviewed_at = min(now - self._reviewed_at, REFRESH_EVERY_S), now
+        counts = np.bincount(placement.host[placement.host > 0], minlength=len(helpers.all) + 1)
+        hosts = [helper.name for helper in helpers.all.values() if counts[helper.number]]
+        helpers.follow([*around.standbys, *around.lenders, *hosts], now)
+        if not helpers.heard_all(now) and (placement.away or not placement.texts) and (around.lenders or hosts):
+            return
+        helpers.changed = False
+        holdings = self._holdings = Holdings(placement, around.own, helpers.up(), around.lenders)
+        rehost(placement, holdings, now)
+        if placement.homeless:
+            placement.homeless = False
+            placement.prefill.budget.refresh(now)
+        placement.cached_at = {key: at for key, at in placement.cached_at.items() if now < at[1] + PROMISED_WAIT_S}
+        columns, pace = np.arange(len(holdings.seats)), placement.prefill.pace
+        lacking = holdings.cold[holdings.host, columns] * holdings.admitted
+        helpers.hurried = lacking[lacking > pace.top_up].sum() > pace.tokens(pace.chunk_s)
+        self._assess(holdings, around, now)
+        copies = Copies(placement, holdings, self._life_s(holdings, elapsed_s))
+        staying = holdings.checkers & ~holdings.leaving
+        parts = np.zeros(len(staying))
+        if holdings.host.any() and staying.any():
+            parts = copies.spare_each(np.where(holdings.leaving[holdings.host], 0, holdings.host), staying)
+        self._keep_warm(copies, around)
+        self._spend_spare_time(copies, around, elapsed_s)
+        sessions = np.bincount(holdings.host, minlength=len(staying))
+        for row, helper in enumerate(holdings.helpers, start=1):
+            helper.sessions, helper.lendable[:] = int(sessions[row]), False
+            if holdings.checkers[row] and parts[row] < 1 / 2 and not holdings.leaving[row] and helper.known:
+                helper.lendable[holdings.seats] = holdings.cold[row] <= pace.top_up
+        # An inherited cell's new sessions even out the pool, and so start at its home once that is back.
+        most = inf if holdings.leaving[0] else 0 if around.at_home else around.own.sessions - self._full()
+        pool = [helper for row, helper in enumerate(holdings.helpers, start=1) if staying[row] and parts[row] < 1]
+        placement.emptiest = [helper for helper in pool if helper.stock.sessions + helper.sessions < most]
 
-    def _rank_standbys(self, standbys: list[Helper], lend: bool) -> list[Helper]:
-        """Tell those that would be much slower, so that they let the quickest take over. Returns that one, if any."""
-        peak = self._placement.prefill.budget.peak
-        seconds = {helper: self._inheriting([helper]).seconds() for helper in standbys}
-        # A lack of room counts against one only beside another that could prefill in time.
-        in_time_s = max(MOST_COLD_S, min(seconds.values(), default=0.0) + MUCH_QUICKER_S)
-        seconds = {h: s + MOST_COLD_S * (h.stock.room < peak) if s <= in_time_s else inf for h, s in seconds.items()}
-        least_s = min(seconds.values(), default=0.0)
-        for helper, prefill_s in seconds.items():
-            helper.cold = prefill_s > least_s + MUCH_QUICKER_S and not (lend and least_s > COLD_S)
-        # The one that is being kept warm stays chosen until another is much quicker.
-        return sorted((helper for helper in standbys if not helper.cold), key=lambda helper: -helper.claim)[:1]
-
-    def _assess(self, heirs: list[Helper], around: Surroundings) -> None:
-        placement = self._placement
-        self._heirs = self._inheriting(heirs)
+    def _assess(self, holdings: Holdings, around: Surroundings, now: float) -> None:
+        placement, peak = self._placement, self._placement.prefill.budget.peak
+        listed = holdings.rows(around.standbys)
+        rows = np.flatnonzero(listed & ~holdings.leaving if (listed & ~holdings.leaving).any() else listed)
+        standbys = [holdings.helpers[row - 1] for row in rows]
+        seconds = [Heirs(holdings, holdings.rows([helper.name])).seconds() for helper in standbys]
+        slow = slow_standbys(seconds, [helper.stock.room >= peak for helper in standbys], bool(around.lenders))
+        for helper, cold in zip(standbys, slow, strict=True):
+            helper.mark(cold)
+        # The standby that is being kept warm stays chosen until another is much quicker.
+        chosen = sorted((helper for helper in standbys if not helper.cold), key=lambda helper: -helper.claim)[:1]
+        heirs = holdings.rows(around.lenders) & ~holdings.leaving
+        if not heirs.any():
+            heirs = holdings.rows([helper.name for helper in chosen])
+        self._heirs = Heirs(holdings, heirs)
         placement.recovery_s, self._others_s = self._heirs.seconds(), sum(around.others_s)
-        self._room = sum(helper.stock.room for helper in heirs) if heirs else inf
-        for helper in self._helpers.all.values():
-            part = helper.stock.room / max(self._room, 1) if helper in heirs else 0
-            helper.claim = ceil(part * max(placement.prefill.budget.peak, 1))
+        self._room = float(holdings.room[heirs].sum()) if heirs.any() else inf
+        for row, helper in enumerate(holdings.helpers, start=1):
+            helper.claim = ceil(heirs[row] * holdings.room[row] / max(self._room, 1) * max(peak, 1))
+        text = int(holdings.whole[holdings.admitted].sum())
+        if not text or (heirs.any() and text <= self._room) or self.inheritable_at == inf:
+            self.inheritable_at = now
+        successor = holdings.rows([self._successor] if now < self._wanted_at + EXPOSED_S else [])
+        movers = successor | (heirs & holdings.checkers) if around.lenders else successor
+        self._movers = Heirs(holdings, movers) if successor.any() else None
 
-    def _warm(self, standbys: list[Helper], around: Surroundings, now: float) -> None:
-        sizes, bound_s = self._sizes, COLD_S
-        if len(self._heirs.helpers) > 1:
-            bound_s = min(max(self._heirs.spare_one(ONE_SHORT * COLD_S), LEAST_COLD * COLD_S), COLD_S)
-        cold_s = max(bound_s - self._others_s, bound_s / (1 + len(around.others_s)))
-        if self.stalled:
-            cold_s = min(cold_s, MOVE_COLD_S)
-        successor = self._helpers.all.get(self._move.successor(now))
-        if successor is not None and successor.up:
-            self._move.assess(self._inheriting(self._heirs.helpers if around.lenders else [successor]), now)
-            if successor.stock.idle or not around.lenders:
-                self._warming.everything(successor, sizes, Rank.NEEDED)
-            else:
-                cold_s = MOVE_COLD_S
-        for helper in standbys:
-            if helper.idle and helper is not successor:
-                self._warming.everything(helper, sizes, Rank.SPARE)
-        if self._heirs.helpers:
-            self._warming.release(self._heirs, sizes, self._placement)
-            self._warming.enough(self._heirs, sizes, cold_s)
+    def _keep_warm(self, copies: Copies, around: Surroundings) -> None:
+        """For the loss of this server, for a planned move, and for the loss of an heir just after either."""
+        holdings, heirs = self._holdings, self._heirs.rows
+        every = np.ones(len(holdings.seats), dtype=bool)
+        if self._movers is not None and not (holdings.leaving[0] and around.lenders and holdings.checkers[1:].any()):
+            copies.cover(self._movers.rows, every, EXPOSED_S / 2)
+        if not heirs.any():
+            return
+        rates = holdings.rates[heirs]
+        bound_s = recoverable(rates, self._heirs.warm) / rates.sum()
+        copies.cover(heirs, every, max(bound_s - self._others_s, bound_s / (1 + len(around.others_s))))
+        narrow = len(rates) > 2 and holdings.whole.sum() / len(rates) > EXPOSED_S * (rates.sum() - rates.max())
+        if narrow:
+            planned = np.where(heirs[:, None], holdings.planned, holdings.whole)
+            copies.spare_each(np.where(planned.min(axis=0) < holdings.whole, planned.argmin(axis=0), NOWHERE), heirs)
+        copies.release(heirs, 1 + narrow)
 
-    def _inheriting(self, helpers: list[Helper]) -> Heirs:
-        return Heirs(helpers, self._sizes, self._placement.prefill.pace.tokens_s(0))
+    def _spend_spare_time(self, copies: Copies, around: Surroundings, elapsed_s: float) -> None:
+        """Empty the verifiers that are leaving as slowly as they allow, and fill those that have nothing to do."""
+        holdings, rows = self._holdings, np.arange(len(self._holdings.rates))
+        staying: Flags = holdings.checkers & ~holdings.leaving
+        stocks = [around.own, *(helper.stock for helper in holdings.helpers)]
+        for row in np.flatnonzero(holdings.leaving).tolist() if staying.any() else ():
+            columns = holdings.host == row
+            needed = holdings.planned[staying].min(axis=0)[columns].sum() / max(stocks[row].leaving_s, elapsed_s, 1e-3)
+            spare = (holdings.rates * np.where(holdings.idle, 1, UNNOTICED))[staying].sum()
+            copies.some(staying, columns, max(needed, spare) * elapsed_s)
+        for row in np.flatnonzero(holdings.idle & holdings.rows(around.standbys) & ~holdings.leaving).tolist():
+            copies.cover(rows == row, holdings.whole > 0, UNNOTICED, rank=Rank.SPARE)
+        if staying[0] and (empty := self._full() - around.own.sessions) > 0:
+            away = np.flatnonzero(holdings.host > 0)
+            cheapest = away[np.argsort(holdings.planned[0, away] / (1 + holdings.to_come[away]))[:empty]]
+            copies.some(rows == 0, np.isin(np.arange(len(holdings.seats)), cheapest), inf)
+
+    def _life_s(self, holdings: Holdings, elapsed_s: float) -> Floats:
+        """How long each session will go on, at its seat's usual rate."""
+        seats = holdings.seats
+        gained = holdings.reply - self._lengths[seats]
+        gained = np.where(gained < 0, holdings.reply, gained)
+        self._tokens_s[seats] += RATE_SMOOTHING * (gained - self._tokens_s[seats] * elapsed_s) / REFRESH_EVERY_S
+        self._lengths[seats] = holdings.reply
+        life_s: Floats = holdings.to_come / np.maximum(self._tokens_s[seats], 1 / PROMISED_WAIT_S)
+        return life_s
+
+    def _full(self) -> int:
+        return FULL_BATCHES * self._placement.prefill.max_batch

@@ -1,52 +1,56 @@
 """Which verifier checks each of a cell's sessions.
 
-A session is at home unless a recovery or a loan has left its text cached only on a helper. At home, a text that lacks
-little is prefilled with its next check. Any other waits in the prefill queue, and has no turn until it is out.
+At home, a text that lacks little is prefilled with its next check. Any other waits in its host's prefill queue, and
+has no turn until it is out.
 """
 
+from collections.abc import Callable
 from math import inf
 
 import numpy as np
 
-from draftcell.control.estimates.crowd import Flags
+from draftcell.control.estimates.cost import LONGEST_WAIT_S
+from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import Rank, Text
+from draftcell.engine.recovery.bounds import RESUME_S
 from draftcell.models.base import NO_LIMIT, Job
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.sessions.table import Session
 
 HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers
-RESUME_WITHIN_S = 3.5  # what is left of 5 s, once a loss has been noticed and with time for the turn itself
-CLAIM_WITHIN_S = 1.0
-TURN_WITHIN_S = 1.6
 
 
 class Placement:
     """Owns the cell's texts in this server's cache, and each one's host. It is empty if the verifier has no cache."""
 
-    def __init__(self, prefill: Prefill, helpers: Helpers) -> None:
+    def __init__(self, cell: int, prefill: Prefill, helpers: Helpers, waits_s: Callable[[float], Floats]) -> None:
         self.texts: dict[int, Text] = {}
         self.seats: dict[bytes, int] = {}  # by session
         self.host = np.full(MAX_SEATS, HOME)
-        self.deadline = np.zeros(MAX_SEATS)  # for its next turn
-        self.unadmitted: set[int] = set()
+        self.ready = np.ones(MAX_SEATS, dtype=bool)  # can be checked at home
+        self.hosted = np.zeros(MAX_SEATS, dtype=bool)  # can be checked on its helper
+        self.unserved = np.zeros(MAX_SEATS, dtype=bool)  # has had no turn there yet
+        self.unadmitted = np.zeros(MAX_SEATS, dtype=bool)
         self.homeless = False  # some text has no host
-        self.hosts: dict[Helper, Flags] = {}  # the seats that each checks, and has cached
-        self.lendable: dict[Helper, Flags] = {}  # the seats that may take the slots that it offers
+        self.emptiest: list[Helper] = []  # where new sessions may start, if not only at home
+        self.cached_at: dict[bytes, tuple[str, float]] = {}  # of riders who are moving in: where, and as of when
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
+        self.spilled = 0  # sessions whose turns overflow to other verifiers, if there are no caches
         self.with_checks = 0  # tokens that the next checks will prefill
         self.prefill = prefill
+        self._cell = cell
         self._helpers = helpers
+        self._waits_s = waits_s
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
         self._queued: dict[int, Text] = {}
-        self.ready = np.ones(MAX_SEATS, dtype=bool)  # can be checked at home
 
     @property
     def away(self) -> int:
-        return int(np.count_nonzero(self.host != HOME))
+        return int(np.count_nonzero(self.host != HOME)) + self.spilled
 
     def holds(self, seat: int, session: Session) -> bool:
         return self.seats.get(session.id) == seat and self.texts[seat].tokens is session.tokens
@@ -60,54 +64,89 @@ class Placement:
 
     def place(self, seat: int, new: bool, now: float) -> None:
         text = self.texts[seat]
+        self.unadmitted[seat] = new
+        # Among new ones the short go first.
+        text.deadline = now + (text.missing() / self.prefill.pace.tokens(1) if new else RESUME_S - LONGEST_WAIT_S)
         if new:
-            self.unadmitted.add(seat)
-            self.deadline[seat] = now + text.missing() / self.prefill.pace.tokens(1)  # so that short ones go first
-        else:
-            self.unadmitted.discard(seat)
-            self.deadline[seat] = now + RESUME_WITHIN_S
-        if new or self.nearly_home(seat):
+            text.entry.began_in = self._cell
+            helper = self.destination(text) if text.own_missing() else None
+            self.assign(seat, helper, now)
+            if helper is not None:
+                helper.stock.room -= text.prompt_tokens + text.longest
+        elif self.nearly_home(seat):
             self.bring_home(seat)
+        elif (cached := self.cached_at.pop(text.entry.key, None)) is not None:
+            self.assign(seat, self._helpers.named(cached[0]), now)
         else:
-            self.send_away(seat, NOWHERE)
-            self.homeless = True
+            self._unhost(seat)
+
+    def destination(self, text: Text) -> Helper | None:
+        """Where a new session should start. None stands for home."""
+        roomy = (helper for helper in self.emptiest if helper.stock.room >= text.prompt_tokens + text.longest)
+        return min(roomy, key=lambda helper: helper.stock.sessions + helper.sessions, default=None)
+
+    def assign(self, seat: int, helper: Helper | None, now: float, lacks: int = NO_LIMIT) -> None:
+        """Make that verifier the seat's host, and have it prefill what it lacks."""
+        text = self.texts[seat]
+        text.deadline = float(self.deadlines(np.array([seat]), now)[0])
+        last = self._helpers.numbered(int(self.host[seat]))
+        if last is not None and last is not helper and last.rank[seat] <= Rank.NEW:
+            last.forget(text, seat)
+        if helper is None:
+            self.bring_home(seat)
+            return
+        self._send_away(seat, helper.number)
+        helper.sessions += 1
+        self._helpers.changed |= not helper.up
+        self.hosted[seat] = lacks <= self.prefill.pace.top_up
+        if not self.hosted[seat]:
+            helper.order(seat, len(text.tokens), self._rank(seat), text.deadline)
+
+    def deadlines(self, seats: Ints, now: float) -> Floats:
+        """By when each should be cached. One that has not started here has the time that it was given on arrival."""
+        waits_s = self._waits_s(now)[seats]
+        given = [self.texts[seat].deadline for seat in seats.tolist()]
+        return np.where(waits_s >= 0, now + LONGEST_WAIT_S - waits_s, given)
 
     def await_phone(self, seat: int, now: float) -> None:
         """The text was inherited, but its phone may have left. Until the phone claims it, others' texts come first."""
         if seat in self.texts:
-            self._unclaimed_until[seat] = now + CLAIM_WITHIN_S
-            self.texts[seat].live_until = min(self.texts[seat].live_until, now + CLAIM_WITHIN_S)
+            self._unclaimed_until[seat] = now + LONGEST_WAIT_S
+            self.texts[seat].live_until = min(self.texts[seat].live_until, now + LONGEST_WAIT_S)
 
     def claim(self, seat: int) -> None:
         if self._unclaimed_until.pop(seat, None) is not None and self.host[seat] == HOME:
             self.bring_home(seat)
 
-    def hasten(self, seat: int, now: float, waited_s: float) -> None:
-        """The session is owed a turn within the usual time, and not that of a resume, so its text goes first."""
-        if (text := self.texts.get(seat)) is None:
-            return
-        text.deadline = self.deadline[seat] = now + TURN_WITHIN_S - waited_s
-        for helper in self._helpers.all.values():
-            if helper.number == self.host[seat]:
-                helper.order(seat, len(text.tokens), Rank.URGENT, text.deadline)
-
     def remove(self, seat: int, now: float) -> None:
-        if (text := self.texts.pop(seat, None)) is not None:
+        if (text := self.texts.get(seat)) is not None:
             self._leave_home(seat)
             self.ready[seat], self.host[seat] = True, HOME
-            self.unadmitted.discard(seat)
+            self.hosted[seat] = self.unadmitted[seat] = False
             self._unclaimed_until.pop(seat, None)
-            del self.seats[text.entry.key]
+            del self.texts[seat], self.seats[text.entry.key]
             self.prefill.close(text, now)
             for helper in self._helpers.all.values():
-                helper.clear(seat)
-                self.lacking(helper, seat)
+                if seat in helper.known or seat in helper.orders:
+                    helper.forget(text, seat)
 
     def cached(self, seat: int) -> bool:
         """Whether its host could check it now."""
         if seat in self._queued:
             self.bring_home(seat)
-        return bool(self.ready[seat]) or any(seats[seat] for seats in self.hosts.values())
+        return bool(self.ready[seat] or self.hosted[seat])
+
+    def hosted_on(self, helper: Helper) -> Flags:
+        hosted: Flags = self.hosted & (self.host == helper.number)
+        return hosted
+
+    def checker(self, session: bytes, me: str, lend: bool) -> str:
+        """The server that could go on checking a session whose rider has moved away, if any."""
+        if (seat := self.seats.get(session)) is None or not self.cached(seat):
+            return ""
+        if (helper := self._helpers.numbered(self.host[seat])) is not None:
+            return helper.name
+        return me if lend or self.texts[seat].entry.began_in == self._cell else ""
 
     def ready_at_home(self) -> Flags | None:
         """None if all are."""
@@ -130,20 +169,8 @@ class Placement:
         fits = self.prefill.cache.check(self.texts[seat], job, lacking, space)
         if not fits:
             self.bring_home(seat)
-            if not self.ready[seat] and seat not in self.unadmitted:
-                self._use_warm_copy(seat)
+            self._helpers.changed |= not self.ready[seat]  # another verifier may have it warm
         return fits
-
-    def _use_warm_copy(self, seat: int) -> None:
-        """The cache at home has dropped the text. A lender that has most of it is quicker than a new prefill."""
-        text, lenders = self.texts[seat], [helper for helper in self.lendable if not helper.stock.leaving]
-        helper = max(lenders, key=lambda helper: helper.warm[seat], default=None)
-        if helper is not None and len(text.tokens) - helper.warm[seat] < text.own_missing() / 2:
-            self.send_away(seat, helper.number)
-            self._helpers.changed = True
-
-    def served(self, seats: list[int], now: float) -> None:
-        self.deadline[seats] = now + TURN_WITHIN_S
 
     def nearly_home(self, seat: int) -> bool:
         """Its next check at home could prefill all that it lacks, beside what the others' checks must."""
@@ -152,8 +179,7 @@ class Placement:
         return not missing or (missing <= pace.top_up and others + missing <= pace.with_checks)
 
     def bring_home(self, seat: int) -> None:
-        text, queue = self.texts[seat], self.prefill.queue
-        rank = Rank.NEW if seat in self.unadmitted else Rank.URGENT
+        text, queue, rank = self.texts[seat], self.prefill.queue, self._rank(seat)
         self.with_checks -= self._with_check.pop(seat, 0)
         lacking, pace = text.own_missing(), self.prefill.pace
         # While phones wait for the queue, a check prefills only a little, or it would pass those that are due sooner.
@@ -166,47 +192,51 @@ class Placement:
                 self._with_check[seat] = lacking
                 self.with_checks += lacking
         elif text.rank != rank or not queue.holds(text):
-            queue.add(text, rank, self.deadline[seat])
+            queue.add(text, rank, text.deadline)
             self._queued[seat] = text
-        self.ready[seat], self.host[seat], text.live_until = ready, HOME, self._unclaimed_until.get(seat, inf)
+        self.ready[seat], self.host[seat], self.hosted[seat] = ready, HOME, False
+        text.live_until = self._unclaimed_until.get(seat, inf)
 
-    def send_away(self, seat: int, host: int) -> None:
+    def stocked(self, helper: Helper) -> None:
+        """The helper has said what it holds, so some of its sessions may now have turns."""
+        top_up = self.prefill.pace.top_up
+        for seat in np.flatnonzero((self.host == helper.number) & ~self.hosted).tolist():
+            self.hosted[seat] = len(self.texts[seat].tokens) - helper.warm[seat] <= top_up
+
+    def lacking(self, helper: Helper, seat: int) -> None:
+        """The helper could not check a turn."""
+        helper.clear(seat)
+        if seat in self.texts and self.host[seat] == helper.number:
+            self._unhost(seat)
+
+    def checked_on(self, helper: Helper, seats: list[int]) -> None:
+        """The helper made these seats' newest tokens, so it becomes the host of any whose host is now far behind."""
+        for seat in filter(self.texts.__contains__, seats):
+            length = helper.warm[seat] = len(self.texts[seat].tokens)
+            if (number := self.host[seat]) == helper.number:
+                continue
+            host = self._helpers.numbered(number)
+            if number == HOME and self.nearly_home(seat):
+                self.bring_home(seat)
+            elif host is None or (self.hosted[seat] and length - host.warm[seat] > self.prefill.pace.top_up):
+                self._send_away(seat, helper.number)
+                self.hosted[seat] = True
+        self.unserved[seats] = False
+
+    def _rank(self, seat: int) -> Rank:
+        return Rank.NEW if self.unadmitted[seat] else Rank.URGENT
+
+    def _unhost(self, seat: int) -> None:
+        self._send_away(seat, NOWHERE)
+        self.homeless = True
+
+    def _send_away(self, seat: int, host: int) -> None:
         if self.host[seat] == HOME:
             self._leave_home(seat)
             self.texts[seat].rank, self.texts[seat].live_until = Rank.NEEDED, 0.0
-        self.ready[seat], self.host[seat] = False, host
-
-    def cached_on(self, helper: Helper) -> Flags | None:
-        """None if a verifier can check any session."""
-        return self.lendable.get(helper, np.zeros(MAX_SEATS, dtype=bool)) if self.prefill.needed else None
-
-    def lacking(self, helper: Helper, seat: int) -> None:
-        for masks in (self.hosts, self.lendable):
-            if helper in masks:
-                masks[helper][seat] = False
-
-    def withdraw(self, helper: Helper, seat: int) -> None:
-        """The helper is to forget the text."""
-        helper.unwanted.append(self.texts[seat].entry.key)
-        helper.clear(seat)
-        self.lacking(helper, seat)
-
-    def checked_on(self, helper: Helper, seats: list[int]) -> None:
-        """The helper made these seats' newest tokens, so no other cache has them."""
-        for seat in seats:
-            if (text := self.texts.get(seat)) is None:
-                continue
-            helper.warm[seat] = len(text.tokens)
-            if self.host[seat] == HOME and self.nearly_home(seat):
-                self.bring_home(seat)
-            elif self.host[seat] != helper.number:
-                self.send_away(seat, helper.number)
-                for other in self.hosts.values():
-                    other[seat] = False
-                self.hosts.setdefault(helper, np.zeros(MAX_SEATS, dtype=bool))[seat] = True
+        self.ready[seat], self.host[seat], self.hosted[seat], self.unserved[seat] = False, host, False, True
 
     def _leave_home(self, seat: int) -> None:
         self.with_checks -= self._with_check.pop(seat, 0)
         self._queued.pop(seat, None)
-        if (text := self.texts.get(seat)) is not None:
-            self.prefill.queue.remove(text)
+        self.prefill.queue.remove(self.texts[seat])

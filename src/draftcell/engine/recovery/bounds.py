@@ -1,0 +1,49 @@
+"""How much cold text the promises have time for. Text is cold for a set of verifiers if none of them has it cached."""
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import Floats
+from draftcell.protocol.limits import PROMISED_WAIT_S
+
+RESUME_S = 5.0
+# A resume is given one usual wait to notice the loss, elect a primary and have a turn. The rest is for prefill.
+PREFILL_S = RESUME_S - PROMISED_WAIT_S
+# The loss of a helper earns no time. Its sessions have a quick pace, and noticing the loss, asking another verifier and
+# the turn itself each take up to `SILENT_S`. The rest is for prefill, and a planned handover is allowed the same.
+DUE_AFTER_S = 0.5
+SILENT_S = 0.3  # besides two round trips
+EXPOSED_S = PROMISED_WAIT_S - DUE_AFTER_S - 3 * SILENT_S
+MOST_COLD_S = PREFILL_S - EXPOSED_S  # no session is admitted past this
+
+
+def recoverable(rates: Floats, warm: Floats) -> float:
+    """The cold tokens that a cell may have, given each heir's rate of prefill and the tokens that only it keeps warm.
+
+    An heir may be lost with the primary. Its rate and its warm text then go, and its own cell needs half of the time.
+    With no more than two heirs, nobody would be left to stand by, and a third of the time is planned for.
+    """
+    least = PREFILL_S / 3 * float(rates.sum())
+    if len(rates) <= 2:
+        return least
+    return max(float((PREFILL_S / 2 * (rates.sum() - rates) - warm).min()), least * 3 / 4)
+
+
+def prefill_s(tokens: float, longest: float, rates: Floats, start_s: Floats) -> float:
+    """For verifiers that share the work, each from its own start. One text cannot be divided among them."""
+    if not tokens:
+        return 0.0
+    order = start_s.argsort()
+    together_s = ((tokens + (start_s * rates)[order].cumsum()) / rates[order].cumsum()).min()
+    return float(np.maximum(together_s, (start_s + longest / rates).min()))
+
+
+def slow_standbys(seconds: list[float], roomy: list[bool], lend: bool) -> list[bool]:
+    """Those that should let another take over first, by how long each would take to prefill the cell alone.
+
+    A lack of room counts against one only beside another that could prefill in time. With lending, the choice matters
+    only if one of them has nearly everything.
+    """
+    in_time_s = max(MOST_COLD_S, min(seconds, default=0.0) + EXPOSED_S)
+    costs = [s + MOST_COLD_S * (not room) if s <= in_time_s else np.inf for s, room in zip(seconds, roomy, strict=True)]
+    least = min(costs, default=0.0)
+    return [cost > least + EXPOSED_S and not (lend and least > EXPOSED_S) for cost in costs]

@@ -1,0 +1,96 @@
+"""The one rule for moving text: it is prefilled elsewhere only if a promise needs that, or if the time is spare.
+
+Each reason names some texts, some verifiers, and how many tokens those may still lack. The texts that will live longest
+are copied first, since the others may end before anyone needs them.
+"""
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.engine.prefill.text import Rank
+from draftcell.engine.recovery.bounds import EXPOSED_S, PREFILL_S
+from draftcell.engine.recovery.holdings import Holdings
+from draftcell.engine.recovery.placement import NOWHERE, Placement
+
+TOP_UPS = 2  # each text is sent about this often more before it ends
+
+
+class Copies:
+    """Owns one review's orders. No verifier is given more at a time than fits its cache and the reserve."""
+
+    def __init__(self, placement: Placement, holdings: Holdings, life_s: Floats) -> None:
+        self._placement = placement
+        self._holdings = holdings
+        self._life_s = life_s
+        self._allowance = EXPOSED_S * holdings.rates - (holdings.cold - holdings.planned).sum(axis=1)
+
+    def cover(self, rows: Flags, columns: Flags, seconds: float, less: float = 0.0, rank: Rank = Rank.NEEDED) -> None:
+        """Order what it takes for these verifiers to prefill the rest of these texts, and `less`, in that time."""
+        if not rows.any():
+            return
+        holdings = self._holdings
+        least = holdings.planned[rows].min(axis=0) * columns
+        tokens = np.maximum(seconds * holdings.rates - holdings.prefixes, 0)[rows]
+        too_long = least > max(tokens.max(), self._placement.prefill.pace.top_up)
+        self._order(rows, np.flatnonzero(too_long), rank)
+        self.some(rows, columns & ~too_long, least[~too_long].sum() + less - tokens.sum(), rank)
+
+    def some(self, rows: Flags, columns: Flags, tokens: float, rank: Rank = Rank.NEEDED) -> None:
+        """Order just over so many tokens, of the gaps that stay closed longest for what they cost."""
+        if tokens <= 0 or not rows.any():
+            return
+        gaps = self._holdings.planned[rows].min(axis=0) * columns
+        best = np.argsort(-(self._life_s + 1) * gaps / (gaps + TOP_UPS * self._placement.prefill.pace.slot_tokens))
+        tokens = min(tokens, self._allowance[rows].clip(0).sum())
+        self._order(rows, best[(gaps[best].cumsum() - gaps[best] < tokens) & (gaps[best] > 0)], rank)
+
+    def spare_each(self, holders: Ints, rows: Flags) -> Floats:
+        """No verifier may be the only holder of more than the other rows can prefill within the reserve.
+
+        `holders` has each text's row, or NOWHERE for one that they would share. Returns how full each one's part is.
+        """
+        holdings, held = self._holdings, np.flatnonzero(holders != NOWHERE)
+        rates = holdings.rates * rows
+        others = np.where(rows[:, None], holdings.planned[:, held], holdings.whole[held])
+        others[holders[held], np.arange(len(held))] = holdings.whole[held]
+        lacking = others.min(axis=0)
+        shared = holdings.whole[holders == NOWHERE].sum() * rates / rates.sum()
+        parts: Floats = np.bincount(holders[held], lacking, len(rows)) + shared
+        parts /= np.maximum(EXPOSED_S * (rates.sum() - rates), 1)
+        too_long = holders[held][lacking > EXPOSED_S * rates.max() - holdings.prefixes[rows].min()]
+        for row in {*np.flatnonzero(parts > 1).tolist(), *too_long.tolist()} - {0}:
+            self.cover(rows & (np.arange(len(rows)) != row), holders == row, EXPOSED_S, shared[row])
+        return parts
+
+    def release(self, rows: Flags, copies: int) -> None:
+        """Free crowded caches of texts that so many others have more of. Every handover leaves such copies."""
+        holdings = self._holdings
+        crowded = rows & ~holdings.idle & (holdings.free < PREFILL_S * holdings.rates)
+        if crowded.any() and rows.sum() > copies:
+            kept = np.partition(holdings.cold[rows], copies - 1, axis=0)[copies - 1]
+            surplus = (holdings.cold > kept) & (holdings.cold < holdings.whole) & (holdings.rank == Rank.NONE)
+            for row, column in np.argwhere(surplus & crowded[:, None]).tolist():
+                if holdings.host[column] != row:
+                    holdings.helpers[row - 1].forget(self._placement.texts[seat := int(holdings.seats[column])], seat)
+
+    def _order(self, rows: Flags, columns: Ints, rank: Rank) -> None:
+        holdings, placement = self._holdings, self._placement
+        if not len(columns):
+            return
+        held = (holdings.whole - holdings.planned).sum(axis=1)
+        for column in columns.tolist():
+            gaps, seat = holdings.planned[:, column], int(holdings.seats[column])
+            roomy = rows & (holdings.free >= gaps)
+            row = int(np.where(roomy, gaps, np.inf).argmin())
+            if gaps[row] == holdings.whole[column]:
+                row = int(np.where(roomy & (self._allowance > 0), held / holdings.rates, np.inf).argmin())
+            if not roomy[row] or self._allowance[row] <= 0 or holdings.rank[row, column] <= Rank.NEW:
+                continue
+            if row:
+                holdings.helpers[row - 1].order(seat, holdings.reply[column], rank)
+            else:
+                placement.prefill.queue.add(placement.texts[seat], rank)
+            for tokens in self._allowance, holdings.free:
+                tokens[row] -= gaps[row]
+            held[row] += gaps[row]
+            gaps[row] = 0

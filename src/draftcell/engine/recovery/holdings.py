@@ -1,0 +1,108 @@
+"""What each verifier lacks of each of a cell's texts, as tables with a row for a verifier and a column for a text."""
+
+from collections import Counter
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.engine.lending.helpers import Helper
+from draftcell.engine.prefill.text import Entry, Rank
+from draftcell.engine.recovery.bounds import prefill_s
+from draftcell.engine.recovery.placement import HOME, NOWHERE, Placement
+from draftcell.protocol.peer import Stock
+
+
+class Holdings:
+    """Owns one snapshot. Row 0 is the home verifier. A shared part that one session uses counts as its own text."""
+
+    def __init__(self, placement: Placement, home: Stock, helpers: list[Helper], lenders: list[str]) -> None:
+        texts, stocks = placement.texts, [home, *(helper.stock for helper in helpers)]
+        self.helpers = helpers
+        self.rates: Floats = np.array([stock.tokens_s for stock in stocks])
+        self.urgent, self.room, self.free = np.array([(s.urgent_tokens, s.room, s.free) for s in stocks], float).T
+        self.leaving: Flags = np.array([stock.leaving for stock in stocks])
+        self.idle: Flags = np.array([False, *(helper.idle for helper in helpers)])
+        self.checkers: Flags = np.array([True, *(h.stock.hashes and h.name in lenders for h in helpers)])
+
+        families = Counter(text.entry.parent for text in texts.values())
+        shared = {text.entry.parent: text.shared for text in texts.values()}
+        users = Counter[Entry]()
+        for parent, count in families.items():
+            users.update(dict.fromkeys(shared[parent], count))
+        self._common = {part for part, count in users.items() if count > 1}
+        common = Counter[bytes]()  # by the key of the first part; whoever has that is taken to have the rest
+        for part, first in {part: parts[0] for parts in shared.values() for part in parts}.items():
+            common[first.key] += part.tokens * (part in self._common)
+        self.prefixes = np.array([common.total() - sum(common[key] for key in s.prefixes) for s in stocks], float)
+
+        private = {parent: self.private(parts) for parent, parts in shared.items()}
+        sizes = [(len(t.tokens), t.entry.tokens + private[t.entry.parent], t.longest) for t in texts.values()]
+        seats = self.seats = np.array(list(texts), dtype=np.int64)
+        self.reply, prompt, longest = np.array(sizes, dtype=np.int64).reshape(-1, 3).T
+        self.whole: Ints = prompt + self.reply
+        self.to_come: Ints = longest - self.reply
+        self.admitted: Flags = ~placement.unadmitted[seats]
+        rows = np.full(max((int(placement.host.max()), *(helper.number for helper in helpers))) + 2, NOWHERE)
+        rows[[HOME, *(helper.number for helper in helpers)]] = np.arange(len(stocks))
+        self.host: Ints = rows[placement.host[seats]]
+
+        self.cold: Ints = np.tile(self.whole, (len(stocks), 1))
+        self.rank: Ints = np.full_like(self.cold, Rank.NONE)
+        self.cold[0] = 0
+        for column in np.flatnonzero(~placement.ready[seats]).tolist():
+            text = texts[int(seats[column])]
+            self.cold[0, column] = min(text.missing(), self.whole[column])
+            self.rank[0, column] = text.rank if placement.prefill.queue.holds(text) else Rank.NONE
+        unsent = np.zeros_like(self.cold)  # of the replies, since each text was ordered
+        firsts = {
+            text.shared[0].key: (column, text.shared[0].tokens)
+            for column, text in enumerate(texts.values())
+            if text.shared and text.shared[0] not in self._common
+        }
+        for row, helper in enumerate(helpers, start=1):
+            if helper.known or helper.orders:
+                self.cold[row] = np.minimum(np.maximum(self.reply - helper.warm[seats], 0), self.whole)
+                self.rank[row], unsent[row] = helper.rank[seats], self.reply - helper.ordered[seats]
+            for column, tokens in filter(None, map(firsts.get, helper.stock.prefixes if firsts else ())):
+                self.cold[row, column] = min(self.cold[row, column], self.whole[column] - tokens)
+        # A full cache prefills nothing that can wait, and a busy one nothing spare.
+        working = self.rank <= np.where(self.free <= 0, Rank.NEW, np.where(self.idle, Rank.SPARE, Rank.NEEDED))[:, None]
+        self.planned: Ints = np.where(working, np.minimum(unsent, self.cold), self.cold)  # once its queue is done
+
+    def private(self, shared: list[Entry]) -> int:
+        return sum(part.tokens for part in shared if part not in self._common)
+
+    def rows(self, names: list[str]) -> Flags:
+        return np.array([False, *(helper.name in names for helper in self.helpers)])
+
+
+class Heirs:
+    """Owns the estimate of how long some verifiers would take to prefill a cell. With none, one empty verifier."""
+
+    def __init__(self, holdings: Holdings, rows: Flags) -> None:
+        self.rows = rows
+        cold = holdings.cold[rows] if rows.any() else holdings.whole[None]
+        self._rates = rates = holdings.rates[rows] if rows.any() else holdings.rates[:1]
+        self._start_s = holdings.prefixes[rows] / rates if rows.any() else np.zeros(1)
+        least, admitted = cold.min(axis=0), holdings.admitted
+        self._tokens, self._longest = least[admitted].sum(), least[admitted].max(initial=0)
+        self._waiting = dict(zip(holdings.seats[~admitted].tolist(), least[~admitted].tolist(), strict=True))
+        # The rest of a text is quick to prefill only on the heir that has its beginning.
+        begun = (least < holdings.whole) & admitted
+        best = cold[:, begun].argmin(axis=0)
+        rests, wholes = (np.bincount(best, tokens[begun], len(cold)) for tokens in (least, holdings.whole))
+        self._busiest_s = float(np.minimum(rests / rates, wholes / rates.sum()).max())
+        self.warm: Floats = (wholes - rests).astype(float)
+
+    def seconds(self, more: int = 0) -> float:
+        """For the admitted sessions, and one more with so many cold tokens."""
+        together_s = prefill_s(self._tokens + more, max(self._longest, more), self._rates, self._start_s)
+        return max(together_s, self._busiest_s)
+
+    def admit(self, seat: int, whole: int, most_s: float) -> bool:
+        """Count one more session, if the prefill then takes no longer than that. `whole` is its text's length."""
+        cold = min(self._waiting.get(seat, whole), whole)
+        if fits := self.seconds(cold) <= most_s:
+            self._tokens, self._longest = self._tokens + cold, max(self._longest, cold)
+            self._waiting.pop(seat, None)
+        return fits

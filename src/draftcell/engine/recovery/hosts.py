@@ -1,0 +1,78 @@
+"""The one rule for who checks a session: it stays where it is cached, and else goes where it would be cached soonest.
+
+So after a loss every helper prefills a part of the cold text, and goes on checking that part. After a handover or a
+rider's move, the verifier that checked a session goes on doing so. A copy that is nearly whole draws a session away
+from a verifier that is leaving, and any whole copy draws it home.
+"""
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.engine.prefill.text import Rank
+from draftcell.engine.recovery.bounds import EXPOSED_S
+from draftcell.engine.recovery.holdings import Holdings
+from draftcell.engine.recovery.placement import NOWHERE, Placement
+
+WORK_WEIGHT = 3  # a text goes where more of it is warm, unless that verifier's queue is much the longest
+TURNS = 4  # that a session takes from its host's prefill during a recovery
+NEARLY_WHOLE = 4  # top-ups, which is one batch's time
+NEVER = 1e6
+
+
+def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
+    seats, host, cold, pace = holdings.seats, holdings.host, holdings.cold, placement.prefill.pace
+    away = host != 0
+    for column in np.flatnonzero(away & (cold[0] <= pace.top_up) & ~holdings.leaving[0]).tolist():
+        if placement.nearly_home(int(seats[column])):
+            placement.assign(int(seats[column]), None, now)
+            host[column] = 0
+    columns = np.arange(len(seats))
+    waiting = (host != NOWHERE) & (cold[host, columns] > pace.top_up)
+    ordered = (host == 0) | (holdings.rank[host, columns] <= Rank.NEW)
+    staying = holdings.checkers & ~holdings.leaving
+    nearest = cold[staying].min(axis=0, initial=NEVER)
+    drawn = holdings.leaving[host] & (nearest <= NEARLY_WHOLE * pace.top_up) & (nearest < holdings.whole)
+    loose = (host == NOWHERE) | (waiting & (~ordered | (nearest <= pace.top_up))) | drawn
+    if not (loose.any() or waiting.any()):
+        return
+    waiting &= ~loose
+    queued = np.maximum(holdings.urgent, np.bincount(host[waiting], cold[host, columns][waiting], len(cold)))
+    queued += holdings.prefixes
+    deadlines = placement.deadlines(seats, now)
+    loose |= _overflow(holdings, waiting & holdings.admitted, deadlines, queued, pace.chunk_s)
+
+    cached = (cold <= pace.top_up) & ~(holdings.leaving[:, None] & drawn)
+    favour = np.where(cached, -NEVER * (2 - holdings.leaving[:, None]), NEVER * holdings.leaving[:, None])
+    favour[~holdings.checkers] = np.inf
+    if cold[0, loose].sum() <= EXPOSED_S / 2 * holdings.rates[0] and not (holdings.leaving[0] or holdings.urgent[0]):
+        favour[0] -= 1 + queued[0] / holdings.rates[0] + WORK_WEIGHT * EXPOSED_S / 2 * ~drawn  # not worth a loan
+    room, chosen = holdings.room.copy(), np.flatnonzero(loose)
+    # By deadline, then those that are warm somewhere, then the longest.
+    order = np.lexsort((-holdings.whole[chosen], (nearest > holdings.whole // 2)[chosen], deadlines[chosen]))
+    for column in chosen[order].tolist():
+        whole, lacks = holdings.whole[column], cold[:, column]
+        done_s = (queued + WORK_WEIGHT * lacks) / holdings.rates + NEVER / 2 * (room < whole)
+        row = int((done_s + favour[:, column]).argmin())
+        placement.assign(int(seats[column]), holdings.helpers[row - 1] if row else None, now, int(lacks[row]))
+        if waiting[column] and row != host[column]:
+            holdings.planned[host[column], column] = whole
+        host[column], holdings.planned[row, column] = row, 0
+        queued[row] += lacks[row] + TURNS * pace.slot_tokens
+        room[row] -= whole
+
+
+def _overflow(holdings: Holdings, waiting: Flags, deadlines: Floats, queued: Floats, slack_s: float) -> Flags:
+    """Take the last texts out of each queue that outlasts the others.
+
+    The first division cannot foresee another cell's recovery on the same verifiers, or a rider who moves in.
+    """
+    rates, taken = holdings.rates, np.zeros_like(waiting)
+    staying = holdings.checkers & ~holdings.leaving
+    level_s = queued[staying].sum() / max(rates[staying].sum(), 1)
+    for row in np.flatnonzero(staying & (queued / rates > level_s + slack_s)).tolist():
+        columns: Ints = np.flatnonzero(waiting & (holdings.host == row))
+        columns = columns[np.lexsort((-holdings.whole[columns], deadlines[columns]))[::-1]]
+        columns = columns[holdings.cold[row, columns].cumsum() <= queued[row] - level_s * rates[row]]
+        taken[columns] = True
+        queued[row] -= holdings.cold[row, columns].sum()
+    return taken
