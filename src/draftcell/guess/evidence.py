@@ -13,7 +13,7 @@ Floats = NDArray[np.float32]
 
 MOST_CANDIDATES = 16
 FROM_PHONE, FROM_CORPUS, FROM_OWN = 6, 4, 6  # candidates, at most
-ESCAPE = 1.5  # occurrences that a context yields to its suffix, for each different token that has followed it
+ESCAPE = 3.0  # occurrences that a context yields to its suffix, for each different token that has followed it
 LONGEST_COPY = 12
 VOTE = 2.5  # a place in the own text counts this much more for each token that it matches
 SEEN_BITS = 4096

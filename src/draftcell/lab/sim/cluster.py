@@ -66,6 +66,7 @@ class Cluster:
                 self.stations[cell.id] = Station(cell, fleet.url(cell.shaper or ""), self.backhaul, self.note)
         for machine in self.machines.values():
             self.call(machine, partial(machine.node.reload, fleet))
+            self.call(machine, partial(machine.load_corpus, fleet))
         for server in fleet.servers:
             if server.name not in self.machines:
                 machine = Machine(server, self.hardware, self.backhaul, self.store, self.note)

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from draftcell.cell.node import Node
 from draftcell.engine.batch_event import batch_event
+from draftcell.guess.load import load_corpus
 from draftcell.lab.phones.rider import Recorder
 from draftcell.lab.sim.cpu import BusyProcess
 from draftcell.lab.sim.disk import Folder
@@ -67,9 +68,13 @@ class Machine:
         self.verifier = Accelerator(fleet.model, world, self.name, process, self._batch)
         ports = process, Dialler(backhaul, self.host), self.folder, RecordClient(self._store, self.name, process)
         self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
+        self.load_corpus(fleet)
         tap = None if self.on_send is None else partial(self.on_send, self)
         backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, tap))
         backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer))
+
+    def load_corpus(self, fleet: Fleet) -> None:
+        self.node.resources.corpus = load_corpus(fleet.corpus, self.verifier.text)
 
     def kill(self, lose_power: bool = False) -> None:
         if self.process.alive:
