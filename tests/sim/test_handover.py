@@ -1,5 +1,7 @@
 """A primary is judged by what its phones get. It hands over when that helps, and only then."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 from simulated import by_two_ways, epochs, events, flowing, longest_gap_s, running, scenario, tokens_s, without_relays
@@ -207,13 +209,13 @@ def test_a_cell_goes_home_after_a_cut_from_phones_that_their_links_outlast(monke
     sim.conclude()
 
 
-def test_a_cell_goes_home_after_its_server_has_twice_been_stalling():
-    sim = running()
+def test_a_cell_goes_home_after_its_server_has_twice_been_stalling(monkeypatch):
+    sim = wary(running(), monkeypatch)
     for _ in range(2):
         repair = sim.faults.inject("stutter")
         sim.run_for(2)
         repair()
-        assert 5 < sim.settle() < 25
+        assert 4 < sim.settle() < 12
     sim.conclude()
 
 
@@ -245,7 +247,8 @@ def test_a_successor_does_not_wait_for_the_stalling_primary_that_it_replaces(ser
     sim.run_until(lambda: sim.primary() is not slow, 4, "a handover")
     since_s = sim.now_s
     sim.run_for(1)
-    assert longest_gap_s(sim, since_s) < 0.3
+    times = [sim.start_s + since_s, *(row["t"] for row in events(sim, "ack", since_s)), sim.start_s + sim.now_s]
+    assert max(later - earlier for earlier, later in pairwise(times)) < 0.25
 
 
 @pytest.mark.parametrize("after_s", [0.0, 0.02, 0.04, 0.06, 0.08])

@@ -97,6 +97,8 @@ class InSyncSet:
         nearest_s = min((trip_s[follower.name] for follower in confirming), default=0.0)
         # At the start of an epoch all catch up together, and one is late only by as much as it trails the first.
         first_in_step_at = min((follower.in_step_at for follower in confirming), default=now)
+        # Where even the quickest is slow, they overtake each other by as much.
+        behind_s = max(LATE_S, now - freshest - nearest_s)
 
         def late(follower: Follower) -> bool:
             if follower.lost_at is not None:
@@ -104,7 +106,7 @@ class InSyncSet:
             if now < follower.absent_at + ABSENT_S and follower.ailing:
                 return any(other is not follower for other in confirming)  # it answered between two stalls
             farther_s = max(0.0, trip_s[follower.name] - nearest_s) * (1 if follower.confirming else CATCH_UP_TRIPS)
-            return freshest - max(follower.owes_since, first_in_step_at) > LATE_S + farther_s
+            return freshest - max(follower.owes_since, first_in_step_at) > behind_s + farther_s
 
         self._confirming, self.late = confirming, [follower.name for follower in followers if late(follower)]
         for name in self.late:

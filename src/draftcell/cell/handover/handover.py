@@ -35,7 +35,7 @@ class Handover:
         self.held = ""  # why a planned handover is not being made
         self.held_since = 0.0
         self.unsafe = False  # it would break the 2 s
-        self.closing = False  # to new sessions, so that a drain becomes safe
+        self.closing = False  # to new sessions, so that a drain's move becomes quick enough
         self.reason = ""  # for which a standby is being asked to take the cell
         self._context = context
         self._primary = primary
@@ -54,14 +54,13 @@ class Handover:
     ) -> None:
         """`relays` names a standby for each reply that goes through one. `stopping` is the last call of a drain."""
         self.held_since = self.held_since if self.held else now
-        self.held, self.reason, self.unsafe = "", "", False
+        self.held, self.reason, self.unsafe, self.closing = "", "", False, False
         self._draining_since = min(self._draining_since, now) if own.draining else inf
         phones, crowd_at = self._crowd
         self._crowd = (own.phones, now) if own.phones > CROWD * phones + 1 else (min(phones, own.phones), crowd_at)
         fit = self.successors.fit(now, home, plight.sessions)
         if not (self._unplanned(fit, plight, now) or self._planned(fit, home, own, plight, relays, stopping, now)):
             self._awaited = "", False, inf
-        self.closing = own.draining and self.unsafe
 
     def _unplanned(self, fit: list[Successor], plight: Plight, now: float) -> bool:
         sought_at = max((each.joined_at for each in fit), default=-inf)
@@ -110,14 +109,15 @@ class Handover:
         return bool(successor.unready(plight.sessions, now)) and self._await(successor, STRAGGLERS_S, now)
 
     def _settled(self, home: Successor, now: float) -> bool:
-        """It has stood by for a while, and phones are not still arriving."""
-        return now - max(home.follower.in_step_at, self._crowd[1]) >= STRAGGLERS_S
+        """It has kept up for a while, and phones are not still arriving."""
+        return now - max(home.follower.in_step_at, home.follower.late_at, self._crowd[1]) >= STRAGGLERS_S
 
     def _prepare(self, successor: Successor, own: Condition, plight: Plight, now: float) -> None:
         """Ask the successor to get ready, and note anything for which the move would not keep every promise."""
         name, theirs, sessions = successor.name, successor.condition, plight.sessions
-        wait_s = rule.planned_wait_s(plight.wait_s, successor.round_trip_s, theirs.lag_s)
+        wait_s = rule.planned_wait_s(plight, successor.round_trip_s, theirs.lag_s)
         self.unsafe = sessions > 0 and wait_s > PROMISED_WAIT_S
+        self.closing = own.draining and self.unsafe
         if self._primary.membership.trouble:
             self.held = f"the record store fails: {self._primary.membership.trouble}"
         elif self.unsafe:

@@ -46,8 +46,8 @@ class Stalls(Delays):
 
     @property
     def lost_s(self) -> float:
-        """One pause, or a jump of the clock, is over and says nothing of the next."""
-        return self.total_s - self.longest_s
+        """One pause, or a jump of the clock, says nothing of the next. So none counts for more than another."""
+        return self.total_s - self.longest_s + self.repeated_s
 
     @property
     def stalling(self) -> bool:

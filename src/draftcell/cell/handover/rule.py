@@ -9,11 +9,9 @@ from typing import NamedTuple
 
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
-from draftcell.replication.timing import ANSWER_S, SETTLE_S
+from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, SETTLE_S
 
 MOVE_S = ANSWER_S  # what a move itself adds to a wait: the swap, the merge and the phones' resumes
-MOVE_TRIPS = 5  # and the round trips between servers that it takes, of which three wait for a disk
-MOVE_SYNCS = 3
 TOO_LONG_S = PROMISED_WAIT_S - MOVE_S
 STALLED_S = TOO_LONG_S / 2  # a delay that is enough for a primary to be failing
 LONGEST_COOLDOWN_S = 600.0
@@ -28,6 +26,8 @@ class Plight(NamedTuple):
     lag_s: float = 0.0  # that, or all the time lately in which the process was not run
     reason: str = ""
     unreached: bool = False  # most phones are silent, and cannot ask for a relay
+    batch_s: float = 0.0
+    save_s: float = 0.0  # as they usually take
 
 
 def failing(own: Plight) -> bool:
@@ -58,6 +58,10 @@ def next_cooldown_s(cooldown_s: float, led_s: float) -> float:
     return SETTLE_S if helped else min(max(2 * cooldown_s, SETTLE_S), LONGEST_COOLDOWN_S)
 
 
-def planned_wait_s(wait_s: float, round_trip_s: float, lag_s: float) -> float:
-    """The longest wait if the cell moved now. A planned move earns no extra time, so this must fit in the promise."""
-    return wait_s + MOVE_S + MOVE_TRIPS * round_trip_s + MOVE_SYNCS * lag_s
+def planned_wait_s(own: Plight, round_trip_s: float, their_lag_s: float) -> float:
+    """The longest wait if the cell moved now. A planned move earns no extra time, so this must fit in the promise.
+
+    The move takes three saves, two more round trips between servers, two batches, and the swap and the phones' resumes.
+    """
+    save_s = max(own.save_s, round_trip_s + their_lag_s)
+    return own.wait_s + 3 * save_s + 2 * round_trip_s + 2 * own.batch_s + 2 * HEARTBEAT_S

@@ -182,6 +182,12 @@ class Faults:
     def partition(self, machine: Machine) -> Repair:
         return _together([self.mute(machine), self.deafen(machine)])
 
+    def lossy(self, machine: Machine, loss: float = 0.3) -> Repair:
+        """Its links to other servers and to shapers lose packets."""
+        losses = self._cluster.backhaul.losses
+        losses[machine.name] = loss
+        return partial(losses.pop, machine.name, None)
+
     def split(self, machine: Machine) -> Repair:
         """It and about a third of the other servers lose touch with the rest."""
         names = self._cluster.machines

@@ -22,6 +22,7 @@ class Backhaul:
         self.messages: Counter[str] = Counter()  # by sender
         self.bytes: Counter[str] = Counter()
         self.cuts: Counter[tuple[str, str]] = Counter()  # from and to; faults may overlap
+        self.losses: dict[str, float] = {}  # the part of its packets that a host loses, both ways
         self.stalls: list[tuple[str, float]] = []  # a host, and the time before which its stalled links were opened
 
     def listen(self, url: str, port: Port) -> None:
@@ -88,8 +89,17 @@ class Wire(Retransmitter):
         backhaul.messages[self._path[0]] += 1
         backhaul.bytes[self._path[0]] += size_bytes
         when = world.now + backhaul.delay_s + backhaul.jitter_s * world.rng.random() ** 3
+        if backhaul.losses:
+            when += self._resending_s(max(backhaul.losses.get(host, 0.0) for host in self._path))
         self._free_at = max(when, self._free_at) + size_bytes / BYTES_PER_S
         world.call_at(self._free_at, partial(self.reach, arrive))
+
+    def _resending_s(self, loss: float) -> float:
+        """Each loss of a message waits out a timeout, twice as long as the last, and holds up those behind it."""
+        waited_s = 0.0
+        while loss and self._backhaul.world.rng.random() < loss:
+            waited_s = 2 * waited_s + RETRANSMIT_S
+        return waited_s
 
 
 class Dialler:

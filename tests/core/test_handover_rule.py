@@ -1,0 +1,67 @@
+"""When a cell moves without a plan, case by case. The primary has 100 sessions."""
+
+import pytest
+
+from draftcell.cell.handover.lag import Stalls
+from draftcell.cell.handover.rule import Plight, next_cooldown_s, should_move
+from draftcell.protocol.peer import Condition
+
+
+@pytest.mark.parametrize(
+    ("case", "wait_s", "delay_s", "lag_s", "their_lag_s", "room", "cooling", "moves"),
+    [
+        ("all is well", 0.8, 0.01, 0.01, 0.0, 100, False, False),
+        ("a crowd or a cold cache", 4.0, 0.05, 0.05, 0.0, 100, False, False),
+        ("a standby is being skipped", 1.4, 0.4, 0.4, 0.0, 100, False, False),
+        ("a hiccup with time to spare", 0.7, 0.6, 0.6, 0.0, 100, False, False),
+        ("the same hiccup in a full cell", 1.2, 0.6, 0.6, 0.0, 100, False, True),
+        ("a stalled disk", 0.8, 0.8, 0.8, 0.01, 100, False, True),
+        ("a stalled disk and no riders yet", 0.0, 0.8, 0.8, 0.01, 100, False, True),
+        ("every disk is slow", 1.1, 1.0, 1.0, 0.5, 100, False, False),
+        ("a busy host that keeps its deadlines", 0.9, 0.05, 1.2, 0.1, 100, False, False),
+        ("a busy host that misses them", 1.6, 0.05, 1.2, 0.1, 100, False, True),
+        ("every host is busy", 3.0, 0.3, 1.6, 0.7, 100, False, False),
+        ("the successor has no room", 1.0, 1.0, 1.0, 0.0, 99, False, False),
+        ("the last move has yet to help", 1.0, 1.0, 1.0, 0.0, 100, True, False),
+        ("it has stopped, so neither counts", 1.6, 1.6, 1.6, 0.0, 0, True, True),
+        ("it has stopped, and so has the successor", 1.6, 1.6, 1.6, 1.5, 100, False, False),
+    ],
+)
+def test_the_rule(case, wait_s, delay_s, lag_s, their_lag_s, room, cooling, moves):
+    successor = Condition(True, False, 0, 100, room, lag_s=their_lag_s)
+    assert should_move(Plight(100, wait_s, delay_s, lag_s), successor, False, cooling) == moves, case
+
+
+@pytest.mark.parametrize(
+    ("reached", "cooling", "moves"), [(True, False, True), (False, False, False), (True, True, False)]
+)
+def test_silent_phones_move_the_cell_only_to_a_server_that_hears_them(reached, cooling, moves):
+    assert should_move(Plight(100, 0.1, unreached=True), Condition(True, False, 0, 100, 0), reached, cooling) == moves
+
+
+@pytest.mark.parametrize(
+    ("cooldown_s", "led_s", "next_s"), [(0, 3, 5), (5, 6, 10), (40, 90, 80), (40, 101, 5), (400, 1, 600)]
+)
+def test_the_cooldown(cooldown_s, led_s, next_s):
+    assert next_cooldown_s(cooldown_s, led_s) == next_s
+
+
+class Clock:
+    computed_s = 0.0
+
+    def cpu_s(self):
+        return self.computed_s
+
+
+@pytest.mark.parametrize(
+    ("late_s", "own_work", "lost_s"),
+    [([0.7], False, 0), ([3600], False, 0), ([0.7, 0.7], False, 1.4), ([0.7, 0.7], True, 0), ([0.1] * 12, False, 1.2)],
+)
+def test_what_counts_as_time_lost(late_s, own_work, lost_s):
+    stalls, now = Stalls(clock := Clock()), 0.0
+    for seconds in [0, *late_s]:
+        now += 0.02 + seconds
+        clock.computed_s += seconds * own_work
+        stalls.tick(now, now + 0.02)
+    assert stalls.lost_s == pytest.approx(lost_s, abs=0.03)
+    assert stalls.stalling == (lost_s > 0)

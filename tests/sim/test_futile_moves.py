@@ -1,0 +1,104 @@
+"""No standby can stop a handover, and no handover is made that cannot help."""
+
+import pytest
+from simulated import epochs, flowing, longest_gap_s, running
+
+RIDERS = {"count": 40, "reply_tokens": 3000}
+
+
+@pytest.mark.parametrize("cut_off", ["s1", "s2"])
+@pytest.mark.parametrize("kind", ["full_disk", "hang_verifier", "drain", "pause", "deafen"])
+def test_a_standby_that_cannot_reach_the_record_store_is_passed_over(kind, cut_off):
+    sim = running(RIDERS, max_batch=64)
+    sim.faults.cut_from_records(sim.machines[cut_off])
+    sim.faults.inject(kind)
+    sim.run_until(lambda: sim.primary().name not in ("s0", cut_off), 2, "the other standby to take the cell")
+    sim.conclude()
+
+
+def test_a_drain_passes_over_a_standby_that_never_gets_ready():
+    sim = running(RIDERS, max_batch=64)
+    sim.machines["s1"].node.cells[0]._get_ready = lambda now: "its verifier is slow"
+    sim.faults.inject("drain")
+    sim.run_until(lambda: sim.primary().name == "s2", 5, "the other standby to take the cell")
+    sim.conclude()
+
+
+@pytest.mark.parametrize("apart_s", [0, 0.2])
+def test_no_handover_is_made_when_every_disk_is_slow(apart_s):
+    sim = running(RIDERS, max_batch=64)
+    for machine in sim.members():
+        sim.faults.slow_disk(machine)
+        sim.run_for(apart_s)
+    since_s = sim.now_s
+    sim.run_for(30)
+    assert epochs(sim) == 1
+    assert longest_gap_s(sim, since_s) < 2
+
+
+def test_nor_when_both_standbys_are_paused_for_a_moment():
+    sim = running(RIDERS, max_batch=64)
+    for machine in sim.members()[1:]:
+        sim.world.after(1.2, sim.faults.pause(machine))
+    sim.run_for(5)
+    assert epochs(sim) == 1
+
+
+def test_a_primary_whose_links_lose_many_packets_gives_way():
+    sim = running(RIDERS, max_batch=64)
+    since_s = sim.now_s
+    sim.faults.inject("lossy")
+    sim.run_until(lambda: sim.primary().name != "s0", 4, "another primary")
+    sim.run_for(30)
+    assert longest_gap_s(sim, since_s) < 2
+    assert epochs(sim) == 2
+
+
+@pytest.mark.parametrize("riders", [0, 40])
+def test_a_little_loss_on_every_link_starts_no_takeover(riders):
+    sim = running(RIDERS | {"count": max(riders, 1), "join_s": 0 if riders else 900}, max_batch=64)
+    for machine in sim.members():
+        sim.faults.lossy(machine, 0.03)
+    sim.run_for(120)
+    assert sim.record(0).epoch == 1
+
+
+def test_a_cell_that_keeps_leaving_its_home_stays_away_for_longer_each_time():
+    sim, away_s = running(6), []
+    for _ in range(3):
+        repair = sim.faults.inject("full_disk")
+        sim.run_until(lambda: sim.primary().name != "s0", 1, "a handover")
+        repair()
+        away_s.append(sim.settle())
+    assert away_s == pytest.approx([5, 10, 20], abs=1)
+    sim.conclude()
+
+
+def test_a_cooldown_does_not_keep_a_cell_on_a_server_that_has_stopped():
+    sim = running(6)
+    sim.faults.inject("hang_verifier")
+    sim.run_until(lambda: sim.primary().name != "s0", 1.5, "a handover")
+    sim.run_for(0.5)
+    sim.faults.inject("hang_verifier")
+    sim.run_for(2)
+    assert len(flowing(sim)) == 6
+
+
+@pytest.mark.parametrize("kind", ["kill", "isolate"])
+@pytest.mark.parametrize("first", [0, 4])
+def test_two_neighbours_that_are_lost_together_have_different_heirs(kind, first):
+    sim, cells = running(*[3] * 5, servers=5), (first, (first + 1) % 5)
+    for cell in cells:
+        sim.faults.inject(kind, cell=cell)
+    sim.run_for(1)
+    assert [sim.primary(cell).number for cell in cells] == [(first + 2) % 5, (first + 3) % 5]
+
+
+def test_so_do_two_cells_of_one_server():
+    sim = running(3, 3, servers=4, standbys=3)
+    sim.faults.inject("kill", cell=0)
+    sim.run_for(6)
+    sim.faults.inject("pause", cell=1)
+    sim.faults.inject("pause", cell=0)
+    sim.run_for(2)
+    assert sim.primary(0) is not sim.primary(1)
