@@ -20,6 +20,7 @@ from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.settings import RecordSettings, TlsSettings
 from draftcell.storage.records import CellRecords, open_store
+from draftcell.storage.store import StoreError
 
 
 class FailedError(Exception):
@@ -220,6 +221,71 @@ def test_etcd_over_tls_checks_both_ends(tmp_path):
             assert [type(answer) for answer in answers] == [FailedError] * 3
             assert await connect().swap(0, None, b"a") is True
             assert await connect(prefix="another fleet/").read(0) is None
+
+    uvloop.run(run())
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize(("members", "reloaded"), [(1, False), (1, True), (3, False)])
+def test_a_token_from_before_a_restore_is_replaced(members, reloaded, tmp_path):
+    async def run():
+        async with store("etcd", tmp_path / "etcd", members) as (_, etcd):
+            await etcd.call("auth/user/add", {"name": "root", "password": "open"})
+            await etcd.call("auth/user/grant", {"user": "root", "role": "root"})
+            await etcd.call("auth/enable", {})
+            (tmp_path / "password").write_text("open")
+            settings = replace(etcd.settings, user="root", password_file=str(tmp_path / "password"))
+
+            async def restart(meanwhile):
+                for member in range(members):
+                    etcd.kill(member)
+                meanwhile()
+                for member in range(members):
+                    etcd.start(member)
+                for _ in range(50):  # each with a new login
+                    async with closing_store(settings) as fresh:
+                        if not any(isinstance(found, str) for found in (await fresh.survey(patient=True)).values()):
+                            return
+                    await asyncio.sleep(0.2)
+                raise AssertionError("etcd did not start again")
+
+            def put_back():
+                shutil.rmtree(tmp_path / "etcd")
+                (tmp_path / "backup").rename(tmp_path / "etcd")
+
+            await restart(lambda: shutil.copytree(tmp_path / "etcd", tmp_path / "backup"))
+            async with closing_store(settings) as writer, closing_store(settings) as held:
+                for cell in range(100):
+                    assert await writer.swap(cell, None, b"later")
+                await held.survey(patient=True)
+                await restart(put_back)
+                if reloaded:
+                    await held.read_credentials()
+                else:
+                    with pytest.raises(StoreError, match="no answer in time"):
+                        await held.read(0)
+                assert await held.swap(0, None, b"failed over")
+
+    uvloop.run(run())
+
+
+@asynccontextmanager
+async def closing_store(settings):
+    opened = open_store(settings)
+    try:
+        yield opened
+    finally:
+        await opened.close()
+
+
+def test_a_store_that_is_over_its_quota_says_so(tmp_path):
+    async def run():
+        async with store("etcd", tmp_path) as (connect, etcd):
+            member = (await etcd.call("maintenance/status", {}))["header"]["member_id"]
+            await etcd.call("maintenance/alarm", {"action": "ACTIVATE", "memberID": member, "alarm": "NOSPACE"})
+            assert await connect().read(0) is None
+            with pytest.raises(FailedError, match="over its quota: compact"):
+                await connect().swap(0, None, b"new")
 
     uvloop.run(run())
 

@@ -10,13 +10,12 @@ from draftcell.errors import UserError
 from draftcell.net.expiry import shown_chain_ends
 from draftcell.net.tls import client_context
 from draftcell.settings import RecordSettings
-from draftcell.storage.etcd_member import EtcdCredentials, EtcdMember, Range, Transaction
+from draftcell.storage.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
 from draftcell.storage.store import LINEAGE, SERVERS, TRY_FOR_S, Identity, OtherStoreError, StoreError
 from draftcell.textfile import read_text
 
 ASK_ANOTHER_AFTER_S = 0.15
 KEEP_CONNECTIONS_S = 600.0
-SILENT = "no answer in time"
 OTHER = "it is another cluster, or has been emptied or restored"
 
 
@@ -51,7 +50,7 @@ class EtcdStore:
                 f"records: etcd takes the old certificates and password, but not the new: {new.popitem()[1]}"
             )
         for member in self._members:
-            member.credentials = credentials
+            member.use(credentials)
         self.certificate_ends_at = ends_at
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
