@@ -1,4 +1,4 @@
-"""Writes `phone.json`: all that a released phone sent to its primary. Run it as `record.py` is run."""
+"""Writes `phone.json`: all that a phone of 7c6e92c sent to its primary. Run it as `record.py` is run."""
 
 import asyncio
 import json

@@ -2,30 +2,28 @@
 
 import asyncio
 import json
-import shutil
 import tarfile
-import time
+from array import array
 from contextlib import closing
 from pathlib import Path
 
 import jwt
 import msgspec
 import pytest
-from fuzz.sockets import RawLink
-from real_fleet import RealFleet, contents, refusal, resumed, until
+from folders import reopened
+from real_fleet import RealFleet, contents, refusal, resumed
 
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.processes import Children, Ports
-from draftcell.protocol.phone import Request
+from draftcell.net.credentials import Credentials
+from draftcell.protocol.phone import Request, session_id
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.storage.lineage import read_stamp
 
-pytestmark = pytest.mark.cluster
 
-
-@pytest.fixture
-def fleet(tmp_path):
-    with tarfile.open(Path(__file__).with_name("format1.tar.gz")) as archive:
+@pytest.fixture(params=[1, 2], ids="format{}".format)
+def fleet(request, tmp_path):
+    with tarfile.open(Path(__file__).with_name(f"format{request.param}.tar.gz")) as archive:
         archive.extractall(tmp_path, filter="data")
     with closing(Ports()) as ports, closing(Children(tmp_path / "logs")) as children:
         fleet = RealFleet(tmp_path, children, ports)
@@ -39,6 +37,7 @@ def replies(fleet):
     return [(row["phone"], msgspec.convert(row["request"], Request), row["seen"]) for row in rows]
 
 
+@pytest.mark.cluster
 def test_every_session_resumes_where_its_phone_had_got_to(fleet):
     for name in "abc":
         fleet.start(name)
@@ -50,34 +49,30 @@ def test_every_session_resumes_where_its_phone_had_got_to(fleet):
     assert fleet.cell("a")["epoch"] > 1
 
 
-@pytest.mark.parametrize("upgraded", [True, False])
-def test_a_released_servers_token_is_taken_for_a_week_after_an_upgrade_and_never_otherwise(
-    fleet, upgraded, monkeypatch
-):
-    def status(name):
-        until(lambda: fleet.cell(name))
-        with RawLink(fleet.settings.server(name).peer_port, headers={"Authorization": f"Bearer {token}"}) as link:
-            return link.status
+@pytest.mark.parametrize("name", "abc")
+def test_each_folder_alone_holds_all_that_phones_had_seen(fleet, name):
+    held = reopened(fleet.folder / name)
+    assert len(held) == len(replies(fleet))
+    for phone, request, seen in replies(fleet):
+        tokens = array("I", held[session_id(phone, request)].tokens).tolist()
+        assert tokens == target_reply(1, request)[: len(tokens)]
+        assert len(tokens) >= len(seen)
+    assert not list((fleet.folder / name).glob("corrupt-*"))
 
-    secret = fleet.folder / "secret"
-    secret.write_text("as long as a secret has to be, or more")
+
+@pytest.mark.parametrize("fleet", [2], indirect=True)
+def test_a_stamp_still_passes_its_checksum(fleet):
+    assert read_stamp(fleet.folder / "a") is not None
+
+
+def test_a_servers_token_that_never_expires_is_refused(tmp_path):
+    (secret := tmp_path / "secret").write_text("as long as a secret has to be, or more")
     token = jwt.encode({"aud": "peer", "sub": "b"}, jwt.Key.load(secret.read_bytes(), "HS256"), "HS256")
-    fleet.write(msgspec.structs.replace(fleet.settings, secret_file=str(secret)))
-    shutil.rmtree(fleet.folder / "c")
-    if not upgraded:
-        shutil.rmtree(fleet.folder / "a")
-        for file in fleet.folder.glob("records.sqlite*"):
-            file.unlink()
-    for name in "ca":  # the one that has been wiped first
-        fleet.start(name)
-        assert status(name) == (101 if upgraded else 401)
-    assert ("refused a caller on the peer port: the token has no exp claim" in fleet.log("c")) != upgraded
-    now, fleet.credentials.upgraded_at = time.time(), read_stamp(fleet.folder / "c").lineage.upgraded_at
-    for days, taken in [(6, upgraded), (8, False)]:
-        monkeypatch.setattr(time, "time", lambda days=days: now + days * 86_400)
-        assert (fleet.credentials.subject("peer", token) == "b") == taken
+    assert Credentials(str(secret)).objection("peer", token) == "the token has no exp claim"
 
 
+@pytest.mark.cluster
+@pytest.mark.parametrize("fleet", [1], indirect=True)
 def test_an_upgrade_with_another_model_is_refused_until_the_model_is_switched(fleet):
     fleet.write(msgspec.structs.replace(fleet.settings, model=ModelSettings(seed=2)))
     before = contents(fleet.folder / "a"), (fleet.folder / "records.sqlite").read_bytes()

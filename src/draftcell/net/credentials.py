@@ -20,7 +20,6 @@ Audience = Literal["phone", "peer", "admin", "metrics"]
 LEAST_SECRET_BYTES = 32
 DAY_S = 86_400
 USUAL_DAYS = 30
-UPGRADE_DAYS = 7
 MOST_DAYS = 3650
 LEEWAY_S = 60  # the issuer's clock may be this far ahead of a server's
 NOT_SIGNED = "the token is not signed with this fleet's secret and HS256"
@@ -34,7 +33,6 @@ class Credentials:
         secrets = [_read_secret(Path(name)) for name in (secret_file, *others) if name]
         self._secrets = {sha256(secret).digest(): jwt.Key.load(secret, "HS256") for secret in secrets}
         self._revoked = frozenset(revoked)
-        self.upgraded_at = 0  # from 0.1.0, whose servers' tokens have no expiry and are given one
 
     def become(self, newer: "Credentials") -> None:
         self._secrets, self._revoked = newer._secrets, newer._revoked
@@ -68,10 +66,6 @@ class Credentials:
     def _verify(self, audience: Audience, token: str) -> Grant:
         for signer, secret in self._secrets.items():
             if (claims := _claims(token, secret, audience)) is not None:
-                if claims.get("exp") is None:
-                    claims["exp"] = self.upgraded_at + UPGRADE_DAYS * DAY_S
-                    if audience != "peer" or claims["exp"] <= time.time():
-                        raise TokenError("the token has no exp claim")
                 if int(claims["exp"]) > time.time() + (MOST_DAYS + 1) * DAY_S:
                     raise TokenError(f"the token's exp is over {MOST_DAYS} days away: it must be in seconds since 1970")
                 return Grant(claims["sub"], int(claims["exp"]), signer)
@@ -116,7 +110,7 @@ def is_loopback(host: str) -> bool:
 def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any] | None:
     """None if another secret signed it."""
     try:
-        return jwt.decode(token, secret, ["HS256"], {"require": ["sub"]}, audience=audience, leeway=LEEWAY_S)
+        return jwt.decode(token, secret, ["HS256"], {"require": ["sub", "exp"]}, audience=audience, leeway=LEEWAY_S)
     except jwt.ExpiredSignatureError:
         raise TokenError("the token has expired") from None
     except jwt.ImmatureSignatureError:

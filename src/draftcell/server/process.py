@@ -117,7 +117,6 @@ async def _build_node(
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
     await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
-    security.credentials.upgraded_at = binding.lineage.upgraded_at
     disk = DataFolder(launch.data, fleet.retention_s, _start_again)
     stack.callback(disk.close)
     headers = partial(security.credentials.headers, "peer", launch.name)

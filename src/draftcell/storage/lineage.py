@@ -28,7 +28,7 @@ class Lineage(Struct, frozen=True, kw_only=True):
     generation: int = 0  # rises with each switch of model, and sessions of an earlier one are void
     revision: int = 0  # rises with each change by an operator, so that a restored store shows as old
     replaces: str = ""  # an id that an empty server drew, after the records were lost
-    upgraded_at: int = 0  # when the first server of a 0.1.0 fleet was upgraded, in seconds since 1970
+    upgraded_at: int = 0  # unused, but the checksum of every stamp of format 2 covers it
 
 
 class Stamp(Struct, frozen=True):

@@ -30,7 +30,7 @@ class Registry:
         stored = decoded(found.lineage, Lineage)
         if stamp is None or (stored is not None and stored.replaces == stamp.lineage.fleet):
             await self._check_servers(found, stored)
-            lineage = stored or await self._first(found, model)
+            lineage = stored or self._first(found, model)
         else:
             lineage = await self._newer(found, stored, stamp)
             if lineage is not stored and not most_answer:
@@ -63,7 +63,7 @@ class Registry:
         stored = decoded(found.lineage, Lineage)
         await self._check_servers(found, stored)
         if stored is None or stored.model != model:
-            lineage = stored or await self._first(found, model)
+            lineage = stored or self._first(found, model)
             revision = _after(lineage.revision)
             await self._write(found, replace(lineage, model=model, generation=revision, revision=revision))
         return stored
@@ -80,10 +80,8 @@ class Registry:
         await self._write(found, lineage)
         return lineage
 
-    async def _first(self, found: Identity, model: str) -> Lineage:
-        """Only 0.1.0 writes cell records without a lineage."""
-        upgraded_at = int(time.time()) if await self._has_cells(found) else 0
-        return Lineage(fleet=secrets.token_hex(8), model=model, cluster=found.cluster, upgraded_at=upgraded_at)
+    def _first(self, found: Identity, model: str) -> Lineage:
+        return Lineage(fleet=secrets.token_hex(8), model=model, cluster=found.cluster)
 
     async def _has_cells(self, found: Identity) -> bool:
         return any(await asyncio.gather(*(self._store.read(cell, found) for cell in self._cells)))
