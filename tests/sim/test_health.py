@@ -71,7 +71,11 @@ def test_a_standby_that_no_phone_can_reach_is_told_of():
 
 
 def test_standbys_that_have_no_room_for_the_cell_are_told_of():
-    sim = running(14, 14, 14, max_batch=2, fixed_ms=120, for_s=8)
+    sim = running(14, max_batch=2, fixed_ms=120, for_s=8)
+    assert "no standby has room" not in state(sim).note
+    for standby in sim.members()[1:]:
+        standby.node.resources.cost.fixed_s *= 2
+    sim.run_for(1)
     assert "no standby has room" in state(sim).note
 
 

@@ -13,7 +13,7 @@ FLOOR_MATCHES = 0.7  # the most of the matched tokens that it may count on
 STARVED_TOKENS = 1.5  # that each turn would have to yield for the floor
 SMOOTHING = 0.3
 FLOORS = np.linspace(LEAST_FLOOR_TOKENS_S, READING_TOKENS_S, 7)
-TRUSTED = np.linspace(0.4, 1.0, len(FLOORS))  # where even a small rise is dear, it costs over twice the estimate
+TRUSTED = np.linspace(0.2, 1.0, len(FLOORS))  # where even a small rise is dear, it costs several times the estimate
 
 
 def cheap_floor(rates: Floats, tokens: Floats, losses: Floats, most_loss_s: float) -> float:

@@ -3,8 +3,11 @@
 Replies grow until `max_tokens`. If all grow at one rate, the cache is fullest just before one of them ends, and the
 server can always make them do so, by giving everyone bare turns. So a session is admitted if that peak fits.
 An engine may also limit the number of sequences. Each then counts as at least its equal part of the cache.
+
+A new session must leave room for the largest that was refused before it, or short ones would keep a long one out.
 """
 
+from itertools import takewhile
 from math import ceil, inf
 
 import numpy as np
@@ -29,6 +32,7 @@ class CacheBudget:
         self._cache = cache
         self._key_tokens = cache.limit / cache.most_keys if cache.most_keys < NO_LIMIT else 0
         self._claims: dict[int, tuple[int, float]] = {}  # by cell: tokens, and until when
+        self._line: dict[bytes, tuple[int, float]] = {}  # the same by session, in the order of their first refusals
         self._wanted = 0, -inf  # the same, for a new session here that only those claims keep out
 
     @property
@@ -49,10 +53,11 @@ class CacheBudget:
 
     def admits(self, text: Text, new: bool, heirs_room: float, now: float) -> bool:
         """`heirs_room` is what the verifiers that would inherit this one's sessions can hold."""
-        limit = FULL_PART * self._cache.limit
+        limit = most = FULL_PART * self._cache.limit
         if new:
             claimed = max((tokens for tokens, until in self._claims.values() if until > now), default=0)
-            limit = min(NEW_PART * self._cache.limit - claimed, heirs_room)
+            most = min(NEW_PART * self._cache.limit - claimed, heirs_room)
+            limit = most - self._ahead(text)
         peak = self.peak + self._most(text)
         if peak > limit:
             text.live_until, before = inf, text.live_until
@@ -60,16 +65,25 @@ class CacheBudget:
             text.live_until = before
         if peak <= limit:
             self.peak = peak
-        elif new and peak <= min(OWN_PART * self._cache.limit, heirs_room):
+            self._line.pop(text.entry.key, None)
+            return True
+        if new and peak <= min(OWN_PART * self._cache.limit, heirs_room):
             self._wanted = peak, now + CLAIM_KEPT_S
-        return peak <= limit
+        if new and self._most(text) <= most:
+            self._line[text.entry.key] = text.missing() + text.longest, now + CLAIM_KEPT_S
+        return False
 
     def refresh(self, now: float) -> None:
         self.peak, self.may_grow = self._forecast(now)
+        self._line = {key: place for key, place in self._line.items() if place[1] > now}
         texts = self._cache.texts
         kept = (text for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
         warm = int(sum(max(text.entry.held, self._key_tokens) for text in kept))
         self.free = max(int(WARM_PART * self._cache.limit) - self.peak - warm, 0)
+
+    def _ahead(self, text: Text) -> int:
+        before = takewhile(lambda item: item[0] != text.entry.key, self._line.items())
+        return max((tokens for _, (tokens, _) in before), default=0)
 
     def _most(self, text: Text) -> int:
         return max(text.prompt_tokens + text.longest, ceil((1 + len(text.shared)) * self._key_tokens))
