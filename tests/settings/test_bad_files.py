@@ -7,9 +7,11 @@ from pathlib import Path
 import pytest
 from model_tools import need_models, save_tiny_model
 
+from draftcell.cli.switch_model import switch_model
 from draftcell.cli.token_file import TokenFile
 from draftcell.cli.up import up
 from draftcell.errors import UserError
+from draftcell.lab.check.events import merge_histories, read_history
 from draftcell.lab.cluster.certificates import local_tls
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.models.load import load_model
@@ -28,6 +30,7 @@ HARMS = {
     "cut short": (lambda path: path.write_bytes(path.read_bytes()[: path.stat().st_size // 2]), "cut short|not valid"),
     "empty": (lambda path: path.write_bytes(b""), "cut short|not valid|no certificate|no private key"),
 }
+EVENTS = '{"t":1,"event":"leave","phone":1}\n{"t":2,"event":"leave","phone":2}\n'
 ANY_TEXT = list(HARMS)[:5]
 READERS = {
     "fleet": load_fleet,
@@ -102,3 +105,33 @@ def test_weights_of_another_shape_are_not_made_up(sound_model, tmp_path, change)
     config.write_text(config.read_text().replace(*change))
     with pytest.raises(UserError, match=r"config\.json: the weights have no model\.layers"):
         load_model(str(config.parent), 1, exact=True)
+
+
+@pytest.mark.parametrize(
+    ("data", "cause"),
+    [
+        (b"hello", "not a history"),
+        (POINTER, "not a history"),
+        (EVENTS.encode("utf-16"), "not a history"),
+        (b'{"t":1,"event":"x","a":' + b"[" * 9999 + b"]" * 9999 + b"}\nx", "not a history"),
+        (EVENTS.encode() + b'{"t":3,"event":"ack"}', "line 3: .*`phone`"),
+    ],
+    ids=range(5),
+)
+def test_a_history(tmp_path, data, cause):
+    (path := tmp_path / "phones.jsonl").write_bytes(data)
+    with pytest.raises(UserError, match=f"phones.jsonl: {cause}"):
+        merge_histories([path], tmp_path / "merged", 0)
+
+
+def test_a_history_as_notepad_saves_it(tmp_path):
+    (path := tmp_path / "phones.jsonl").write_bytes(EVENTS.replace("\n", "\r\n").encode("utf-8-sig"))
+    assert merge_histories([path], tmp_path / "merged", 0) == 0
+    assert [event.phone for event in read_history(tmp_path / "merged")] == [1, 2]
+
+
+def test_records_that_are_not_a_database(tmp_path):
+    (tmp_path / "records.sqlite").write_text("not a database at all")
+    (fleet := tmp_path / "fleet.toml").write_text('cells = []\nservers = [{name = "a"}, {name = "b"}]')
+    with pytest.raises(UserError, match=r"records\.sqlite: file is not a database"):
+        switch_model(fleet=fleet)

@@ -1,5 +1,6 @@
 """The `draftcell` command's entry point. It imports little, so that Ctrl-C is handled from the first moment."""
 
+import io
 import os
 import signal
 import sys
@@ -14,6 +15,8 @@ def main() -> None:
         signal.signal(signal.SIGINT, _exit_now)
     from draftcell.cli.commands import one_line_errors, parse
 
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # a name or a reply that the terminal cannot show
     try:
         with one_line_errors():
             command = parse()

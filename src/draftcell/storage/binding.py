@@ -106,5 +106,7 @@ class Binding:
             except StoreError as error:
                 if str(error) != said and not isinstance(error, OtherStoreError):
                     said = str(error)
-                    log.warning("waiting to learn this fleet's model from the record store: %s", said)
+                    log.warning(
+                        "waiting to learn this fleet's model from the record store: %s: %s", self._store.name, said
+                    )
             await asyncio.sleep(RETRY_S)

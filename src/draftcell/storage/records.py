@@ -100,6 +100,6 @@ async def open_registry(fleet: Fleet) -> AsyncIterator[Registry]:
     try:
         yield Registry(store, fleet)
     except StoreError as error:
-        raise UserError(f"the record store does not answer, so run this again: {error}") from None
+        raise UserError(f"the record store does not answer, so run this again: {store.name}: {error}") from None
     finally:
         await store.close()

@@ -1,6 +1,7 @@
 """The events of a history, and the merging of many processes' files into one."""
 
 import heapq
+from codecs import BOM_UTF8
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
 from itertools import islice
@@ -148,12 +149,8 @@ def read_history(path: Path) -> Iterator[Event]:
     """The events of a merged history. Kinds that the checker has no use for are passed over."""
     with _open(path) as file:
         for number, line in enumerate(file, 1):
-            try:
-                yield _decode_event(line)
-            except (msgspec.DecodeError, UnicodeError) as error:
-                head = _head(line)
-                if head is None or head.event in KNOWN:
-                    raise UserError(f"{path}: line {number}: {error}") from error
+            if (event := _event(line, path, number)) is not None:
+                yield event
 
 
 def merge_histories(sources: Iterable[Path], out: Path, start_s: float, from_s: float = -inf) -> int:
@@ -176,28 +173,40 @@ def merge_histories(sources: Iterable[Path], out: Path, start_s: float, from_s: 
 
 
 def _shifted(path: Path, start_s: float, torn: list[Path]) -> Iterator[tuple[float, bytes]]:
-    whole = 0
+    whole, line = 0, b""
     with _open(path) as file:
-        for line in file:
+        for number, line in enumerate(file, 1):
+            line = line.removeprefix(BOM_UTF8)
             if _head(line) is None:
                 torn.append(path)
                 line = line[max(line.rfind(LINE_START), 0) :]  # a restarted process appends after the torn half
                 if _head(line) is None:
                     continue
             whole += 1
+            _event(line, path, number)  # here the fault can still be laid at its own file
             event: dict[str, Any] = msgspec.json.decode(line)
             event["t"] = round(event["t"] - start_s, 6)
             if event["event"] == "batch" and isinstance(event.get("end"), int | float):
                 event["end"] = round(event["end"] - start_s, 6)
             yield event["t"], msgspec.json.encode(event) + b"\n"
-    if torn.count(path) > max(whole, 1):
+    if torn.count(path) > max(whole, LINE_START.startswith(line[: len(LINE_START)])):  # its only line may be torn
         raise UserError(f"{path}: not a history: each line must be a JSON object with `t` and `event`")
+
+
+def _event(line: bytes, path: Path, number: int) -> Event | None:
+    try:
+        event: Event = _decode_event(line)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        if (head := _head(line)) is None or head.event in KNOWN:
+            raise UserError(f"{path}: line {number}: {error}") from error
+        return None
+    return event
 
 
 def _head(line: bytes) -> Head | None:
     try:
         return _decode_head(line)
-    except (msgspec.DecodeError, UnicodeError):
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
         return None
 
 

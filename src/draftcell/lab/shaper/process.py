@@ -109,7 +109,7 @@ def _standing_shares(history: Path) -> set[str]:
     with history.open("rb") as lines:
         for line in lines:
             try:
-                shares |= msgspec.json.decode(line).get("set", {})
-            except msgspec.DecodeError:
+                shares |= msgspec.json.decode(line, type=dict).get("set", {})
+            except (msgspec.DecodeError, UnicodeError):
                 continue  # the line that it was writing
     return {phone for phone, share in shares.items() if share}
