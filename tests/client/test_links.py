@@ -168,8 +168,8 @@ def test_a_denied_spare_does_not_end_the_reply_or_waste_the_uplink():
 def test_a_server_that_fell_silent_is_dialled_at_once_when_it_wins_an_epoch():
     world = admitted([A, B])
     world.mute(A)
-    world.check_dials(B, 2000)
-    world.wait(1100)
+    world.check_dials(B, 1300)
+    world.wait(1800)
     assert not world.links[A].open
     status(world, B, epoch=2, servers=[A, B])
     world.check_dials(A, 0)

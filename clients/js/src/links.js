@@ -114,7 +114,7 @@ export class Links {
     if (!this.primary) {
       const url = this.#candidates(now, opening).find(due);
       if (url) this.#open(url);
-    } else if (this.#links.size === 1 && now - this.primary.heardAt >= LOST_MS) {
+    } else if (this.#links.size === 1 && now - this.primary.heardAt >= LIVE_MS) {
       const url = this.#members.find(due);
       if (url) this.#open(url);
     } else if (spares && !opening) {

@@ -397,8 +397,11 @@ class Links:
         """The servers worth dialling, best first, each with the earliest time to do it."""
         lines = self._lines
         searching = self.primary is None or self._newest_epoch() > self.epoch
-        unheard = self.primary is not None and self._clock.time() > self.primary.heard_at + LOST_S
-        urls = self._members + self._seeds if searching else self._members if self.flowing or unheard else []
+        heard_at = inf if self.primary is None else self.primary.heard_at
+        unheard = self._clock.time() > heard_at + LOST_S
+        first_spare_at = heard_at + LIVE_S if len(lines) == 1 else inf  # once the only link has missed a heartbeat
+        wanted_at = 0.0 if searching or self.flowing or unheard else inf
+        urls = self._members + self._seeds if searching else self._members
         due = {url: self._redial_at.get(url, 0.0) for url in urls if url not in lines}
         if not due:
             return due
@@ -412,8 +415,8 @@ class Links:
         for url, at in due.items():
             if not advised and self._likeliest_failed_at < at < next_try < self._likeliest_failed_at + REDIAL_S:
                 at = next_try
-            urgent = (searching and (url == self._members[0] or not advised)) or (unheard and len(lines) == 1)
-            due[url] = max(at, free_at, 0.0 if urgent else self._unhurried_at)
+            urgent = searching and (url == self._members[0] or not advised)
+            due[url] = max(at, free_at, 0.0 if urgent else min(max(wanted_at, self._unhurried_at), first_spare_at))
         return due
 
     def _hold_off(self, seconds: float, spread_s: float = 0.0) -> None:
