@@ -53,7 +53,7 @@ class CellScheduler:
     @property
     def at_home(self) -> int:
         """The sessions that this server's own verifier checks."""
-        return max((len(self.placement.texts) or self.running) - self.placement.away, 0)
+        return len(self.placement.texts) - self.placement.away if self.placement.texts else self.running
 
     def start(self, seat: Seat, now: float, waited_s: float, excused_s: float = 0.0) -> None:
         """Admit the seat's session, show the phone all that it lacks, and give it turns."""

@@ -15,10 +15,11 @@ ROUND_S = TURNS_PART * LONGEST_WAIT_S  # for one turn each, which is the longest
 
 
 def spill(sessions: Floats, turns_s: Floats) -> tuple[Floats, float]:
-    """How many of the first verifier's sessions each of the others should take, and the round that results."""
-    order = 1 + (sessions / turns_s)[1:].argsort()
-    rounds_s = (sessions[0] + sessions[order].cumsum()) / (turns_s[0] + turns_s[order].cumsum())
-    round_s = max(float(rounds_s.min(initial=sessions[0] / turns_s[0])), ROUND_S)
+    """How many of the first verifier's sessions each of the others should take, and the round that results.
+
+    It depends only on the sessions that each server leads, so all reach one answer and none reacts to another's.
+    """
+    round_s = max(float(sessions.sum() / turns_s.sum()), ROUND_S)
     room = np.maximum(round_s * turns_s - sessions, 0)[1:]
     return room * max(sessions[0] - round_s * turns_s[0], 0) / max(room.sum(), 1e-9), round_s
 
@@ -29,28 +30,26 @@ class Overflow:
     def __init__(self, helpers: Helpers) -> None:
         self._helpers = helpers
         self._round_s = ROUND_S
+        self._sessions: dict[Helper, float] = {}
         self._owed: dict[Helper, float] = {}
 
     def review(self, own: Stock, lenders: list[str], running: int, now: float) -> int:
         """Returns how many of the cell's sessions are now counted as checked elsewhere."""
-        sessions = own.sessions + sum(helper.sessions for helper in self._owed)
-        over = running and sessions > ROUND_S * own.turns_s
-        self._helpers.follow(lenders if over or self._owed else [], now)
+        self._helpers.follow(lenders if running and own.sessions > ROUND_S * own.turns_s else [], now)
         pool = [helper for helper in self._helpers.up() if helper.stock.hashes and not helper.stock.leaving]
-        loads = np.array([(sessions, own.turns_s), *((h.stock.sessions, h.stock.turns_s) for h in pool)], dtype=float)
+        loads = np.array([(stock.sessions, stock.turns_s) for stock in (own, *(helper.stock for helper in pool))])
         taken, self._round_s = spill(loads[:, 0], loads[:, 1])
-        counts = dict(zip(pool, np.ceil(taken * min(running / max(taken.sum(), 1), 1)).tolist(), strict=True))
-        for helper in self._helpers.all.values():
-            helper.sessions = int(counts.get(helper, 0))
-        self._owed = {helper: self._owed.get(helper, 0.0) for helper in pool if helper.sessions}
-        return min(sum(helper.sessions for helper in self._owed), running)
+        taken *= running / max(own.sessions, 1)
+        self._sessions = {helper: count for helper, count in zip(pool, taken.tolist(), strict=True) if count >= 1}
+        self._owed = {helper: self._owed.get(helper, 0.0) for helper in self._sessions}
+        return int(sum(self._sessions.values()))
 
     def due(self, elapsed_s: float, most: int) -> list[tuple[Helper, int]]:
         """The loans to make now. Turns gather until they fill half of one, so as to share their messages."""
         loans = []
-        for helper, owed in self._owed.items():
-            owed += helper.sessions * elapsed_s / self._round_s
-            if helper.up and (turns := min(int(owed), most)) >= min(most / 2, helper.sessions):
+        for helper, sessions in self._sessions.items():
+            owed = self._owed[helper] + sessions * elapsed_s / self._round_s
+            if helper.up and (turns := min(int(owed), most)) >= min(most / 2, int(sessions)):
                 loans.append((helper, turns))
                 owed -= turns
             self._owed[helper] = min(owed, most)

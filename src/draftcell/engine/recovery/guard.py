@@ -110,8 +110,8 @@ class RecoveryGuard:
             return placement.cached(seat)
         if self._helpers.hurried or placement.homeless or not placement.cached(seat):
             return False
-        text, heirs = placement.texts[seat], np.flatnonzero(self._heirs.rows).tolist()
-        warm = [p for p in text.shared[:1] if any(p.key in holdings.helpers[row - 1].stock.prefixes for row in heirs)]
+        text = placement.texts[seat]
+        warm = [part for part in text.shared[:1] if part.key in self._heirs.prefixes]
         cold = text.entry.tokens + holdings.private(text.shared) - holdings.private(warm)
         # A move that has just been ready may be under way, so it must still fit with each new session.
         moving = self._movers is not None and now < self._ready_at + EXPOSED_S

@@ -9,6 +9,7 @@ from draftcell.engine.lending.helpers import Helper
 from draftcell.engine.prefill.text import Entry, Rank
 from draftcell.engine.recovery.bounds import prefill_s
 from draftcell.engine.recovery.placement import HOME, NOWHERE, Placement
+from draftcell.models.base import NO_LIMIT
 from draftcell.protocol.peer import Stock
 
 
@@ -81,6 +82,8 @@ class Heirs:
 
     def __init__(self, holdings: Holdings, rows: Flags) -> None:
         self.rows = rows
+        self.prefixes = {key for row in np.flatnonzero(rows) for key in holdings.helpers[row - 1].stock.prefixes}
+        self._refused = NO_LIMIT
         cold = holdings.cold[rows] if rows.any() else holdings.whole[None]
         self._rates = rates = holdings.rates[rows] if rows.any() else holdings.rates[:1]
         self._start_s = holdings.prefixes[rows] / rates if rows.any() else np.zeros(1)
@@ -102,7 +105,9 @@ class Heirs:
     def admit(self, seat: int, whole: int, most_s: float) -> bool:
         """Count one more session, if the prefill then takes no longer than that. `whole` is its text's length."""
         cold = min(self._waiting.get(seat, whole), whole)
-        if fits := self.seconds(cold) <= most_s:
+        if fits := cold < self._refused and self.seconds(cold) <= most_s:
             self._tokens, self._longest = self._tokens + cold, max(self._longest, cold)
             self._waiting.pop(seat, None)
+        else:
+            self._refused = min(self._refused, cold)
         return fits
