@@ -46,6 +46,8 @@ class BatchPlanner:
         """A batch is `queued` behind a running one only if it fills without that one's sessions."""
         cost, prefill, lender, pace = self._cost, self._prefill, self._lender, self._prefill.pace
         cells = [scheduler for scheduler in schedulers if scheduler.serving(now)]
+        if not (cells or lender.has_guests or any(prefill.queue.waiting.values())):
+            return None
         wanted, recovering = sum(cell.controller.ready(now) for cell in cells), prefill.recovering()
         if queued and (recovering or wanted < cost.max_batch):
             return None

@@ -1,7 +1,6 @@
 """What a server's host and disk have lately added to the waits of its phones, or would if it had any."""
 
 from collections import deque
-from heapq import nlargest
 from math import inf
 
 from draftcell.ports import Clock
@@ -25,10 +24,10 @@ class Delays:
         if seconds > 0:
             self._ends.append(now)
             self._seconds.append(min(seconds, WINDOW_S))
-        if self._ends:
+        if seconds > 0 or (self._ends and self._ends[0] < now - WINDOW_S):
             while self._ends and self._ends[0] < now - WINDOW_S:
                 del self._ends[0], self._seconds[0]
-            self.longest_s, self.repeated_s = nlargest(2, [0.0, 0.0, *self._seconds])
+            *_, self.repeated_s, self.longest_s = sorted([0.0, 0.0, *self._seconds])
             self.total_s = sum(self._seconds)
 
 

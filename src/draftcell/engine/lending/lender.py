@@ -66,6 +66,10 @@ class Lender:
     def due(self) -> int:
         return sum(len(group.loans) for group in self._due)
 
+    @property
+    def has_guests(self) -> bool:
+        return bool(self._due or self._offered)
+
     def stock(self, warm: Warm, sessions: int, working: bool, leaving: bool) -> Stock:
         """Take a primary's orders, and say what is held for it. `sessions` are those of this server's own cells."""
         self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time())
