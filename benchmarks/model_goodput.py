@@ -129,6 +129,7 @@ def main(
     warmup_s: float = 10,
     seconds: float = 30,
     faults: bool = False,
+    system_file: Path | None = None,
     questions: Path | None = None,
     corpus: Path | None = None,
     logs: Path | None = None,
@@ -137,7 +138,8 @@ def main(
 
     `questions` has one on each line. Make the `corpus` with `draftcell samples`, from other questions.
     """
-    recorded = recordings(system_tokens, questions.read_text().splitlines() if questions else QUESTIONS)
+    system = system_file.read_text().strip() if system_file else system_prompt(system_tokens)
+    recorded = recordings(system_tokens, questions.read_text().splitlines() if questions else QUESTIONS, system)
     text, seeds = load_text(TARGET), itertools.count()
     allowed = sorted(os.sched_getaffinity(0))
 
@@ -166,7 +168,7 @@ def main(
     async def run(folder: Path) -> bool:
         with closing(Ports()) as ports, closing(Children(logs or folder / "logs")) as children:
             fleet = fleet_for(load_scenario("quiet"), ControlSettings(policy=policy), ports)
-            model, prefixes = ModelSettings(name=TARGET, threads=cores), {"help": system_prompt(system_tokens)}
+            model, prefixes = ModelSettings(name=TARGET, threads=cores), {"help": system}
             samples = corpus and str(corpus.absolute())
             save_fleet(folder / FLEET_FILE, replace(fleet, model=model, prefixes=prefixes, corpus=samples))
             os.sched_setaffinity(0, allowed[: cores * len(fleet.servers)])

@@ -36,12 +36,13 @@ def system_prompt(tokens: int) -> str:
     return prompt
 
 
-def recordings(system_tokens: int, questions: list[str] = QUESTIONS) -> list[Recording]:
+def recordings(system_tokens: int, questions: list[str] = QUESTIONS, system: str = "") -> list[Recording]:
     """Each question after one system prompt, with the reply of `generate`. The first call takes minutes."""
-    path = RECORDED / f"replies-{system_tokens}-{zlib.crc32(repr(questions).encode()):08x}.json"
+    system = system or system_prompt(system_tokens)
+    path = RECORDED / f"replies-{zlib.crc32(repr((system, questions)).encode()):08x}.json"
     if not path.exists():
         path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(msgspec.json.encode(_record(system_prompt(system_tokens), questions)))
+        path.write_bytes(msgspec.json.encode(_record(system, questions)))
     return msgspec.json.decode(path.read_bytes(), type=list[Recording])
 
 

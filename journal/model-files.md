@@ -42,3 +42,14 @@ weights under saved sessions. Now the hub is asked only when the cache lacks the
 The revision is not in the fingerprint, since a commit that edits the model card changes no reply. Nor is the configuration, whose keys
 change with the library's release. The fingerprint has the trial's logits, which any setting that matters on a short text moves, and the
 windows, which matter only on a long one.
+
+## Bad files
+
+Listing every read in the source found worse than tracebacks. A checkpoint with too few layers loaded, since the library fills in missing weights at random and only warns.
+An etcd password from Notepad kept its byte order mark. UTF-16 with no mark is valid UTF-8, so prefixes and secrets were read with NULs in them. Small text files now go through
+one function, which refuses and never guesses an encoding. OpenSSL and safetensors do not say which file failed, so after a failure each file is looked at in turn.
+
+## Switching the model
+
+After `switch-model`, an old server can change no record, so each SIGTERM waited out its 25 s, and a cell was dark for 53 s while three restarted in turn. Old servers could have exited
+by themselves on seeing the switch, but with no supervisor that darkens a fleet before the operator has asked. So a stopping server reads the lineage, and stops at once if it has moved on.

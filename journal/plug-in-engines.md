@@ -68,3 +68,25 @@ That is too few to meet a near tie, which comes about once in a thousand.
 | 64 | 50 | 4 | 0.8 ms | 0.7 ms |
 | 64 | 27,000 | 4 | 1.4 ms | 1.2 ms |
 | 64 | 50 | 62 | 1.9 ms | 1.7 ms |
+
+## The trial at each start
+
+`conform` was optional, and a plug-in on llama.cpp with Q8_0 weights served replies that depended on the batch. A built-in model's trial compares logits bit by bit, on five
+tokens. A plug-in gives only tokens, so a fault shows only where it changes a choice. I wrote such a plug-in (llama-cpp-python 0.3.38, SmolLM2-135M), and ran twelve
+requests alone, then in mixed batches, then with everything at once. Each entry is the seeds, of 8, with which it was caught.
+
+| Longest reply | Batches, if it passes | Q8_0 | fp32 weights, fp16 cache | The example engine |
+| --- | --- | --- | --- | --- |
+| 20, greedy | 253 | 8 | 2 | 0 |
+| 20, three in four at temperature 1.5 | 253 | 8 | 2 | 0 |
+| 8, the same | 119 | 8 | 0 | 0 |
+
+I had guessed that sampling would bring more near ties. It made no difference here, and is kept so that the sampler is tried too. The short trial is used: no length that a restart
+can afford proves an engine, and 119 batches of 30 ms already add 3.7 s. Remembering a pass by fingerprint would save that, but the fingerprint is the plug-in's own word, and an
+operator who swaps a file for a quantised one is the very case.
+
+## A limit on sequences
+
+The adapter could have hidden the limit, by dropping the oldest key and prefilling it again, as it does after a failure. The loop would then plan batches that cost far more than it
+thinks. Instead the cache's account counts keys beside tokens, and drops by the same ranks. For admission, each key counts as at least its equal part of the cache. So the
+forecast, the room that is offered to neighbours and their claims all obey it, with no new field between servers.

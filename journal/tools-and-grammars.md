@@ -83,3 +83,60 @@ whole and streamed, a tool result, and `with_structured_output` by both methods.
 | The gateway's work on a request with ten earlier turns | 0.8 ms | 2.3 ms |
 
 `top_k` adds 0.07 ms to each sampled token, and `top_p` 0.36 ms.
+
+## Grammars that cost seconds
+
+I had taken llguidance's limits to bound a compile. They count the lexer's work, and not the reading of a schema or a regex. On one core:
+
+| Grammar | Bytes | Compile | Dearest token |
+| --- | --- | --- | --- |
+| 60 ordinary tools | 21,122 | 0.016 s | |
+| 600 optional bounded integers, about the most that fits | 29,317 | 0.098 s | 3 ms |
+| 400 `patternProperties` | 14,838 | 5.1 s | |
+| `(?i)` and 500 of `[\s\S]` | 3,013 | 2.3 s | |
+| `a: a a \| /./` | 21 | 0.001 s | 400 ms |
+
+The first compile ran on the server's loop, and the second on the model's thread, and then both again on the next primary.
+
+| Option | Verdict |
+| --- | --- |
+| Limit the count of patterns, or a regex's length | It answers two inputs, and the next slow one is not on the list |
+| A thread | llguidance lets other threads run (the longest gap was 4 ms), but a thread cannot be stopped, and every standby would still compile it |
+| A process that is kept, and started again when killed | It saves the start, and needs a protocol and a supervisor. Not built. |
+| A process for each new grammar, which `ITIMER_PROF` ends after 0.2 s of CPU | Used. Its start took 0.12 s on a busy machine, and the verdict is cached, so an app's fixed tools pay once. |
+
+CPU time, unlike the wall's, does not refuse a good grammar on a busy server. A refused grammar never becomes a session, so no standby or lender meets it.
+A good one is then compiled on the same thread, and handed to its reply, so the primary's batches never compile. A standby does so in a batch, within the same 0.2 s.
+A session that a primary of the last release admitted has had no trial.
+
+The last row came from looking for siblings. It passes any trial, and its tokens grow dearer until a limit that counts items strikes, after 4.7 s in all.
+Lower limits would have moved the place at which other replies are cut, and two releases in one fleet would have disagreed. So each reply has an allowance of CPU.
+Time differs between servers, so running out yields no token, and the reply ends in an error. Only a limit that counts may write a token.
+
+Another sibling was ours. For a prompt with an escape, finding each block's end went through the text again: 0.9 s for 255 blocks, on every server's loop. It is now one pass.
+
+## Keys that are written twice
+
+A grammar cannot remember keys. With further properties, llguidance excludes a named key by its one spelling, and allows `\u0061` beside `a`. Forbidding `\u` leaves each
+key one spelling, at the price of rare control characters in strings. Closing every object would have broken maps. A further key can still repeat, but each of its values fits
+the schema, so only `minProperties` can be fooled, and that is refused where it needs two such keys.
+
+## What a best-effort tool skips
+
+llguidance's `lenient` skips unknown keywords, but fails on a known one that it cannot compile. The server could find such a keyword exactly, by asking llguidance, and drop it.
+But a standby of the last release would then fail on the same session, and end it with a token of its own. So the phone drops them, and it has no llguidance. A list of
+bad constructs would always be short of one, so the phone keeps only patterns in a known subset. A test compiles thousands of random ones. The server, which has the compiler,
+only names the field that made it refuse.
+
+## Markers in the text
+
+SmolLM2-360M, after a call and its result, with no more calls allowed, on four chats:
+
+| Rule | Replies |
+| --- | --- |
+| None | `<tool_call>` and a call, four times |
+| No marker | `<tool_call_2>`, four times |
+| No `<tool` | `<help_tool>` or `<hugging_face_response>` |
+| No `<tool_`, and no `<` to begin with | Plain words, four times, though all four were apologies |
+
+I had expected the second to do. Cutting the text at a marker alone gives an empty reply. So a model that obeys grammars gets the last rule, and the reader cuts for every model.

@@ -7,10 +7,12 @@ import re
 
 import pytest
 from model_tools import Session
+from real_fleet import real_fleet
 
-from draftcell.client import Decoding, Request, Tool, json_grammar, tool_grammar
+from draftcell.client import Decoding, Request, RequestError, Tool, json_grammar, tool_grammar
 from draftcell.errors import UserError
 from draftcell.gateway.bodies import ChatBody
+from draftcell.settings import ModelSettings
 
 pytestmark = pytest.mark.models
 ZOD_EMAIL = r"^(?!\.)(?!.*\.\.)([A-Za-z0-9_'+\-\.]*)[A-Za-z0-9_+-]@([A-Za-z0-9][A-Za-z0-9\-]*\.)+[A-Za-z]{2,}$"
@@ -24,6 +26,11 @@ UNENFORCEABLE = {
     "overlapping keys": {"patternProperties": {"^a": {}, "b$": {}}},
     "tiny step": {"type": "number", "multipleOf": 1e-12},
     "in a list": {"type": "array", "items": {"anyOf": [{"type": "null"}, {"type": "string", "pattern": r"\b"}]}},
+}
+PATTERNS = {f"^a{n}_[a-z]+$": {"type": "string"} for n in range(400)}
+SLOW = {
+    "patternProperties": json_grammar({"patternProperties": PATTERNS}),
+    "regex": "start: /(?i)" + r"[\s\S]" * 500 + "/",
 }
 
 
@@ -50,16 +57,7 @@ def takes(grammar, text):
     return matcher.consume_tokens(list(text.encode())) and matcher.is_accepting()
 
 
-@pytest.mark.parametrize(
-    "grammar",
-    [
-        json_grammar(
-            {"type": "object", "patternProperties": {f"^a{n}_[a-z]+$": {"type": "string"} for n in range(400)}}
-        ),
-        "start: /(?i)" + r"[\s\S]" * 500 + "/",
-    ],
-    ids=["patternProperties", "regex"],
-)
+@pytest.mark.parametrize("grammar", SLOW.values(), ids=SLOW)
 def test_a_grammar_that_is_slow_to_compile_is_refused_and_holds_up_no_other_request(tiny, grammar):
     async def vet_both():
         answers = asyncio.Queue()
@@ -155,3 +153,15 @@ def test_a_model_that_has_seen_calls_and_may_make_none_is_held_to_words(tiny):
     assert not tiny.vet(asking(grammar))
     assert all(takes(grammar, text) for text in ("", "It is < 3 pounds.\n"))
     assert not any(takes(grammar, text) for text in ("<tool_call>", "\n<help_tool>", "Wait. <tool_call_2>"))
+
+
+@pytest.mark.cluster
+def test_a_cell_refuses_a_slow_grammar_and_then_obeys_a_quick_one(tiny, tmp_path):
+    async def ask(fleet, grammar):
+        async with fleet.client("rider", text=tiny.text) as client:
+            return "".join([piece async for piece in client.ask(asking(grammar)).text()])
+
+    with real_fleet(tmp_path, "ab", model=ModelSettings(name=tiny.name, threads=1)) as fleet:
+        with pytest.raises(RequestError, match="to compile"):
+            tiny.runner.run(ask(fleet, SLOW["regex"]))
+        assert tiny.runner.run(ask(fleet, 'start: "Harrow"')) == "Harrow"
