@@ -54,7 +54,7 @@ groups:
           summary: "The next failover of {{ $labels.instance }} would fail ({{ $labels.cause }}). See `draftcell status`."
 
       - alert: DraftcellFailoverAtRisk
-        expr: draftcell_concern{cause=~"stalls|settings|unreached|peer|shaper|room|spare_links|round_trip|disk_space|damage"} == 1
+        expr: draftcell_concern{cause=~"texts|stalls|settings|unreached|peer|shaper|room|spare_links|round_trip|disk_space|damage"} == 1
         for: 2m
         labels: { severity: ticket }
         annotations:

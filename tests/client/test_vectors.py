@@ -27,7 +27,8 @@ SCRIPTS = {
 def test_wire_encoding(vector):
     message, data = to_message(vector["message"]), bytes.fromhex(vector["hex"])
     decoder = wire.from_phone if isinstance(message, wire.FromPhone) else wire.to_phone
-    assert {wire.Ask: wire.encode_ask, wire.Draft: wire.encode_draft}.get(type(message), wire.encode)(message) == data
+    encoders = {wire.Ask: wire.encode_ask, wire.Resume: wire.encode_resume, wire.Draft: wire.encode_draft}
+    assert encoders.get(type(message), wire.encode)(message) == data
     assert decoder.decode(data) == message
 
 

@@ -43,7 +43,7 @@ HEALTHY = {
     'draftcell_save_seconds_bucket{cell="7",le="+Inf"}': "0+1001x20",
 }
 RISKS = ("stalls", "settings", "unreached", "peer", "shaper", "room", "spare_links", "round_trip", "disk_space")
-RISKS += ("damage",)
+RISKS += ("damage", "texts")
 # The alert, the start of the names of the series that differ, and their values.
 TROUBLES = [
     ("CellNotServed", "draftcell_serving", "1x17 0x2"),

@@ -119,7 +119,7 @@ class Service:
         outbox = Outbox(primary, clock, self._next_batch_at)
         self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
         self.scheduler = CellScheduler(primary, table, controller, seats, outbox, resources.verifier, placement, meter)
-        migrations = Migrations(context.cell, primary.epoch, resources.holders, context.send)
+        migrations = Migrations(context, primary.epoch, resources.holders)
         composer = Composer(table, resources.verifier.text, lambda: resources.listener.named, resources.generation)
         self.session_manager: SessionManager = SessionManager(
             self.scheduler,

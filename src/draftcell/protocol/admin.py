@@ -14,7 +14,19 @@ Role = Literal["primary", "standby", "reserve", "catching up", "spare"]
 OUTAGES = ("verifier", "disk", "waiting", "cut_off")
 CAUSES = (
     *OUTAGES,
-    *("denials", "stalls", "records", "secrets", "settings", "unreached", "peer", "standbys", "shaper", "room"),
+    *(
+        "texts",
+        "denials",
+        "stalls",
+        "records",
+        "secrets",
+        "settings",
+        "unreached",
+        "peer",
+        "standbys",
+        "shaper",
+        "room",
+    ),
     *("spare_links", "round_trip", "disk_space", "damage", "certificate", "full", "handover"),
 )
 

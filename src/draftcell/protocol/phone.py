@@ -167,6 +167,7 @@ class Resume(Message, tag=2):
     position: Count
     waited_ms: Count = 0  # since the last new token, so that a new primary serves the longest wait first
     from_cell: Count | None = None  # the cell that last served the session, if the rider has moved
+    text_hash: Annotated[int, Meta(ge=0, lt=2**32)] | None = None  # the running hash of the tokens that the phone has
 
 
 class Draft(Message, tag=3):
@@ -239,7 +240,7 @@ class Error(Message, tag=20):
     """The request can never succeed."""
 
     ticket: int
-    code: str  # "bad_request", "unknown_session", "position_not_saved" or "replaced"
+    code: str  # "bad_request", "unknown_session", "position_not_saved", "text_differs" or "replaced"
     message: str
 
 
@@ -270,6 +271,11 @@ def encode_draft(draft: Draft) -> bytes:
     return encode(draft if draft.shape else (Draft.__struct_config__.tag, *msgspec.structs.astuple(draft)[:-1]))
 
 
+def encode_resume(resume: Resume) -> bytes:
+    fields = msgspec.structs.astuple(resume)
+    return encode((Resume.__struct_config__.tag, *(fields[:-1] if resume.text_hash is None else fields)))
+
+
 def encode_ask(ask: Ask) -> bytes:
     """The optional fields at the end of a request are left out while they are empty, since the uplink is dear."""
     fields = list(msgspec.structs.astuple(ask.request))
@@ -279,7 +285,7 @@ def encode_ask(ask: Ask) -> bytes:
 
 
 def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
-    """The id binds the owner, the request and the model, so two copies of a session can differ only in length."""
+    """The id binds the owner, the request and the model, so a sound engine gives a session one reply."""
     fields = (phone, request.prompt, request.seed, request.max_tokens, float(request.temperature), request.stop)
     switched = (generation,) if generation else ()
     decoding = () if request.decoding is None else (request.decoding,)

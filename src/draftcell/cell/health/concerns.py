@@ -65,6 +65,9 @@ def of_cell(cell: Cell, probes: Probes, now: float) -> Iterator[Concern]:
     number, election = cell.settings.id, cell.replica.election
     if cell.context.copy.stalled_s(now) > STALLED_S:
         yield Concern("disk", "the disk has stalled")
+    if count := cell.context.differences:
+        found = f"copies of a reply in cell {number} have differed ({count} so far), so an engine is not deterministic"
+        yield Concern("texts", found, number)
     if cell.service is not None and cell.service.primary.held_s(now) > STUCK_S:
         yield Concern("waiting", f"cell {number} is waiting for {cell.status().waiting_for}", number)
     if election is not None and election.explained and election.waiting_for:

@@ -8,13 +8,17 @@ sent after the question came. A deposed primary may still believe that it serves
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import count
+
+from msgspec.structs import replace
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol.peer import Fetch, Fetched, Piece
 from draftcell.protocol.phone import Resume
-from draftcell.sessions.table import Table
+from draftcell.replication.context import Context
+from draftcell.sessions.running_hash import hash_of
+from draftcell.sessions.table import TOKEN_BYTES, Table
 
 ANSWER_WITHIN_S = 1.0
 
@@ -25,25 +29,39 @@ def answer(fetch: Fetch, table: Table, final: bool) -> Fetched:
     return Fetched(fetch.for_cell, fetch.session, fetch.phone, piece, final, fetch.migration)
 
 
+def shown(piece: Piece, resume: Resume) -> bool:
+    """The piece begins with what the phone has, as far as the phone says."""
+    return resume.text_hash in (None, hash_of(piece.tokens[: resume.position * TOKEN_BYTES]))
+
+
+def best(answers: list[Fetched], resume: Resume) -> Piece | None:
+    """The longest text that differs neither from the phone's nor from the old primary's, since a disk may be stale."""
+    final = next((answer for answer in answers if answer.final), None)
+    if final is not None and final.piece is None:
+        return None  # it has expired or been erased, whatever an old disk says
+    confirmed = final.piece if final else None
+    start = confirmed.tokens if confirmed and shown(confirmed, resume) else b""
+    pieces = (answer.piece for answer in answers if answer.piece and shown(answer.piece, resume))
+    return max((p for p in pieces if p.tokens.startswith(start)), key=lambda p: len(p.tokens), default=confirmed)
+
+
 @dataclass
 class Migration:
     number: int
     connection: PhoneConnection
     resume: Resume
     until: float
-    longest: Piece | None = None
+    answers: list[Fetched] = field(default_factory=list)
     final: bool = False  # the old cell's confirmed primary has answered
 
 
 class Migrations:
     """Owns the resumes that wait for another cell's answer: one for each link at most."""
 
-    def __init__(
-        self, cell: int, epoch: int, holders: Callable[[int], list[str]], send: Callable[[str, Fetch], object]
-    ) -> None:
-        self._cell = cell
+    def __init__(self, context: Context, epoch: int, holders: Callable[[int], list[str]]) -> None:
+        self._context = context
+        self._cell = context.cell
         self._holders = holders
-        self._send = send
         self._numbers = count(epoch << 32)
         self._migrations: dict[int, Migration] = {}
         self._by_connection: dict[PhoneConnection, Migration] = {}
@@ -56,7 +74,7 @@ class Migrations:
         migration = Migration(next(self._numbers), connection, resume, now + ANSWER_WITHIN_S)
         self._migrations[migration.number] = self._by_connection[connection] = migration
         for name in holders:
-            self._send(
+            self._context.send(
                 name, Fetch(origin, resume.session, self._cell, connection.phone, migration.number, resume.position)
             )
         return True
@@ -67,28 +85,32 @@ class Migrations:
 
     def answered(self, fetched: Fetched) -> Migration | None:
         """The migration, if this answer settles it."""
-        # A server of the last release repeats no number. Its tokens are good, but its answer is never final.
-        unnumbered = (
-            migration for migration in self._migrations.values() if migration.resume.session == fetched.session
-        )
-        migration, piece = (
-            self._migrations.get(fetched.migration) if fetched.migration else next(unnumbered, None),
-            fetched.piece,
-        )
+        migration = self._migrations.get(fetched.migration)
         if migration is None or (migration.resume.session, migration.connection.phone) != (
             fetched.session,
             fetched.phone,
         ):
             return None
-        if piece is not None and (migration.longest is None or len(piece.tokens) > len(migration.longest.tokens)):
-            migration.longest = piece
-        if not (fetched.final and fetched.migration):
+        migration.answers.append(fetched)
+        if not fetched.final:
             return None
         migration.final = True
-        if piece is None:  # it has expired or been erased, whatever an old disk says
-            migration.longest = None
         self.cancel(migration.connection)
         return migration
+
+    def news(self, migration: Migration) -> Piece | None:
+        """What to merge. If this cell has another text from an earlier visit, the phone's hash says which was shown."""
+        resume, piece = migration.resume, best(migration.answers, migration.resume)
+        session = self._context.copy.table.get(resume.session)
+        if piece is None or session is None or not session.contradicts(piece):
+            return piece
+        if resume.text_hash is None:
+            overrules = migration.final  # the rider was served there last
+        else:
+            overrules = shown(piece, resume) and not session.begins_with(resume.position, resume.text_hash)
+        kept = "that text is kept, since the rider was shown it" if overrules else "this cell's text is kept"
+        self._context.differed(session.id, f"cell {resume.from_cell}; {kept}")
+        return replace(piece, overrules=True) if overrules else None
 
     def overdue(self, now: float) -> list[Migration]:
         late = [migration for migration in self._migrations.values() if now > migration.until]

@@ -43,6 +43,7 @@ TOUCHED_WITHIN_S = 2
 LONGEST_CLAIMED_WAIT_S = 5.0
 NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 ERASED = "an operator has erased this phone's sessions"
+OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot go on; ask again"
 OTHER_LINK = "another link holds this phone's seat; ask again to take it"
 
 
@@ -203,17 +204,20 @@ class SessionManager:
 
     def _welcome(self, migration: Migration, now: float) -> None:
         """Only what the rider's old cell saved is taken, never the phone's word."""
-        connection, resume, piece = migration.connection, migration.resume, migration.longest
+        connection, resume, piece = migration.connection, migration.resume, self._migrations.news(migration)
         # After an erasure, only the old cell's primary is believed, since any other copy there may be from before it.
         trusted = migration.final or owner(connection.phone) not in self._table.erasures
         if piece is not None and trusted and not self._table.erased(connection.phone, self._table.clock):
+            seat = self._seats.by_phone.get(connection.phone)
+            if piece.overrules and seat is not None:
+                self._free(seat, now)  # with the drafts and the cache of the other text
             piece.touched = self._table.clock
             self._table.merge(piece)
             self._scheduler.outbox.add_piece(piece)
             self.adopted([piece], now)
         if (session := self._table.get(resume.session)) is not None and piece is not None:
             connection.account.stores(session, now)
-        if migration.final or (session is not None and resume.position <= len(session.tokens)):
+        if migration.final or (session is not None and session.begins_with(resume.position, resume.text_hash)):
             self._resume(connection, resume, now)
         else:
             self._refuse(connection, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
@@ -310,7 +314,7 @@ class SessionManager:
     def _resume(self, connection: PhoneConnection, resume: Resume, now: float, new: bool = False) -> None:
         """A `new` session is one whose phone is still asking, and so has not been admitted."""
         session = self._composer.owned(connection.phone, resume.session)
-        if session is not None and resume.position <= len(session.tokens):
+        if session is not None and session.begins_with(resume.position, resume.text_hash):
             request, ticket = session.head.request, resume.ticket
             if self._contested(connection, ticket) or self._overdrawn(connection, ticket, session.id, request, now):
                 return
@@ -342,11 +346,13 @@ class SessionManager:
         if suspects:
             reason = f"the session may be saved on {' or '.join(suspects)}, whose copy has not been merged yet"
             self._refuse(connection, resume.ticket, (RETRY_RESUME_S, reason), asked_at)
-        elif session is not None and resume.position <= len(session.tokens):
+        elif session is not None and session.begins_with(resume.position, resume.text_hash):
             self._refuse(connection, resume.ticket, (0, "the session has just been merged"), asked_at)
         elif session is None:
             error = Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired")
             self._scheduler.outbox.post(connection, error)
+        elif resume.position <= len(session.tokens):
+            self._scheduler.outbox.post(connection, Error(resume.ticket, "text_differs", OTHER_TEXT))
         else:
             error = Error(resume.ticket, "position_not_saved", f"only {len(session.tokens)} tokens are saved")
             self._scheduler.outbox.post(connection, error)

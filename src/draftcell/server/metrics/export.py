@@ -39,6 +39,7 @@ HELP = {
     "standbys": "Standbys in step with this primary.",
     "standbys_wanted": "Standbys that the cell should have.",
     "sessions": "Sessions stored, finished or not.",
+    "differing_copies_total": "Times that this primary found two texts for one reply. Any shows a faulty engine.",
     "connected_phones": "Phones with a link to this server.",
     "floor_tokens_per_second": "The rate floor that is in force.",
     "seats": "Phones that hold a seat.",
@@ -125,6 +126,7 @@ def _standing(cell: Cell, labels: Labels) -> Iterator[Reading]:
     yield "epoch", labels, status.epoch
     yield "serving", labels, status.serving
     yield "sessions", labels, status.sessions
+    yield "differing_copies_total", labels, cell.context.differences
     yield "connected_phones", labels, len(cell.connections)
     if status.role == "primary":
         yield "standbys", labels, len(status.standbys)
