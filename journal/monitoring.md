@@ -43,3 +43,15 @@ alternating 8 s windows.
 
 The differences are within the noise. A scrape takes 2.5 ms of CPU, and an open page 1.5 ms a second. Counting a batch of 64
 takes 18 µs (`python benchmarks/meter.py`).
+
+## A stall that the page did not show
+
+With both standbys killed for 6 s, the page showed a worst wait of 0.8 s. A primary hid all that it measured while no standby confirmed it, in case it had been
+replaced. Then the phones resumed, which started their waits again. The page also sampled each phone once a second, and missed waits in between.
+
+The server now keeps each phone's worst wait for 30 s, and counts one that a resume ends. The page gets unconfirmed samples too, and drops those of an
+epoch that it knows to be over. The metric still counts only confirmed ones, so a failover raises no alert. At first a primary that woke from a pause showed
+its phones as starved, so it now shows nothing until it has been confirmed or has run for a second.
+
+Two alerts passed their tests and were wrong, because the tests' series were invented. Epochs rise by up to the number of servers, and phones' sockets had
+moved to another process. The tests now cause each trouble on real servers, and replay the scrapes through `promtool`. Only broken shares need an edited value.

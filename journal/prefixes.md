@@ -68,3 +68,32 @@ now random only where equal prompts would be a saving, so the other scenarios' f
 
 A server of the first release ignores fields that it does not know, so it would have dropped a prefix and answered another text. Both new
 forms therefore start with something that it rejects: a new tag from phones, and a byte that MessagePack never uses between servers.
+
+## The server chooses the parts
+
+A phone's blocks used to be the cache's parts. That had three faults. 255 short blocks took 255 slots. A prompt was dropped with its session, though the
+next turn began with it. A named prefix was shared only as a whole block, and a tool put more text in that block.
+
+Blocks still name a session and its quotes, so they are kept, and a stored request now also has a layout (`models/layout.py`). Parts have at least 256
+characters. They end after a leading named prefix, at blocks' ends, and where the chat template ends a rider's turn. Each cut depends only on the text before it.
+
+Seconds to the first token on SmolLM2-135M with two threads, from `benchmarks/second_turns.py`:
+
+| | Before | After |
+| --- | --- | --- |
+| A first turn of 1,541 tokens | 1.81 | 2.02 |
+| The second turn | 1.71 | 0.07 |
+| The first rider with a named prefix and a tool, 1,700 tokens | 1.89 | 2.29 |
+| The second, third and fourth | 2.14, 1.98, 2.06 | 0.25, 0.23, 0.20 |
+
+These are single runs on a busy machine. Three other ways were weighed and not built:
+
+| Option | Why not |
+| --- | --- |
+| The client puts its newest turn in the prefix | Phones in the field, and apps that build their own prompts, would gain nothing |
+| Every long prompt becomes a part | It fills the cache with text that nothing will continue. Only chats have next turns. |
+| Keep a finished session's entry, and rename it | It would save the reply's prefill too, but needs a new call in every engine |
+
+So the last reply is prefilled once more, with up to 255 characters before it. A template that puts the tools before the system prompt shares nothing until
+four phones have sent both, since the tools are not the operator's text. The first three phones to send an unnamed system prompt miss the cache once, when it
+becomes common. A gateway's callers share its phones. They could already confirm a guess at each other's earlier turns, and now can at the last one.

@@ -165,6 +165,22 @@ async def test_a_short_refusal_is_waited_out():
 
 
 @in_loop
+async def test_an_overdrawn_phone_is_passed_over_until_none_is_left():
+    async with serving(phones=2) as (cell, sdk):
+
+        def refuse_once(ticket):
+            cell.answer = None
+            return wire.Refuse(ticket, 30_000, "this phone is asking too often")
+
+        cell.answer = refuse_once
+        assert (await sdk.chat.completions.create(**CHAT)).choices[0].message.content == text_of(REPLY)
+        cell.answer = refuse_once
+        with pytest.raises(openai.RateLimitError):
+            await sdk.chat.completions.create(**CHAT)
+        assert len(cell.requests) == 3
+
+
+@in_loop
 async def test_requests_beyond_the_phones_queue_up_to_a_bound():
     async with serving(phones=2, queue=3) as (cell, sdk):
         cell.stall_at = 0

@@ -13,7 +13,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
-from draftcell.client import ClientError, RequestError, UnavailableError
+from draftcell.client import ClientError, RefusedError, RequestError, UnavailableError
 from draftcell.client.patience import awake_timeout
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
@@ -24,6 +24,7 @@ from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.pool import Pool
 from draftcell.gateway.stations import Stations
 from draftcell.models.text import Text
+from draftcell.protocol.phone import Request
 from draftcell.protocol.requests import TOO_LONG, objection
 
 MAX_BODY_BYTES = 1 << 20  # the longest prompt fits, however its JSON is escaped
@@ -162,6 +163,17 @@ class Gateway:
         prompt_tokens = self._text.count(request.text)
         if (most := self._context_tokens) is not None and prompt_tokens >= most:
             raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
+        until = time.monotonic() + SEAT_WITHIN_S
+        while True:
+            try:
+                return await self._ask(http, body, request, prompt_tokens)
+            except RefusedError as refusal:
+                if time.monotonic() > until or not self._pool.has_another(refusal):
+                    raise
+
+    async def _ask(
+        self, http: web.Request, body: ChatBody | CompletionBody, request: Request, prompt_tokens: int
+    ) -> web.StreamResponse:
         async with self._pool.lease(request.text) as client:
             if not request.prefix:
                 prefix, prompt = client.split(request.prompt)
@@ -172,7 +184,7 @@ class Gateway:
                     await reply.admission()
                 except RequestError as error:
                     raise from_client(error, body.grammar_field()) from None
-                answer = Answer(reply, body.call_reader(), self._name, prompt_tokens, chat=kind is ChatBody)
+                answer = Answer(reply, body.call_reader(), self._name, prompt_tokens, chat=isinstance(body, ChatBody))
                 if body.stream:
                     return await _stream(http, answer.chunks(body.stream_options))
                 return web.json_response(await answer.whole())

@@ -1,13 +1,15 @@
 """The gateway's phones. A credential holds one seat, so each request under way has a phone to itself."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from http import HTTPStatus
 
-from draftcell.client import Client, UnavailableError
+from draftcell.client import Client, RefusedError, UnavailableError
 from draftcell.client.patience import awake_timeout
 from draftcell.gateway.errors import ApiError
+from draftcell.protocol.limits import TOO_OFTEN
 
 RETRY_BUSY_S = 1.0
 
@@ -21,6 +23,8 @@ class Pool:
         self._closed = False
         # Among equals, the phone used last goes first: its links are open and it may still have its seat.
         self._idle = list(self._clients)
+        self._overdrawn_until: dict[Client, float] = {}
+        self._size = size
         self._free = asyncio.Semaphore(size)
         self._most_waiting = most_waiting
         self._wait_s = wait_s
@@ -40,16 +44,24 @@ class Pool:
         finally:
             self._waiting -= 1
         try:
-            if not self._idle:
+            if not self._solvent() and len(self._clients) < self._size:
                 self._idle.append(self._add())
-            client = max(reversed(self._idle), key=lambda idle: idle.known_chars(text))
+            client = max(reversed(self._solvent() or self._idle), key=lambda idle: idle.known_chars(text))
             self._idle.remove(client)
             try:
                 yield client
+            except RefusedError as error:
+                if TOO_OFTEN in str(error):
+                    self._overdrawn_until[client] = time.monotonic() + error.retry_s
+                raise
             finally:
                 self._idle.append(client)
         finally:
             self._free.release()
+
+    def has_another(self, refusal: RefusedError) -> bool:
+        """Whether a different phone could make the request, since one caller's long prompt must not delay the next."""
+        return TOO_OFTEN in str(refusal) and (bool(self._solvent()) or len(self._clients) < self._size)
 
     def move(self, servers: Sequence[str], cell: int) -> None:
         """Replies under way continue in that cell."""
@@ -61,6 +73,9 @@ class Pool:
         self._closed = True
         for client in self._clients:
             client.close()
+
+    def _solvent(self) -> list[Client]:
+        return [client for client in self._idle if self._overdrawn_until.get(client, 0.0) <= time.monotonic()]
 
     def _add(self) -> Client:
         if self._closed:

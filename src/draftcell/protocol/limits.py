@@ -19,6 +19,7 @@ MAX_STOP_CHARS = 64
 MAX_NAME_CHARS = 64
 MAX_MESSAGE_BYTES = 139_264  # before the padding that drafts may carry
 
+TOO_OFTEN = "this phone is asking too often"  # why a phone is refused that has overdrawn its account
 MESSAGES_PER_S = 250
 MESSAGE_BURST = 500
 MAX_STRANGERS = 2048  # connections that have not said hello

@@ -9,6 +9,7 @@ from array import array
 from collections.abc import Sized
 
 from draftcell.engine.prefill.state import Prefill
+from draftcell.protocol.limits import TOO_OFTEN as TOO_OFTEN
 from draftcell.protocol.phone import Request
 from draftcell.sessions.table import TOKEN_BYTES, Session
 
@@ -16,7 +17,6 @@ SERVER_PART = 0.05
 LEAST_VERIFIER_PART = 0.1  # a phone has an equal part with the others that are seated, or else this
 AHEAD_S = 5.0  # of earnings, that a phone may spend in advance
 REFUSE_EVERY_S = 0.25  # a phone that retries sooner waits that long for its answer
-TOO_OFTEN = "this phone is asking too often"
 
 MESSAGE_S = 40e-6
 REQUEST_S = 2e-3  # or a hello

@@ -8,7 +8,7 @@ from typing import Protocol
 
 import msgspec
 
-from draftcell.engine.seating.account import MESSAGE_S, READ_BYTE_S, TOO_OFTEN, Account, Accounts
+from draftcell.engine.seating.account import MESSAGE_S, READ_BYTE_S, Account, Accounts
 from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.errors import TokenError
 from draftcell.ports import Clock, Link
@@ -111,7 +111,7 @@ class PhoneListener:
         now, connection.phone = self.clock.time(), connection.grant.name
         connection.account = self.accounts.link(connection.phone)
         if connection.account.request(0, now):
-            connection.close(TOO_OFTEN)
+            connection.close(limits.TOO_OFTEN)
         else:
             connection.host = host
             connection.account.charge(connection.offer(self.named) * READ_BYTE_S, now)
