@@ -279,7 +279,7 @@ class Cell:
 
     def begin(self, primary: Primary) -> None:
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
-        self.service.session_manager.planned = primary.request is not None and not primary.request.unhealthy
+        self.service.session_manager.starts.planned = primary.request is not None and not primary.request.unhealthy
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
         for phone in self.connections:
             self._locate(phone)

@@ -244,5 +244,5 @@ class Service:
         return self._resources.sessions() - len(self.scheduler.seats)
 
     def _shares_applied(self) -> None:
-        self.session_manager.start_shared(self._context.clock.time())
+        self.session_manager.starts.advance(self._context.clock.time())
         self._resources.loop.wake()

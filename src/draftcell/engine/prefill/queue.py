@@ -51,6 +51,8 @@ class PrefillQueue:
             most_tokens -= sum(job.prefill for job in more)
             if not text.missing():
                 del waiting[text]
+                if text.prefilled is not None:
+                    text.prefilled()
             elif not more and text.entry.key not in space.keys:
                 break  # the cache is full
         space.slots += kept

@@ -1,6 +1,7 @@
 """A session's text as one verifier's cache sees it."""
 
 from array import array
+from collections.abc import Callable
 from enum import IntEnum
 
 from draftcell.models.base import Job
@@ -45,6 +46,7 @@ class Text:
         "lent_at",
         "live_until",
         "longest",
+        "prefilled",
         "prompt_tokens",
         "rank",
         "request",
@@ -64,6 +66,7 @@ class Text:
         self.longest = min(request.max_tokens, context_tokens - self.prompt_tokens)  # that the reply can become
         self.rank = Rank.NONE
         self.deadline = 0.0
+        self.prefilled: Callable[[], object] | None = None  # told when the queue has cached all of it
         self.live_until = 0.0  # it is checked on this verifier
         self.lent_at = 0.0  # when its cell last sent a turn
         self.checked_at = 0.0  # 0 if it has had no turn since it was last dropped

@@ -5,6 +5,7 @@ has no turn until it is out.
 """
 
 from collections.abc import Callable
+from itertools import islice
 from math import inf
 
 import numpy as np
@@ -47,6 +48,7 @@ class Placement:
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
         self._queued: dict[int, Text] = {}
+        self._prefilled: list[int] = []
 
     @property
     def away(self) -> int:
@@ -57,6 +59,7 @@ class Placement:
 
     def add(self, seat: int, session: Session, new: bool, now: float) -> Text:
         text = self.prefill.cache.open(session.id, session.head.request, session.tokens)
+        text.prefilled = lambda: self._prefilled.append(seat)
         self.remove(seat, now)
         self.texts[seat], self.seats[session.id] = text, seat
         self.place(seat, new, now)
@@ -132,8 +135,6 @@ class Placement:
 
     def cached(self, seat: int) -> bool:
         """Whether its host could check it now."""
-        if seat in self._queued:
-            self.bring_home(seat)
         return bool(self.ready[seat] or self.hosted[seat])
 
     def hosted_on(self, helper: Helper) -> Flags:
@@ -149,9 +150,12 @@ class Placement:
         return me if lend or self.texts[seat].entry.began_in == self._cell else ""
 
     def ready_at_home(self) -> Flags | None:
-        """None if all are."""
-        for seat in list(self._queued):
-            self.bring_home(seat)
+        """None if all are. Of those still in the queue, a few are looked at in turn, in case they now lack little."""
+        seats, self._prefilled = (*self._prefilled, *islice(self._queued, self.prefill.max_batch)), []
+        for seat in seats:
+            if (text := self._queued.pop(seat, None)) is not None:
+                self._queued[seat] = text
+                self.bring_home(seat)
         return None if self.ready.all() else self.ready.copy()
 
     def may_grow(self) -> Flags | None:

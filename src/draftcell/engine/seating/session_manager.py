@@ -2,8 +2,8 @@
 
 from functools import partial
 from math import inf
-from typing import NamedTuple
 
+from draftcell.engine.recovery.bounds import RESUME_S
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.account import TOO_OFTEN, prefill_s
@@ -14,9 +14,10 @@ from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import ASK_AGAIN_S, Contests
 from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
+from draftcell.engine.seating.starts import Starts
 from draftcell.engine.seating.vetting import Vetting
 from draftcell.models.base import Verifier
-from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
+from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import (
     MISSING_TEXT,
@@ -37,22 +38,11 @@ from draftcell.sessions.table import Erasures, Session, Table, owner
 REVIEW_EVERY_S = 0.1
 LINGER_S = 0.3  # after a leave, since the next ask often follows
 BACKLOG_S = 0.3  # between two messages that waited in one link
-SHAPER_WITHIN_S = 1.0  # after that, a session starts although its share is not known to be in force
-KEPT_SHARE_WITHIN_S = 0.3  # for a phone that is expected back, since shares stay in force through a failover
 TOUCHED_WITHIN_S = 2
-LONGEST_CLAIMED_WAIT_S = 5.0
 NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 ERASED = "an operator has erased this phone's sessions"
 OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot go on; ask again"
 OTHER_LINK = "another link holds this phone's seat; ask again to take it"
-
-
-class Start(NamedTuple):
-    """A session that has its seat, and waits for its share or its prefill."""
-
-    since: float
-    shaper_until: float
-    least_excused_s: float | None  # of its wait, which is excused whole; None if the 2 s cover all of it
 
 
 class SessionManager:
@@ -71,7 +61,7 @@ class SessionManager:
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
         self.closing = False  # new sessions are refused
-        self.planned = False  # the cell came here by a planned handover, which earns no extra time
+        self.starts = Starts(scheduler, guard, capacity)
         self._scheduler = scheduler
         self._seats = scheduler.seats
         self._table = table
@@ -80,13 +70,11 @@ class SessionManager:
         self._contests = contests
         self._composer = composer
         self._guard = guard
-        self._capacity = capacity
         self._admission = Admission(capacity)
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
         self._vetting = Vetting(verifier)
-        self._starting: dict[Seat, Start] = {}
         self._inherited = False
         self._review_at = 0.0
 
@@ -142,35 +130,18 @@ class SessionManager:
         deferred, self._deferred = self._deferred, {}
         for connection, message in deferred.items():
             self._request(connection, message, now)
-        self.start_shared(now)
+        self.starts.advance(now)
         for migration in self._migrations.overdue(now):
             self._welcome(migration, now)
         if now >= self._review_at:
             self._review_at = now + REVIEW_EVERY_S
             self._admission.forget(now)
             self._seat_uploads(now)
+            self.starts.keep_seats()
             for seat in seats.review(now):
                 if seat.running and seat.connection is not None:
                     self._refuse(seat.connection, seat.ticket, (0, "the phone was silent, and its seat was freed"), now)
                 self._free(seat, now)
-
-    def start_shared(self, now: float) -> None:
-        """Start the sessions whose shares are in force and whose prompts are cached, so none waits once admitted."""
-        for seat, start in list(self._starting.items()):
-            if seat.share_serial <= self._seats.table.applied or now > start.shaper_until:
-                seat.until = self._seats.served_s + SEAT_KEPT_S
-                self._try_start(seat, start, now)
-
-    def _try_start(self, seat: Seat, start: Start, now: float) -> bool:
-        if started := self._may_start(seat, now):
-            self._starting.pop(seat, None)
-            waited_s, least_s = now - start.since, start.least_excused_s
-            self._scheduler.start(seat, now, waited_s, 0.0 if least_s is None else max(waited_s, least_s))
-        return started
-
-    def _may_start(self, seat: Seat, now: float) -> bool:
-        begun = seat.session is not None and len(seat.session.tokens) > 0
-        return (begun or self._capacity.in_time(len(self._seats), now)) and self._guard.admit(seat.number, now)
 
     def adopted(self, pieces: list[Piece], now: float) -> None:
         for session in filter(None, (self._table.get(piece.session) for piece in pieces)):
@@ -383,30 +354,20 @@ class SessionManager:
             self._scheduler.outbox.post(holder, Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK))
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
         waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session)
-        least_excused_s = self._least_excused_s(seat, waited_s)
+        start = self.starts.prepare(seat, waited_s, resume.position > 0, now)
         self._vacate(seat, now)
         self._scheduler.expect(seat, session, now, new)
         self._scheduler.placement.claim(seat.number)
-        within_s = KEPT_SHARE_WITHIN_S if seat.lost_at is not None and resume.position else SHAPER_WITHIN_S
         connection.account.seated(session, resume.position, new, now)
         seats.end_request(seat)  # which another link may have announced
         self._scheduler.meter.phones[seat.number] = seat.phone
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
-        start = Start(now - waited_s, now + within_s, least_excused_s)
-        if seat.share_serial > seats.table.applied or not self._try_start(seat, start, now):
-            self._scheduler.touch(session)
-            self._starting[seat] = start
-
-    def _least_excused_s(self, seat: Seat, waited_s: float) -> float | None:
-        """A fault or a move earns a session more time for its first turn here. A planned handover earns it none."""
-        if seat.session is not None or not waited_s:
-            return None if seat.running else 0.0
-        return None if self.planned and seat.lost_at is not None else PROMISED_WAIT_S
+        self.starts.begin(seat, start, now)
 
     def _waited_s(self, resume: Resume, session: Session) -> float:
         if resume.position < len(session.tokens):
             return 0.0  # the saved tokens that it lacks will end its wait
-        return min(resume.waited_ms / 1000, LONGEST_CLAIMED_WAIT_S)
+        return min(resume.waited_ms / 1000, RESUME_S)
 
     def _refuse(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> None:
         connection.account.refused(refusal[0], now)
@@ -425,7 +386,7 @@ class SessionManager:
         if seat.running:
             self._scheduler.meter.stopped(seat.number, now)
         self._scheduler.stop(seat, now)
-        self._starting.pop(seat, None)
+        self.starts.cancel(seat)
 
     def _free(self, seat: Seat, now: float) -> None:
         self._vacate(seat, now)

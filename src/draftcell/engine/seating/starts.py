@@ -1,0 +1,79 @@
+"""Sessions that have their seats, and start once their shares are in force and their prompts are cached.
+
+A session is owed a turn soon after its first ack, so all of that waiting comes first.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftcell.control.estimates.cost import RESERVE_S
+from draftcell.engine.recovery.guard import RecoveryGuard
+from draftcell.engine.scheduler import CellScheduler
+from draftcell.engine.seating.capacity import Capacity
+from draftcell.engine.seating.seat import Seat
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
+
+
+class Start(NamedTuple):
+    since: float
+    shaper_until: float  # after that, it starts although its share is not known to be in force
+    least_excused_s: float | None  # of its wait, which is excused whole; None if the 2 s cover all of it
+
+
+class Starts:
+    """Owns the seats that are starting. A crowd may wait for its prefill, so only those that are cached are visited."""
+
+    def __init__(self, scheduler: CellScheduler, guard: RecoveryGuard, capacity: Capacity) -> None:
+        self.planned = False  # the cell came here by a planned handover, which earns no extra time
+        self._scheduler = scheduler
+        self._seats = scheduler.seats
+        self._guard = guard
+        self._capacity = capacity
+        self._starts: dict[Seat, Start] = {}
+        self._starting = np.zeros(MAX_SEATS, dtype=bool)
+
+    def prepare(self, seat: Seat, waited_s: float, resumes: bool, now: float) -> Start:
+        """Before the seat is vacated. A fault or a move earns a session more time for its first turn here."""
+        expected = seat.lost_at is not None
+        if seat.session is not None or not waited_s:
+            excused_s = None if seat.running else 0.0
+        else:
+            excused_s = None if self.planned and expected else PROMISED_WAIT_S
+        # Shares stay in force through a failover, so a phone that is expected back need hardly wait for its own.
+        return Start(now - waited_s, now + (RESERVE_S / 2 if expected and resumes else PROMISED_WAIT_S / 2), excused_s)
+
+    def begin(self, seat: Seat, start: Start, now: float) -> None:
+        if not self._start(seat, start, now) and seat.session is not None:
+            self._scheduler.touch(seat.session)
+            self._starts[seat], self._starting[seat.number] = start, True
+
+    def cancel(self, seat: Seat) -> None:
+        if self._starts.pop(seat, None) is not None:
+            self._starting[seat.number] = False
+
+    def keep_seats(self) -> None:
+        """Their phones have no reason to speak."""
+        for seat in self._starts:
+            seat.until = self._seats.served_s + SEAT_KEPT_S
+
+    def advance(self, now: float) -> None:
+        if not self._starts:
+            return
+        placement = self._scheduler.placement
+        cached = self._starting if (ready := placement.ready_at_home()) is None else ready | placement.hosted
+        seats = [self._seats.by_number[number] for number in np.flatnonzero(self._starting & cached).tolist()]
+        for seat in sorted(seats, key=lambda seat: self._starts[seat].since):
+            self._start(seat, self._starts[seat], now)
+
+    def _start(self, seat: Seat, start: Start, now: float) -> bool:
+        if seat.share_serial > self._seats.table.applied and now <= start.shaper_until:
+            return False
+        begun = seat.session is not None and len(seat.session.tokens) > 0
+        if not ((begun or self._capacity.in_time(len(self._seats), now)) and self._guard.admit(seat.number, now)):
+            return False
+        self.cancel(seat)
+        seat.until = self._seats.served_s + SEAT_KEPT_S
+        waited_s, least_s = now - start.since, start.least_excused_s
+        self._scheduler.start(seat, now, waited_s, 0.0 if least_s is None else max(waited_s, least_s))
+        return True
