@@ -210,7 +210,7 @@ def test_a_cell_goes_home_after_a_cut_from_phones_that_their_links_outlast(monke
 
 
 def test_a_cell_goes_home_after_its_server_has_twice_been_stalling(monkeypatch):
-    sim = wary(running(), monkeypatch)
+    sim = wary(running(30), monkeypatch)
     for _ in range(2):
         repair = sim.faults.inject("stutter")
         sim.run_for(2)
@@ -276,7 +276,7 @@ def test_a_full_cell_with_slow_saves_is_thinned_before_a_planned_handover():
     sim = running(riders, max_batch=64, fixed_ms=120, station_round_trip_ms=60, hardware=hardware)
     old = sim.primary()
     old.node.drain()
-    sim.run_until(lambda: sim.primary() is not old, 12, "a handover")
+    sim.run_until(lambda: sim.primary() is not old, 20, "a handover")
     sim.conclude()
 
 

@@ -7,7 +7,7 @@ from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.replication import catch_up
 from draftcell.replication.context import Context
-from draftcell.replication.timing import GIVE_UP_S
+from draftcell.replication.timing import GIVE_UP_S, LATE_S
 
 
 class Standby:
@@ -71,7 +71,7 @@ class Standby:
     def _heard(self, record: Record, deaf: bool) -> None:
         if record.newer_than(self._copy.record):
             self._copy.record = record
-        if not deaf:
+        if not deaf or self._context.condition().lag_s > LATE_S:  # its own lag explains why it was not heard
             self.silence.heard(record.epoch)
 
     def _take(self, sender: Member, message: peer.Compare | peer.Fill | peer.Write) -> bool:
