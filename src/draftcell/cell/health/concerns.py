@@ -13,17 +13,15 @@ from draftcell.engine.recovery.bounds import MOST_COLD_S
 from draftcell.engine.seating.connections import Denials
 from draftcell.ports import TOKEN_REFUSED
 from draftcell.protocol.admin import Concern
-from draftcell.protocol.limits import LONGEST_ROUND_TRIP_S
+from draftcell.protocol.limits import LONGEST_ROUND_TRIP_S, PROMISED_WAIT_S
 
-STUCK_S = 2.0
 LASTING_S = 3.0  # a failover or a restart is over sooner
-CURRENT_S = 8.0  # since a failed call, for a server that is no longer called
+RECENT_S = 10.0  # a failed call is forgotten after this, and a move that has waited longer is stuck
 DENIALS_KEPT_S = 60.0
 MANY_DENIALS = 3
 UNHEARD_S = 4.0
 LINKED_WITHIN_S = 30.0
 MANY_PHONES = 10
-HELD_S = 10.0
 
 
 def of_server(resources: Resources, probes: Probes, now: float) -> Iterator[Concern]:
@@ -48,9 +46,9 @@ def of_denials(denials: Denials, linked: bool, now: float) -> Iterator[Concern]:
 
 def of_peers(peers: Peers, now: float) -> Iterator[Concern]:
     for name, failure in peers.failures.items():
-        if now - failure.at < CURRENT_S and failure.reason == TOKEN_REFUSED:
+        if now - failure.at < RECENT_S and failure.reason == TOKEN_REFUSED:
             yield Concern("secrets", f"{name} refuses this server's token, so their secrets differ")
-        elif now - failure.at < CURRENT_S and now - failure.since > LASTING_S:
+        elif now - failure.at < RECENT_S and now - failure.since > LASTING_S:
             yield Concern("peer", f"{name} cannot be reached: {failure.reason}")
     for name, theirs in peers.their_settings.items():
         if keys := [key for key, checksum in peers.settings.items() if theirs.get(key, checksum) != checksum]:
@@ -68,7 +66,7 @@ def of_cell(cell: Cell, probes: Probes, now: float) -> Iterator[Concern]:
     if count := cell.context.differences:
         found = f"copies of a reply in cell {number} have differed ({count} so far), so an engine is not deterministic"
         yield Concern("texts", found, number)
-    if cell.service is not None and cell.service.primary.held_s(now) > STUCK_S:
+    if cell.service is not None and cell.service.primary.held_s(now) > PROMISED_WAIT_S:
         yield Concern("waiting", f"cell {number} is waiting for {cell.status().waiting_for}", number)
     if election is not None and election.explained and election.waiting_for:
         yield Concern("waiting", f"cell {number} has no primary: {election.waiting_for}", number)
@@ -94,7 +92,7 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
         yield Concern("unreached", f"{phones} phones of cell {number} reach this server only through a standby", number)
     if now - cell.meter.full_at < LASTING_S:
         yield Concern("full", f"cell {number} is full, and is turning phones away", number)
-    if handover.held and now - handover.held_since > HELD_S:
+    if handover.held and now - handover.held_since > RECENT_S:
         yield Concern("handover", f"cell {number} cannot move yet: {handover.held}", number)
 
 
