@@ -11,8 +11,7 @@ has to judge 40 cells at once: over five million events a minute, from 240 files
 - **A sixth verdict, `bench`, guards the evidence.** Every phone must have asked, every planned fault must have happened, and no
   token may be shown before batches could have yielded it. Without it, a server that served nobody would keep all five promises.
 - **One pass, after a sort through temporary files**, so memory follows sessions and not events. `benchmarks/check.py` takes 69 s
-  and 336 MB for 5.5 million events. A process for each cell would be faster, but lending and moving riders tie cells together,
-  and a minute is short beside starting 40 machines. It was not built.
+  and 336 MB for 5.5 million events. That grew to ten minutes on forty stations with caches; see the last section.
 - **A resume time ignores the ack that was in flight.** An ack sent just before a crash arrives after it, and would give that
   phone a resume time of a few milliseconds. Each phone's last wait to begin within half its round trip, plus 50 ms, counts.
 - **A standby's fault is charged with every wait until 5 s after its repair.** At first only the waits that it interrupted were
@@ -40,3 +39,23 @@ A server may drop any text at no cost, and the history shows only prefills, chec
 The history does not name primaries either. "Only the primary checks" is judged by counting: each change of the server that checks a
 cell needs an epoch of its own. A deposed server is let off for 5 s, and for as long as a fault could have kept the news from it. So a
 standby that checked only during such a time would pass.
+
+## The rule for waits
+
+The old rule took a woken primary's ack as the resume, and so rewarded holding acks. Acks now carry their epoch. Two points were read strictly.
+
+- A second fault does not excuse a wait that is past 2 s, even if the first fault did. Before, allowances could be chained without end.
+- Any server could check any session of a phone that had ever moved. Now the session itself must have moved, and each server that checks it must be known as
+  a checker of its first or present cell, or be explained by an epoch or a fault. That is still a count, since the history names no primaries.
+
+## Unfinished replies
+
+Leaving them out drops the slowest. Counting them as ended adds one that has only just begun for each phone, and pulls the median down. The report
+uses Kaplan and Meier's estimate, which does neither. Its tail is still a lower bound when the longest reply is unfinished.
+
+## More cores
+
+A profile gave 28% to merging, 16% each to hashing and to caches, and a quarter to waits and tallies. A process for each cell would divide all of it, but lending and moving
+riders tie cells together, and every rule would need an owner and a merge. That was not built. Instead the merge sorts parts side by side, and tokens and caches are audited in
+passes of their own. On 320 MB from 60 stations (15 renumbered copies of a simulated `helper-lost`), with six cores of a busy machine, 35.9 s became 14.6 s. The merged history and
+the report, with 32,000 violations, were the same to the byte. The tests put every planted violation through both paths.

@@ -4,6 +4,7 @@ import random
 
 import msgspec
 import pytest
+from checker.test_checker import counts, on_disk
 
 from draftcell.lab.check.events import (
     Ack,
@@ -140,8 +141,10 @@ def test_an_honest_history_passes(name):
 
 
 @pytest.mark.parametrize("complaint", PLANTED)
-def test_a_planted_violation_is_named(complaint):
+def test_a_planted_violation_is_named(complaint, tmp_path):
     assert complaint in complaints(PLANTED[complaint])
+    from_file = assess(on_disk(PLANTED[complaint], tmp_path), msgspec.convert(SCENARIO, Scenario), "flow")
+    assert counts(from_file) == counts(report(PLANTED[complaint]))
 
 
 def test_a_lender_may_check():

@@ -1,13 +1,14 @@
 """A small honest history passes, and each violation planted in it is named."""
 
 import json
+from pathlib import Path
 
 import msgspec
 import pytest
 
 from draftcell.cli.check import check
 from draftcell.errors import UserError
-from draftcell.lab.check import events
+from draftcell.lab.check import merge
 from draftcell.lab.check.events import Ack, Admit, Ask, Batch, Fault, Leave, Move, Read, Refuse, Repair, Shares, Stored
 from draftcell.lab.check.replies import Reply
 from draftcell.lab.check.target import target_reply
@@ -51,7 +52,20 @@ def stalled(start, end):
 
 def report(history, policy="flow", slack_s=0.0, **changes):
     scenario = msgspec.convert(SCENARIO | changes, Scenario)
-    return assess(sorted(history, key=lambda event: event.t), scenario, policy, slack_s)
+    return assess(history if isinstance(history, Path) else in_order(history), scenario, policy, slack_s)
+
+
+def in_order(history):
+    return sorted(history, key=lambda event: event.t)
+
+
+def on_disk(history, folder):
+    (path := folder / "history").write_bytes(msgspec.json.Encoder().encode_lines(in_order(history)))
+    return path
+
+
+def counts(result):
+    return {promise: verdict.violations for promise, verdict in result.promises.items()}
 
 
 def broken(history, **options):
@@ -126,9 +140,10 @@ PLANTED = {
 
 
 @pytest.mark.parametrize("name", PLANTED)
-def test_a_planted_violation_is_named(name):
+def test_a_planted_violation_is_named(name, tmp_path):
     history, promises = PLANTED[name]
     assert broken(history) == promises
+    assert counts(report(on_disk(history, tmp_path))) == counts(report(history))
 
 
 def test_nothing_may_follow_the_length_cap():
@@ -137,10 +152,11 @@ def test_nothing_may_follow_the_length_cap():
     assert broken([*history, Ack(4.5, 0, "s0", 6, RIGHT[6:7])]) == {"exact", "saved"}
 
 
-def test_nothing_may_follow_the_end_token():
+def test_nothing_may_follow_the_end_token(tmp_path):
     seed = next(seed for seed in range(4, 10**5) if target(seed, 3)[2:] == [0])
     history = honest(seeds=(seed, 3))
     assert broken(history) == set()
+    assert report(on_disk(history, tmp_path)) == report(history)
     assert broken([*history, Ack(4.5, 0, "s0", 3, [5])]) == {"exact", "saved"}
 
 
@@ -299,7 +315,7 @@ def run_check(folder, *histories, **options):
 
 
 def test_check_merges_the_files_of_many_machines(tmp_path, monkeypatch, capsys):
-    monkeypatch.setattr(events, "LINES_SORTED_AT_ONCE", 7)
+    monkeypatch.setattr(merge, "PART_BYTES", 500)
     write_machines(tmp_path, honest(), 1.8e9)
     batches = tmp_path / "batch.jsonl"
     batches.write_bytes(b'{"t":1800000000.5,"ev' + batches.read_bytes() + b'{"t":1800000003,"event":"note"}\n{"t":18')

@@ -11,7 +11,8 @@ from draftcell.cli.switch_model import switch_model
 from draftcell.cli.token_file import TokenFile
 from draftcell.cli.up import up
 from draftcell.errors import UserError
-from draftcell.lab.check.events import merge_histories, read_history
+from draftcell.lab.check.events import read_history
+from draftcell.lab.check.merge import merge_histories
 from draftcell.lab.cluster.certificates import local_tls
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.models.load import load_model

@@ -5,7 +5,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from draftcell.errors import UserError
-from draftcell.lab.check.events import merge_histories, read_history
+from draftcell.lab.check.merge import merge_histories
 from draftcell.lab.report.report import assess, write_report
 from draftcell.lab.report.summary import print_summary
 from draftcell.lab.scenario.spec import load_scenario
@@ -52,7 +52,7 @@ def check(
         try:
             merged.parent.mkdir(parents=True, exist_ok=True)
             torn = merge_histories(files, merged, start)
-            report = assess(read_history(merged), plan, policy, clock_slack_ms / 1000)
+            report = assess(merged, plan, policy, clock_slack_ms / 1000)
             write_report(report, merged.with_name("report.json"))
         except OSError as error:
             raise UserError(f"{merged.parent}: {error.strerror}") from error

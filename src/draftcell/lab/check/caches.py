@@ -64,7 +64,7 @@ class Caches:
         self._replies = replies
         self._processes: defaultdict[int, _Process] = defaultdict(_Process)
         self._killed_s: dict[int, float] = {}
-        self._produced: dict[str, int] = {}  # by session, the longest reply that any batch has reached
+        self.produced: dict[str, int] = {}  # by session, the longest reply that any batch has reached
 
     def prefix(self, prefix: Prefix) -> None:
         self.prefixes[prefix.name] = prefix.text
@@ -98,7 +98,7 @@ class Caches:
             if job.prefilled:
                 process.texts[job.name].prefills.append((len(process.batches) - 1, job.prefilled))
             if job.name not in self.prefixes:
-                self._produced.setdefault(job.name, 0)
+                self.produced.setdefault(job.name, 0)
         prefixes = set()
         for job in batch.jobs:
             reply = self._replies.get(job.name)  # with clocks that differ, its `ask` may be yet to come
@@ -111,18 +111,21 @@ class Caches:
                 continue
             if lacking := process.use(job.name, (reply.prompt_tokens if reply else 0) + job.position, job.yielded):
                 self._broken(batch, f"checked session {job.name} without {lacking} tokens of its text")
-            self._produced[job.name] = max(self._produced[job.name], job.position + job.yielded)
+            self.produced[job.name] = max(self.produced[job.name], job.position + job.yielded)
         for name in prefixes:
             if lacking := process.use(name, text_tokens(self.prefixes.get(name, ""))):
                 self._broken(batch, f"served a session without {lacking} tokens of the prefix {name}")
 
-    def finish(self, t: float, outsiders: bool) -> None:
+    def check_sizes(self) -> None:
         for server, process in self._processes.items():
             self._check_size(server, process)
-        for session in () if outsiders else sorted(self._produced.keys() - self._replies.keys()):
+
+    def finish(self, t: float, outsiders: bool) -> None:
+        self.check_sizes()
+        for session in () if outsiders else sorted(self.produced.keys() - self._replies.keys()):
             self._verdicts.broken("bench", t, f"a batch held {session}, which is neither a session nor a prefix")
         for session, reply in self._replies.items():
-            if max(reply.shown, reply.stored or 0) > self._produced.get(session, 0):
+            if max(reply.shown, reply.stored or 0) > self.produced.get(session, 0):
                 self._verdicts.broken("bench", t, f"{reply} has tokens that none of its checks yielded")
 
     def _check_size(self, server: int, process: _Process) -> None:

@@ -2,13 +2,16 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from concurrent.futures import ProcessPoolExecutor
 from math import inf
+from pathlib import Path
 
 from draftcell.lab.check import events
+from draftcell.lab.check.audits import audit_caches, audit_tokens
 from draftcell.lab.check.batches import Batches
 from draftcell.lab.check.caches import Caches
 from draftcell.lab.check.primaries import Primaries
-from draftcell.lab.check.replies import Reply, check_ack, check_saved, check_stored
+from draftcell.lab.check.replies import Reply, check_ack, check_saved, check_stored, count_ack, open_reply
 from draftcell.lab.check.shares import ShareTables
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.check.waits import RESUME_WITHIN_S, Waits
@@ -46,25 +49,41 @@ class Checker:
         self._reads_s: defaultdict[int, list[float]] = defaultdict(list)  # by cell
         self._seeds: set[int] = set()
         self._now_s = -inf
+        self._audited = False
 
     def judge(self, history: Iterable[events.Event]) -> Verdicts:
         for event in history:
             self.add(event)
         return self.finish()
 
+    def judge_file(self, path: Path) -> Verdicts:
+        """The same verdicts, with the audits made beside this pass."""
+        with ProcessPoolExecutor(2) as pool:
+            tokens = pool.submit(audit_tokens, path, self.scenario)
+            caches = pool.submit(audit_caches, path, self.scenario)
+            self._audited = True
+            for event in events.read_history(path):
+                self.add(event)
+            self.verdicts.include(tokens.result())
+            verdicts, self._caches.produced = caches.result()
+            self.verdicts.include(verdicts)
+        return self.finish()
+
     def add(self, event: events.Event) -> None:
         if event.t < self._now_s:
             self.verdicts.broken("bench", event.t, "the history goes back in time")
         self._now_s = event.t
+        if isinstance(event, events.Ack):
+            self._ack(event)
+            return
         match event:
-            case events.Ack():
-                self._ack(event)
             case events.Batch():
                 self._batches.add(event)
                 self.tally.batch(event)
                 if self._has_cache:
-                    self._caches.add(event)
                     self._primaries.add(event)
+                    if not self._audited:
+                        self._caches.add(event)
             case events.Shares():
                 self._shares.apply(event)
                 self._primaries.shares(event)
@@ -99,7 +118,9 @@ class Checker:
                 self._reads_s[event.cell].append(event.t)
             case events.Stored():
                 if reply := self.replies.get(event.session):
-                    check_stored(reply, event, self.verdicts)
+                    reply.stored = max(reply.stored or 0, len(event.tokens))  # a rider who moved leaves a shorter copy
+                    if not self._audited:
+                        check_stored(reply, event, self.verdicts)
                     if event.gone and event.t < self._kept_until_s(reply):
                         self.verdicts.broken("saved", event.t, f"{reply} was gone before it could have expired")
                 else:
@@ -167,11 +188,9 @@ class Checker:
         if 0 <= ask.phone < len(self.phones) and ask.prefix != self.phones[ask.phone].group.prefix:
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} did not use its group's prefix")
         recording = self.scenario.recording
-        line = recording.lines.get(ask.prompt) if recording else None
-        if recording and (line is None or ask.max_tokens != recording.max_tokens):
+        if recording and (ask.prompt not in recording.lines or ask.max_tokens != recording.max_tokens):
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} made a request that is not in the recording")
-        prefix_text = self._caches.prefixes.get(ask.prefix or "", "")
-        reply = Reply(ask, self.scenario.seed, prefix_text, line.reply if line else None)
+        reply = open_reply(ask, self.scenario, self._caches.prefixes)
         self._latest[ask.phone] = self.replies.setdefault(ask.session, reply)
 
     def _admit(self, reply: Reply, t: float) -> None:
@@ -194,7 +213,7 @@ class Checker:
             self.verdicts.broken("bench", ack.t, f"{reply} was shown tokens without being admitted")
             self._admit(reply, ack.t)
         first = reply.shown == 0
-        if not (new := check_ack(reply, ack, self.verdicts)):
+        if not (new := count_ack(reply, ack) if self._audited else check_ack(reply, ack, self.verdicts)):
             return
         self._served_cells.add(reply.cell)
         self.waits.served(reply.cell, ack.epoch)

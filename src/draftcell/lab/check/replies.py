@@ -1,10 +1,12 @@
 """Exact, saved and once: every token in a history against the target model, worked out afresh."""
 
 from array import array
+from collections.abc import Mapping
 from hashlib import sha256
 
 from draftcell.lab.check.events import Ack, Ask, Stored
 from draftcell.lab.check.verdicts import Verdicts
+from draftcell.lab.scenario.spec import Scenario
 
 VOCABULARY = 32_000
 TOKEN_BYTES = 4
@@ -19,7 +21,7 @@ class Reply:
 
     __slots__ = (
         "_state", "_target", "admitted_s", "asked_s", "cell", "epoch", "length", "moves",
-        "phone", "prefix", "progress_s", "prompt_tokens", "session", "shown", "stored", "wrong",
+        "phone", "prefix", "progress_s", "prompt_tokens", "recorded", "session", "shown", "stored", "wrong",
     )  # fmt: skip
 
     def __init__(self, ask: Ask, model_seed: int, prefix_text: str = "", recorded: list[int] | None = None) -> None:
@@ -40,6 +42,7 @@ class Reply:
         seeds = model_seed.to_bytes(8, "little") + (ask.seed % 2**64).to_bytes(8, "little")
         self._state = sha256(seeds + (prefix_text + ask.prompt).encode()).digest()
         self._target = array("I", (recorded or [])[: ask.max_tokens])
+        self.recorded = bool(recorded)
         self.length = len(self._target) or ask.max_tokens  # until an end token turns up
 
     def __str__(self) -> str:
@@ -59,8 +62,24 @@ class Reply:
         return target[start:stop].tolist()
 
 
+def open_reply(ask: Ask, scenario: Scenario, prefixes: Mapping[str, str]) -> Reply:
+    line = recording.lines.get(ask.prompt) if (recording := scenario.recording) else None
+    return Reply(ask, scenario.seed, prefixes.get(ask.prefix or "", ""), line.reply if line else None)
+
+
+def count_ack(reply: Reply, ack: Ack) -> int:
+    """Returns how many positions the phone had not seen before. It takes the tokens on trust."""
+    position, shown, stop = ack.position, reply.shown, ack.position + len(ack.tokens)
+    if 0 in ack.tokens and not reply.recorded:
+        reply.length = min(reply.length, position + ack.tokens.index(0) + 1)
+    if stop <= shown:
+        return 0
+    reply.shown = stop
+    return stop - (shown if shown > position else position)
+
+
 def check_ack(reply: Reply, ack: Ack, verdicts: Verdicts) -> int:
-    """Returns how many positions the phone had not seen before."""
+    """Like `count_ack`, but against the target."""
     if not ack.tokens:
         return 0
     stop = ack.position + len(ack.tokens)
@@ -69,8 +88,8 @@ def check_ack(reply: Reply, ack: Ack, verdicts: Verdicts) -> int:
     target = reply.target(ack.position, stop)
     if reply.wrong or ack.tokens != target:
         _explain(reply, ack, target, verdicts)
-    new = max(stop - max(reply.shown, ack.position), 0)
-    reply.shown = max(reply.shown, stop)
+    length, new = reply.length, count_ack(reply, ack)
+    reply.length = length  # the target says where it ends
     return new
 
 
@@ -87,8 +106,6 @@ def _explain(reply: Reply, ack: Ack, target: list[int], verdicts: Verdicts) -> N
 
 
 def check_stored(reply: Reply, stored: Stored, verdicts: Verdicts) -> None:
-    """A rider who moved leaves a shorter copy behind, so the longest copy counts. All must be exact."""
-    reply.stored = max(reply.stored or 0, len(stored.tokens))
     target = reply.target(0, len(stored.tokens))
     if stored.tokens == target:
         return

@@ -19,6 +19,12 @@ class Verdicts(dict[Promise, Verdict]):
     def __init__(self) -> None:
         super().__init__({promise: Verdict() for promise in get_args(Promise)})
 
+    def include(self, others: "Verdicts") -> None:
+        for promise, other in others.items():
+            verdict = self[promise]
+            examples = (other.examples + verdict.examples)[:EXAMPLES_KEPT]
+            self[promise] = Verdict(verdict.held and other.held, verdict.violations + other.violations, examples)
+
     def broken(self, promise: Promise, t: float, what: str) -> None:
         verdict = self[promise]
         verdict.held = False

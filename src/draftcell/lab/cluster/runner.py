@@ -12,7 +12,7 @@ from msgspec import Struct
 from draftcell.errors import UserError
 from draftcell.guess.load import load_corpus
 from draftcell.history import History
-from draftcell.lab.check.events import merge_histories, read_history
+from draftcell.lab.check.merge import merge_histories
 from draftcell.lab.cluster.fleet import Cluster, cluster_for
 from draftcell.lab.cluster.progress import Display
 from draftcell.lab.cluster.readback import Readback
@@ -120,7 +120,7 @@ def run_bench(scenario: Scenario, setup: Setup, out: Path) -> Report:
         run = asyncio.run(_play(scenario, setup, folder, out / LOGS, display))
         display.stage("Checking the promises")
         torn = merge_histories(sorted(folder.glob("*.jsonl")), out / "history.jsonl", run.start, from_s=0)
-        report = assess(read_history(out / "history.jsonl"), scenario, setup.control.policy)
+        report = assess(out / "history.jsonl", scenario, setup.control.policy)
         shutil.copyfile(folder / "scenario.toml", out / LOGS / "scenario.toml")
     if run.problems:
         verdict = report.promises["bench"]

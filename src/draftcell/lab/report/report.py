@@ -107,10 +107,10 @@ class Report(Struct, kw_only=True):
     phones: list[PhoneReport]
 
 
-def assess(history: Iterable[Event], scenario: Scenario, policy: str, clock_slack_s: float = 0.0) -> Report:
+def assess(history: Iterable[Event] | Path, scenario: Scenario, policy: str, clock_slack_s: float = 0.0) -> Report:
     """Check a history and measure it."""
     checker = Checker(scenario, policy, clock_slack_s)
-    verdicts = checker.judge(history)
+    verdicts = checker.judge_file(history) if isinstance(history, Path) else checker.judge(history)
     tally, waits = checker.tally, checker.waits
     phones = [_phone(spec, checker) for spec in checker.phones]
     by_cell = defaultdict(list)
