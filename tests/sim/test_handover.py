@@ -216,6 +216,7 @@ def test_a_cell_goes_home_after_its_server_has_twice_been_stalling(monkeypatch):
         sim.run_for(2)
         repair()
         assert 4 < sim.settle() < 12
+        sim.run_for(1)
     sim.conclude()
 
 

@@ -197,7 +197,7 @@ class Service:
         """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""
         runner, stalls = self._resources.loop.runner, self._resources.stalls
         wait_s, awake_s = self.scheduler.longest_wait_s(now), now - stalls.woke_at
-        disk_s, held_s = self._context.copy.stalled_s(now), self.primary.held_s(now)
+        disk_s, held_s = self._context.copy.stalled_s(now), self.primary.unconfirmed_s(now)
         delays_s = {
             "its process keeps stalling": stalls.repeated_s,
             "its verifier has hung": min(now - runner.ends_at, awake_s) * runner.hung(now, stalls.woke_at),

@@ -108,6 +108,11 @@ class Primary:
         """How long the oldest write has been held, besides the round trip that every write takes."""
         return max(0.0, now - self._held[0].sent_at - self.round_trip_s) if self._held else 0.0
 
+    def unconfirmed_s(self, now: float) -> float:
+        """The part of that since a standby was in step. A successor would have to wait for catch-ups too."""
+        since = min((each.in_step_at for each in self.in_sync.followers.values() if each.confirming), default=now)
+        return min(self.held_s(now), max(now - since - self.round_trip_s, 0.0))
+
     def write(self, pieces: list[Piece], release: Callable[[], object] | None = None) -> None:
         """Save pieces that the table already holds, here and on the standbys, and then call `release`."""
         now = self._wrote_at = self._context.clock.time()
