@@ -284,7 +284,7 @@ def test_a_long_text_on_one_helper_is_kept_warm_on_another_while_the_cache_at_ho
 
 def test_a_helper_keeps_room_for_a_session_that_has_all_its_turns_in_offered_slots(monkeypatch):
     sim, host = hosted_on_a_helper(per_sequence_ms=0, per_token_ms=0)  # so that spare slots cost nothing
-    monkeypatch.setattr("draftcell.engine.lending.borrower.DUE_AFTER_S", 100)
+    monkeypatch.setattr("draftcell.engine.lending.borrower.hosting", lambda *batches_s: (100, 0.6))
     sim.run_for(8)
     assert any(row["phone"] == 0 for row in events(sim, "ack", sim.now_s - 0.5))
     assert host.node.lender.texts.live(host.process.time()) == 1

@@ -16,7 +16,7 @@ from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.engine.lending.helpers import QUICK_POLL_S, Helper, Helpers
 from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.loop import BatchLoop
-from draftcell.engine.recovery.bounds import DUE_AFTER_S
+from draftcell.engine.recovery.bounds import hosting
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Job, Verdict
 from draftcell.protocol.limits import PROMISED_WAIT_S
@@ -103,9 +103,10 @@ class Borrower:
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""
         placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
-        due = placement.hosted & (waits_s >= np.where(placement.unserved, 0.0, DUE_AFTER_S))
+        after_s, _ = hosting(placement.prefill.pace.batch_s, placement.prefill.pace.chunk_s)
+        due = placement.hosted & (waits_s >= np.where(placement.unserved, 0.0, after_s))
         for helper in filter(None, map(self._helpers.numbered, set(placement.host[due].tolist()))):
-            seats = placement.hosted_on(helper) & (due | (waits_s > DUE_AFTER_S / 2))
+            seats = placement.hosted_on(helper) & (due | (waits_s > after_s / 2))
             room = Room(most, helper.number, 0 if helper.stock.urgent_tokens else NO_LIMIT, seats, due=True)
             for _ in range(0, int(np.count_nonzero(seats)) * helper.up, most):
                 self._lend(helper, room, now, 2 * RESERVE_S, None)

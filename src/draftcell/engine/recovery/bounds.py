@@ -8,12 +8,19 @@ from draftcell.protocol.limits import PROMISED_WAIT_S
 RESUME_S = 5.0
 # A resume is given one usual wait to notice the loss, elect a primary and have a turn. The rest is for prefill.
 PREFILL_S = RESUME_S - PROMISED_WAIT_S
-# The loss of a helper earns no time. Its sessions have a quick pace, and noticing the loss, asking another verifier and
-# the turn itself each take up to `SILENT_S`. The rest is for prefill, and a planned handover is allowed the same.
-DUE_AFTER_S = 0.5
-SILENT_S = 0.3  # besides two round trips
-EXPOSED_S = PROMISED_WAIT_S - DUE_AFTER_S - 3 * SILENT_S
-MOST_COLD_S = PREFILL_S - EXPOSED_S  # no session is admitted past this
+MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
+MOST_COLD_S = PREFILL_S - MOVE_S  # no session is admitted past this
+SILENT_S = 0.3  # besides two round trips, after which a helper counts as lost
+
+
+def hosting(batch_s: float, chunk_s: float) -> tuple[float, float]:
+    """For sessions that only a helper can check: the wait at which a turn is sent, and the prefill that they may need.
+
+    A helper's loss earns no time. A turn may wait there for a running batch and its own before the loss, and nearly
+    as long on the next verifier. The two figures share what those batches and the silence leave of the promise.
+    """
+    left_s = max(PROMISED_WAIT_S - 4 / 3 * SILENT_S - 3.5 * (batch_s + chunk_s), PROMISED_WAIT_S / 4)
+    return 0.45 * left_s, 0.55 * left_s
 
 
 def recoverable(rates: Floats, warm: Floats) -> float:
@@ -43,7 +50,7 @@ def slow_standbys(seconds: list[float], roomy: list[bool], lend: bool) -> list[b
     A lack of room counts against one only beside another that could prefill in time. With lending, the choice matters
     only if one of them has nearly everything.
     """
-    in_time_s = max(MOST_COLD_S, min(seconds, default=0.0) + EXPOSED_S)
+    in_time_s = max(MOST_COLD_S, min(seconds, default=0.0) + MOVE_S)
     costs = [s + MOST_COLD_S * (not room) if s <= in_time_s else np.inf for s, room in zip(seconds, roomy, strict=True)]
     least = min(costs, default=0.0)
-    return [cost > least + EXPOSED_S and not (lend and least > EXPOSED_S) for cost in costs]
+    return [cost > least + MOVE_S and not (lend and least > MOVE_S) for cost in costs]

@@ -8,7 +8,7 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import EXPOSED_S, PREFILL_S
+from draftcell.engine.recovery.bounds import MOVE_S, PREFILL_S, hosting
 from draftcell.engine.recovery.holdings import Holdings
 from draftcell.engine.recovery.placement import NOWHERE, Placement
 
@@ -16,13 +16,14 @@ TOP_UPS = 2  # each text is sent about this often more before it ends
 
 
 class Copies:
-    """Owns one review's orders. No verifier is given more at a time than fits its cache and the reserve."""
+    """Owns one review's orders. No verifier is given more at a time than fits its cache and a moment's work."""
 
     def __init__(self, placement: Placement, holdings: Holdings, life_s: Floats) -> None:
+        _, self.exposed_s = hosting(placement.prefill.pace.batch_s, placement.prefill.pace.chunk_s)
         self._placement = placement
         self._holdings = holdings
         self._life_s = life_s
-        self._allowance = EXPOSED_S * holdings.rates - (holdings.cold - holdings.planned).sum(axis=1)
+        self._allowance = MOVE_S * holdings.rates - (holdings.cold - holdings.planned).sum(axis=1)
 
     def cover(self, rows: Flags, columns: Flags, seconds: float, less: float = 0.0, rank: Rank = Rank.NEEDED) -> None:
         """Order what it takes for these verifiers to prefill the rest of these texts, and `less`, in that time."""
@@ -45,7 +46,7 @@ class Copies:
         self._order(rows, best[(gaps[best].cumsum() - gaps[best] < tokens) & (gaps[best] > 0)], rank)
 
     def spare_each(self, holders: Ints, rows: Flags) -> Floats:
-        """No verifier may be the only holder of more than the other rows can prefill within the reserve.
+        """No verifier may be the only holder of more than the other rows can prefill in time.
 
         `holders` has each text's row, or NOWHERE for one that they would share. Returns how full each one's part is.
         """
@@ -56,10 +57,10 @@ class Copies:
         lacking = others.min(axis=0)
         shared = holdings.whole[holders == NOWHERE].sum() * rates / rates.sum()
         parts: Floats = np.bincount(holders[held], lacking, len(rows)) + shared
-        parts /= np.maximum(EXPOSED_S * (rates.sum() - rates), 1)
-        too_long = holders[held][lacking > EXPOSED_S * rates.max() - holdings.prefixes[rows].min()]
+        parts /= np.maximum(self.exposed_s * (rates.sum() - rates), 1)
+        too_long = holders[held][lacking > self.exposed_s * rates.max() - holdings.prefixes[rows].min()]
         for row in {*np.flatnonzero(parts > 1).tolist(), *too_long.tolist()} - {0}:
-            self.cover(rows & (np.arange(len(rows)) != row), holders == row, EXPOSED_S, shared[row])
+            self.cover(rows & (np.arange(len(rows)) != row), holders == row, self.exposed_s, shared[row])
         return parts
 
     def release(self, rows: Flags, copies: int) -> None:

@@ -14,7 +14,7 @@ from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import EXPOSED_S, MOST_COLD_S, recoverable, slow_standbys
+from draftcell.engine.recovery.bounds import MOVE_S, MOST_COLD_S, recoverable, slow_standbys
 from draftcell.engine.recovery.copies import Copies
 from draftcell.engine.recovery.holdings import Heirs, Holdings
 from draftcell.engine.recovery.hosts import rehost
@@ -114,8 +114,8 @@ class RecoveryGuard:
         warm = [part for part in text.shared[:1] if part.key in self._heirs.prefixes]
         cold = text.entry.tokens + holdings.private(text.shared) - holdings.private(warm)
         # A move that has just been ready may be under way, so it must still fit with each new session.
-        moving = self._movers is not None and now < self._ready_at + EXPOSED_S
-        if (moving and self._movers and not self._movers.admit(seat, cold, EXPOSED_S)) or not self._heirs.admit(
+        moving = self._movers is not None and now < self._ready_at + MOVE_S
+        if (moving and self._movers and not self._movers.admit(seat, cold, MOVE_S)) or not self._heirs.admit(
             seat, cold, MOST_COLD_S - self._others_s
         ):
             return False
@@ -130,7 +130,7 @@ class RecoveryGuard:
         return not self._placement.texts or self._ready(now)
 
     def _ready(self, now: float) -> bool:
-        if ready := self._movers is not None and self._movers.seconds() <= EXPOSED_S:
+        if ready := self._movers is not None and self._movers.seconds() <= MOVE_S:
             self._ready_at = now
         return ready
 
@@ -192,7 +192,7 @@ class RecoveryGuard:
         text = int(holdings.whole[holdings.admitted].sum())
         if not text or (heirs.any() and text <= self._room) or self.inheritable_at == inf:
             self.inheritable_at = now
-        successor = holdings.rows([self._successor] if now < self._wanted_at + EXPOSED_S else [])
+        successor = holdings.rows([self._successor] if now < self._wanted_at + MOVE_S else [])
         movers = successor | (heirs & holdings.checkers) if around.lenders else successor
         self._movers = Heirs(holdings, movers) if successor.any() else None
 
@@ -201,13 +201,13 @@ class RecoveryGuard:
         holdings, heirs = self._holdings, self._heirs.rows
         every = np.ones(len(holdings.seats), dtype=bool)
         if self._movers is not None and not (holdings.leaving[0] and around.lenders and holdings.checkers[1:].any()):
-            copies.cover(self._movers.rows, every, EXPOSED_S / 2)
+            copies.cover(self._movers.rows, every, MOVE_S / 2)
         if not heirs.any():
             return
         rates = holdings.rates[heirs]
         bound_s = recoverable(rates, self._heirs.warm) / rates.sum()
         copies.cover(heirs, every, max(bound_s - self._others_s, bound_s / (1 + len(around.others_s))))
-        narrow = len(rates) > 2 and holdings.whole.sum() / len(rates) > EXPOSED_S * (rates.sum() - rates.max())
+        narrow = len(rates) > 2 and holdings.whole.sum() / len(rates) > copies.exposed_s * (rates.sum() - rates.max())
         if narrow:
             planned = np.where(heirs[:, None], holdings.planned, holdings.whole)
             copies.spare_each(np.where(planned.min(axis=0) < holdings.whole, planned.argmin(axis=0), NOWHERE), heirs)

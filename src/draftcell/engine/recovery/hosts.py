@@ -9,7 +9,7 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import EXPOSED_S
+from draftcell.engine.recovery.bounds import MOVE_S
 from draftcell.engine.recovery.holdings import Holdings
 from draftcell.engine.recovery.placement import NOWHERE, Placement
 
@@ -44,8 +44,8 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     cached = (cold <= pace.top_up) & ~(holdings.leaving[:, None] & drawn)
     favour = np.where(cached, -NEVER * (2 - holdings.leaving[:, None]), NEVER * holdings.leaving[:, None])
     favour[~holdings.checkers] = np.inf
-    if cold[0, loose].sum() <= EXPOSED_S / 2 * holdings.rates[0] and not (holdings.leaving[0] or holdings.urgent[0]):
-        favour[0] -= 1 + queued[0] / holdings.rates[0] + WORK_WEIGHT * EXPOSED_S / 2 * ~drawn  # not worth a loan
+    if cold[0, loose].sum() <= MOVE_S / 2 * holdings.rates[0] and not (holdings.leaving[0] or holdings.urgent[0]):
+        favour[0] -= 1 + queued[0] / holdings.rates[0] + WORK_WEIGHT * MOVE_S / 2 * ~drawn  # not worth a loan
     room, chosen = holdings.room.copy(), np.flatnonzero(loose)
     # By deadline, then those that are warm somewhere, then the longest.
     order = np.lexsort((-holdings.whole[chosen], (nearest > holdings.whole // 2)[chosen], deadlines[chosen]))
