@@ -19,7 +19,6 @@ from draftcell.models.base import NO_LIMIT, Job, Verifier
 SMALLEST_CELL = 1 / 8  # of a batch, that a cell counts as, so that a few phones need not wait out a crowd's whole round
 MOST_OWED = 2.0  # rounds
 PREFILL_SLOTS = 1 / 8  # of a batch, that prefill may take from checks
-WARMING_BATCHES = 1.5  # the time that a batch may spend on keeping text warm, in full batches
 DRAFTED_SMOOTHING = 0.2
 
 
@@ -70,7 +69,7 @@ class BatchPlanner:
         spare_s = min(spare_s, pace.chunk_s) - top_ups_s
         kept = min(sum(map(len, due)) if recovering else wanted, space.tokens // 2) + prefill_slots
         tokens = min(pace.tokens(spare_s), space.tokens - kept - min(top_ups, (space.tokens - kept) // 2))
-        jobs = self._prefills(tokens, prefill_slots, wanted > 0, space) if texts else []
+        jobs = self._prefills(tokens, prefill_slots, space) if texts else []
         pace.spare_s = spare_s - sum(job.prefill for job in jobs) * cost.prefill_token_s
         prefills, prefill_s = len(jobs), (top_ups + sum(job.prefill for job in jobs)) * cost.prefill_token_s
 
@@ -87,12 +86,10 @@ class BatchPlanner:
             prefills = len(jobs)
         return Batch(jobs, prefills, taken, guests, space.reserved) if jobs else None
 
-    def _prefills(self, tokens: int, slots: int, busy: bool, space: Space) -> list[Job]:
-        queue, pace = self._prefill.queue, self._prefill.pace
+    def _prefills(self, tokens: int, slots: int, space: Space) -> list[Job]:
+        queue = self._prefill.queue
         jobs: list[Job] = []
         for rank in PRESSING:
-            if rank == Rank.NEEDED and busy:
-                tokens = min(tokens, pace.tokens(WARMING_BATCHES * pace.batch_s))
             if queue.waiting[rank]:
                 more = queue.take(rank, tokens, slots - len(jobs), space)
                 tokens -= sum(job.prefill for job in more)
