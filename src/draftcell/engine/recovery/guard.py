@@ -14,7 +14,7 @@ from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import MOVE_S, MOST_COLD_S, recoverable, slow_standbys
+from draftcell.engine.recovery.bounds import MOST_COLD_S, MOVE_S, recoverable, slow_standbys
 from draftcell.engine.recovery.copies import Copies
 from draftcell.engine.recovery.holdings import Heirs, Holdings
 from draftcell.engine.recovery.hosts import rehost
