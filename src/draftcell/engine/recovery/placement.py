@@ -151,11 +151,14 @@ class Placement:
 
     def ready_at_home(self) -> Flags | None:
         """None if all are. Of those still in the queue, a few are looked at in turn, in case they now lack little."""
-        seats, self._prefilled = (*self._prefilled, *islice(self._queued, self.prefill.max_batch)), []
-        for seat in seats:
-            if (text := self._queued.pop(seat, None)) is not None:
-                self._queued[seat] = text
-                self.bring_home(seat)
+        queued, done, self._prefilled = self._queued, self._prefilled, []
+        most = max(self.prefill.pace.with_checks - self.with_checks, 0) if queued else 0
+        for seat in (*done, *islice(queued, self.prefill.max_batch)):
+            if (text := queued.pop(seat, None)) is not None:
+                queued[seat] = text
+                if seat in done or text.rank > Rank.NEW or (text.own_missing() <= most and not text.shared_missing()):
+                    self.bring_home(seat)
+                    most -= self._with_check.get(seat, 0)
         return None if self.ready.all() else self.ready.copy()
 
     def may_grow(self) -> Flags | None:
