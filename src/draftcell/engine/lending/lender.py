@@ -120,13 +120,15 @@ class Lender:
             self._give_back(self._offered.popleft())
 
     def take_due(self, slots: int, space: Space) -> list[Guests]:
-        return self._take(self._due, slots, space)
+        """Whole loans until so many slots are taken, since a turn that goes back loses two batches."""
+        return self._take(self._due, slots, space.slots, space)
 
     def take_offered(self, space: Space) -> list[Guests]:
         """Guests for the slots that are left."""
         if not self._offered:
             return []
-        return self._take(self._offered, self.offers.room(self._cost.max_batch - space.slots)[0], space)
+        slots, _ = self.offers.room(self._cost.max_batch - space.slots)
+        return self._take(self._offered, slots, slots, space)
 
     def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
         now = self._clock.time()
@@ -144,11 +146,12 @@ class Lender:
                 self.texts.checked(group.cell, text, job.position, verdict, now)
             self._send(group.server, lent)
 
-    def _take(self, waiting: deque[Guests], slots: int, space: Space) -> list[Guests]:
+    def _take(self, waiting: deque[Guests], enough: int, slots: int, space: Space) -> list[Guests]:
         """Those that do not fit go back."""
         taken: list[Guests] = []
         most_prefill = TOP_UPS * self._prefill.pace.top_up if waiting else 0
-        while waiting and (slots > 0 or space.now > waiting[0].until):
+        spare = slots - enough
+        while waiting and (slots > spare or space.now > waiting[0].until):
             if taken and len(waiting[0].loans) > slots:
                 break
             group = waiting.popleft()
