@@ -9,7 +9,6 @@ from array import array
 from collections.abc import Sized
 
 from draftcell.engine.prefill.state import Prefill
-from draftcell.protocol.limits import TOO_OFTEN as TOO_OFTEN
 from draftcell.protocol.phone import Request
 from draftcell.sessions.table import TOKEN_BYTES, Session
 

@@ -6,7 +6,7 @@ from math import inf
 from draftcell.engine.recovery.bounds import RESUME_S
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
-from draftcell.engine.seating.account import TOO_OFTEN, prefill_s
+from draftcell.engine.seating.account import prefill_s
 from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError
@@ -17,7 +17,7 @@ from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
 from draftcell.engine.seating.vetting import Vetting
 from draftcell.models.base import Verifier
-from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, SEAT_KEPT_S
+from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import (
     MISSING_TEXT,
