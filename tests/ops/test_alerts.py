@@ -11,7 +11,7 @@ import pytest
 import trustme
 from fuzz.sockets import RawLink, phone_link
 from msgspec.structs import replace
-from ops.test_concerns import issue
+from ops.test_concerns import issue, metric
 from ops.test_deploy import DEPLOY, RULES, check
 from prometheus_client.parser import text_string_to_metric_families
 from real_fleet import front_of, real_fleet, riders, until
@@ -37,9 +37,9 @@ class Recording:
             with suppress(OSError):
                 text = self.fleet.http(name, "/metrics")[1]
             samples = [sample[:3] for family in text_string_to_metric_families(text) for sample in family.samples]
-            for metric, labels, value in [("up", {}, int(bool(text))), *samples]:
-                if metric in RULES:
-                    series[f"{metric}{{{','.join(f'{k}={json.dumps(v)}' for k, v in (labels | target).items())}}}"] = (
+            for named, labels, value in [("up", {}, int(bool(text))), *samples]:
+                if named in RULES:
+                    series[f"{named}{{{','.join(f'{k}={json.dumps(v)}' for k, v in (labels | target).items())}}}"] = (
                         value
                     )
         return series
@@ -137,6 +137,7 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
         fleet.start("b")
         recording.wait_for("draftcell_longest_wait_seconds", 2)
         recording.wait_for("draftcell_serving")
+        until(lambda: metric(fleet, "a", 'save_seconds_sum{cell="0"}') > 2)  # the held saves are counted a little later
         recording.hold(11, "LongWait", "SlowSaves")
 
         (tmp_path / "other").write_text(secrets.token_urlsafe(32))
