@@ -5,7 +5,8 @@ from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.seating.seat import STARTING
 from draftcell.engine.seating.seats import Seats
 from draftcell.protocol.limits import STATUS_EVERY_S
-from draftcell.protocol.phone import NO_DRAFT, Ack, Finish, encode, stamp
+from draftcell.protocol.padding import encode_ack
+from draftcell.protocol.phone import NO_DRAFT, Ack, Finish, stamp
 
 
 class Progress:
@@ -24,14 +25,13 @@ class Progress:
             return
         self._look_at = now + STATUS_EVERY_S
         waiting = [seat for seat in self._seats.by_number.values() if seat.state is STARTING and seat.number in texts]
-        before, self._lacked = (
-            self._lacked,
-            {texts[seat.number].entry.key: self._lacks(seat.number) for seat in waiting},
-        )
+        before = self._lacked
+        self._lacked = {texts[seat.number].entry.key: self._lacks(seat.number) for seat in waiting}
         if any(lacks < before.get(key, lacks) for key, lacks in self._lacked.items()):
             for seat in waiting:
                 if seat.connection is not None:
-                    seat.connection.send(encode(Ack(seat.ticket, seat.sent, [], Finish.NOT_YET, stamp(now), NO_DRAFT)))
+                    sign = Ack(seat.ticket, seat.sent, [], Finish.NOT_YET, stamp(now), NO_DRAFT)
+                    seat.connection.send(encode_ack(sign))
 
     def _lacks(self, seat: int) -> int:
         """It falls whenever this verifier or a helper prefills some of the text."""
