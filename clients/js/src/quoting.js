@@ -8,7 +8,7 @@ const [NAMED, BLOCKS, SAID] = [0, 1, 2];
 
 const utf8 = (text) => new TextEncoder().encode(text);
 
-function crc32(bytes) {
+export function crc32(bytes) {
   let crc = ~0;
   for (const byte of bytes) {
     crc ^= byte;

@@ -1,6 +1,7 @@
 // One request's side of the protocol: asking, resuming, taking acks and sending drafts.
 import { Chain } from "./chain.js";
 import { PhoneError } from "./error.js";
+import { crc32 } from "./quoting.js";
 import { Tree } from "./tree.js";
 import { pack } from "./wire.js";
 
@@ -9,6 +10,8 @@ const ANSWER_MS = 3000;
 const SLOWEST_UPLOAD_MS_A_BYTE = 4;
 const MOST_DOUBLINGS = 3;
 const FINISHES = [null, "end", "length", "stop"];
+
+const littleEndian = (token) => [0, 8, 16, 24].map((shift) => (token >>> shift) & 255);
 
 export class Session extends EventTarget {
   finish = null;
@@ -122,12 +125,14 @@ export class Session extends EventTarget {
 
   #resume() {
     const { session, cell } = this.#admitted;
+    const { final } = this.chain;
     return {
       type: "Resume",
       session,
-      position: this.chain.final.length,
+      position: final.length,
       waited_ms: Math.round(performance.now() - this.#progressAt),
       from_cell: cell === this.#cell ? null : cell,
+      ...(final.length > 0 && { text_hash: crc32(final.flatMap(littleEndian)) }),
     };
   }
 

@@ -65,7 +65,12 @@ const UPLINK = { share_bytes_s: count, overhead_bytes: count, packed_ms: count }
 const MESSAGES = [
   [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }, { relays: bool }],
   [1, "Ask", { ticket: count, request }],
-  [2, "Resume", { ticket: count, session: bin, position: count, waited_ms: count, from_cell: countOrNil }],
+  [
+    2,
+    "Resume",
+    { ticket: count, session: bin, position: count, waited_ms: count, from_cell: countOrNil },
+    { text_hash: wide },
+  ],
   [
     3,
     "Draft",

@@ -1,5 +1,7 @@
 """One request and its reply, as the phone sees them: asking, resuming, and joining acks into a gap-free text."""
 
+from array import array
+
 import msgspec
 
 from draftcell.client.drafting import LARGEST_COUNT, Chain, Drafting, Pace
@@ -23,9 +25,11 @@ from draftcell.protocol.phone import (
     Resume,
     encode,
     encode_ask,
+    encode_resume,
     from_phone,
 )
 from draftcell.protocol.requests import objection
+from draftcell.sessions.running_hash import hash_of
 
 ANSWER_WITHIN_S = 3.0
 ANNOUNCED_BYTES = 2000  # a sign of life goes ahead of a longer ask, so that it can be given a share
@@ -172,7 +176,8 @@ class Session:
             data = encode_ask(self._quoter.ask(self.ticket, self.request, self._misses))
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
-            data = encode(Resume(self.ticket, self.id, len(self.tokens), waited_ms, self.from_cell))
+            text_hash = hash_of(array("I", self.tokens)) if self.tokens else None
+            data = encode_resume(Resume(self.ticket, self.id, len(self.tokens), waited_ms, self.from_cell, text_hash))
         upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
         answer_s = (ANSWER_WITHIN_S + upload_s) * 2 ** min(repeats, MOST_DOUBLINGS)
         self._answer_by, self._repeats, pacer = now + answer_s, repeats, self._links.pacer
