@@ -32,6 +32,7 @@ class Checker:
         self.scenario = scenario
         self.policy = policy
         self.outsiders = False  # the simulator also runs phones that leave no events, and batches hold their texts
+        self.targets: dict[str, list[int]] = {}  # by session, where the simulator's engines are not deterministic
         self.phones: list[PhoneSpec] = draw_phones(scenario)
         self.verdicts = Verdicts()
         self.waits = Waits(self.verdicts, scenario.cells, policy in BASELINES, clock_slack_s, waits_from_s)
@@ -190,7 +191,7 @@ class Checker:
         recording = self.scenario.recording
         if recording and (ask.prompt not in recording.lines or ask.max_tokens != recording.max_tokens):
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} made a request that is not in the recording")
-        reply = open_reply(ask, self.scenario, self._caches.prefixes)
+        reply = open_reply(ask, self.scenario, self._caches.prefixes, self.targets.get(ask.session))
         self._latest[ask.phone] = self.replies.setdefault(ask.session, reply)
 
     def _admit(self, reply: Reply, t: float) -> None:

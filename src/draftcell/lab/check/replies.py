@@ -62,9 +62,9 @@ class Reply:
         return target[start:stop].tolist()
 
 
-def open_reply(ask: Ask, scenario: Scenario, prefixes: Mapping[str, str]) -> Reply:
+def open_reply(ask: Ask, scenario: Scenario, prefixes: Mapping[str, str], target: list[int] | None = None) -> Reply:
     line = recording.lines.get(ask.prompt) if (recording := scenario.recording) else None
-    return Reply(ask, scenario.seed, prefixes.get(ask.prefix or "", ""), line.reply if line else None)
+    return Reply(ask, scenario.seed, prefixes.get(ask.prefix or "", ""), line.reply if line else target)
 
 
 def count_ack(reply: Reply, ack: Ack) -> int:

@@ -3,6 +3,7 @@
 Every seed runs a small fleet, which most often meets a storm of faults. Most seeds then run a second fleet, whose
 faults come one at a time so that every wait can be judged. Some second fleets have hundreds of phones. A third
 fleet, in a quarter of the seeds, has verifiers with a cache. In a fifth of the seeds, a last fleet is under pressure.
+In a tenth, a fleet whose engines are not deterministic meets a storm.
 """
 
 import logging
@@ -28,6 +29,7 @@ from draftcell.lab.sim.faults import LATE_DISK_S, Repair
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.pressures import PRESSURES, Pressure
 from draftcell.lab.sim.trial import Trial
+from draftcell.lab.sim.wavering import WaveringTrial
 from draftcell.lab.sim.world import ViolationError
 from draftcell.replication import catch_up
 from draftcell.replication import session_log as copy
@@ -42,7 +44,7 @@ SILENCES = ("pause", "partition", "split", "mute", "deafen", "cut_one_way", "bre
 # TCP backs off while these last, so some of their messages arrive long after the repair.
 LATE = ("isolate", "cut_from_phones", "stall_links")
 LONG_CUT_S = 16.0
-AILMENTS = ("full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper")
+AILMENTS = ("full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "lose_guests")
 SLOWNESS = ("stutter", "pause_shaper")
 OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records", "late_and_listed", "late_and_listed")
 KINDS = (*FORGETFUL, *MISLEADING, *CRASHES, *SILENCES, *LATE, *AILMENTS, *SLOWNESS, *OF_RECORDS, "move", "edit_fleet")
@@ -74,6 +76,7 @@ class Run(Struct, frozen=True):
     crowded: bool = False
     cached: bool = False  # its verifiers must prefill
     policies: tuple[PolicyName, ...] = POLICIES
+    wavering: bool = False  # its engines sometimes differ
 
 
 SECOND_RUNS = {  # and the share of seeds that have each
@@ -87,9 +90,14 @@ THIRD_RUNS = {
     Run(orderly=False, cached=True): 0.10,
     None: 0.75,
 }
+WAVERING_RUNS = {
+    Run(orderly=False, wavering=True): 0.06,
+    Run(orderly=False, cached=True, wavering=True): 0.04,
+    None: 0.90,
+}
 
 
-FLEETS = ("first", "second", "third", *(draw.__name__ for draw in PRESSURES))
+FLEETS = ("first", "second", "third", "wavering", *(draw.__name__ for draw in PRESSURES))
 
 
 class Outcome(Struct):
@@ -140,7 +148,7 @@ class Storm:
         if only in (None, "first"):
             self._begin("first")
             self._run(Run(orderly=self._rng.random() < 0.15))
-        for name, runs in ("second", SECOND_RUNS), ("third", THIRD_RUNS):
+        for name, runs in ("second", SECOND_RUNS), ("third", THIRD_RUNS), ("wavering", WAVERING_RUNS):
             self._rng = random.Random(f"{name}/{self.outcome.seed}")
             if (run := self._rng.choices(list(runs), list(runs.values()))[0]) and only in (None, name):
                 self._begin(name)
@@ -173,7 +181,7 @@ class Storm:
             if not orderly and not run.crowded and rng.random() < 0.5:
                 for module, name, value in SMALL_LIMITS:
                     stack.enter_context(overridden(vars(module), {name: value}))
-            trial = self.trial = Trial(scenario, control, hardware, seed)
+            trial = self.trial = (WaveringTrial if run.wavering else Trial)(scenario, control, hardware, seed)
             trial.run_for(rng.uniform(1, 3) + run.crowded * CROWD_JOINS_S + run.cached * rng.uniform(0, 12))
             waits_from_s = self._one_at_a_time(trial) if orderly else self._all_at_once(trial)
             trial.settle()
@@ -250,6 +258,8 @@ class Storm:
         cell = rng.choice(trial.scenario.cells)
         members = trial.members(cell)
         machine: Machine = rng.choice((members[0], rng.choice(members), rng.choice(list(trial.machines.values()))))
+        if kind in MISLEADING and isinstance(trial, WaveringTrial):
+            return  # two lines of primaries may then both show tokens, and only a sound engine makes those agree
         if kind in FORGETFUL or kind == "one_good_disk":
             if not trial.whole() or trial.now_s < self._may_forget_at:
                 return

@@ -24,6 +24,7 @@ ROLLBACK_S = 5
 LATE_DISK_S = 3.0
 STUTTER_RUNS_S, STUTTER_STOPS_S = 0.05, 0.7
 SLOW_SYNC_S = 0.5
+FORGETS_WITHIN_S = 0.5
 JUMP_S = 3600.0
 ELECTION_S = 1.5  # how long etcd goes without a leader
 LOOK_EVERY_S = 0.1
@@ -170,6 +171,19 @@ class Faults:
     def hang_verifier(self, machine: Machine) -> Repair:
         machine.verifier.hang()
         return machine.verifier.wake
+
+    def lose_guests(self, machine: Machine) -> Repair:
+        """It keeps forgetting the text that it holds for other cells, most often in the middle of a batch."""
+        process, node, going = machine.process, machine.node, [True]
+
+        def forget() -> None:
+            for cell in self._cluster.stations:
+                node.lender.texts.forget_cell(cell, process.time())
+            if going:
+                process.run_after(self._world.rng.uniform(0, FORGETS_WITHIN_S), self, forget)
+
+        self._cluster.call(machine, forget)
+        return going.clear
 
     def full_disk(self, machine: Machine) -> Repair:
         machine.folder.stick()

@@ -14,7 +14,7 @@ from draftcell.lab.sim.disk import Folder
 from draftcell.lab.sim.links import Host, Port
 from draftcell.lab.sim.network import Backhaul, Dialler
 from draftcell.lab.sim.records import RecordClient, RecordStore
-from draftcell.lab.sim.verifier import Accelerator
+from draftcell.lab.sim.verifier import Accelerator, Waver
 from draftcell.lab.sim.world import Process
 from draftcell.models.base import Job, Verified
 from draftcell.net.credentials import Credentials
@@ -47,6 +47,7 @@ class Machine:
         self.process = Process(backhaul.world)
         self.process.kill()
         self.on_send: Callable[[Machine, bytes, bytes], object] | None = None  # sees all that is sent to phones
+        self.waver: Waver | None = None
         self._settings = settings
         self._hardware = hardware
         self._backhaul = backhaul
@@ -66,6 +67,7 @@ class Machine:
         self.member = Member(self.name, world.rng.randrange(1, 2**48))
         self._prefixes = fleet.prefixes
         self.verifier = Accelerator(fleet.model, world, self.name, process, self._batch)
+        self.verifier.waver = self.waver
         ports = process, Dialler(backhaul, self.host), self.folder, RecordClient(self._store, self.name, process)
         self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
         self.load_corpus(fleet)

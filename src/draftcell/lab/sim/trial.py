@@ -1,6 +1,7 @@
 """A small watched cluster with faults at hand: what random schedules and scripted failovers both run on."""
 
 from math import inf
+from typing import Any
 
 from draftcell.lab.check.checker import Checker
 from draftcell.lab.scenario.spec import Scenario, fleet_for
@@ -24,6 +25,10 @@ class Trial(Cluster):
         self.begin()
         self.faults.keep_backups()
 
+    def expect(self, checker: Checker, rows: list[dict[str, Any]]) -> list[dict[str, Any]]:
+        """Tell the checker of any replies that are not the target's. Returns the rows to judge."""
+        return rows
+
     def conclude(self, waits_from_s: float = -inf, outsiders: bool = False) -> Checker:
         """Run on for a while, and raise unless the history keeps every promise and no phone met an undue error.
 
@@ -45,6 +50,7 @@ class Trial(Cluster):
                 row["event"] = "leave"  # it was away for the whole retention time, and its wait is still judged
         checker = Checker(scenario, self.fleet.control.policy, waits_from_s=waits_from_s)
         checker.outsiders = outsiders
+        rows = self.expect(checker, rows)
         for promise, verdict in checker.judge(as_events(rows)).items():
             if not verdict.held:
                 raise ViolationError(f"{promise} was broken {verdict.examples[0]}")

@@ -1,13 +1,16 @@
-"""The hash verifier, as an accelerator that keeps true time and can hang."""
+"""The hash verifier, as an accelerator that keeps true time, and can hang or waver."""
 
 from collections.abc import Callable
 from functools import partial
 
 from draftcell.engine.runner import OnBatch
 from draftcell.lab.sim.world import Process, World
-from draftcell.models.base import Job, Verified
-from draftcell.models.standin.hashed import HashVerifier
+from draftcell.models.base import Job, Verdict, Verified
+from draftcell.models.standin.hashed import HashVerifier, advance, first_state
+from draftcell.protocol.phone import Finish
 from draftcell.settings import ModelSettings
+
+Waver = Callable[[bytes], int | None]  # for an engine's state, sometimes a token to give in place of the target's
 
 
 class Accelerator(HashVerifier):
@@ -15,6 +18,7 @@ class Accelerator(HashVerifier):
         super().__init__(settings, world, name)
         self._process = process
         self._on_batch = on_batch
+        self.waver: Waver | None = None
         self._hung = 0
         self._held: list[Callable[[], object]] = []
 
@@ -30,6 +34,21 @@ class Accelerator(HashVerifier):
             held, self._held = self._held, []
             for answer in held:
                 self._process.run(self, answer)
+
+    def _check(self, job: Job) -> Verdict:
+        """An engine that wavers goes on from the token that it gave, by its own state and not by the job's text."""
+        if self.waver is None:
+            return super()._check(job)
+        position, state = self._states.get(job.session) or (0, b"")
+        if not state or position > job.position:
+            position, state = 0, first_state(self._settings.seed, job.request)
+        state = advance(state, job.tokens[position : job.position])
+        verdict = super()._check(job)
+        state = advance(state, verdict.tokens[:-1])
+        if verdict.finish is Finish.END_TOKEN or (token := self.waver(state)) is None:
+            return verdict
+        self._states[job.session] = job.position + len(verdict.tokens), advance(state, [token])
+        return Verdict([*verdict.tokens[:-1], token], verdict.finish)
 
     def _ended(self, jobs: list[Job], done: Callable[[Verified], object], verified: Verified) -> None:
         process = self._process
