@@ -44,15 +44,15 @@ class Poll:
     @property
     def record(self) -> Record | None:
         """The newest that anyone has seen, in case the store was rolled back."""
-        newest = self.stored
-        for witness in self.answers.values():
-            if witness.known is not None and witness.known.newer_than(newest):
-                newest = witness.known
-        return newest
+        return newest_of(self.stored, *(witness.known for witness in self.answers.values()))
 
     def silent(self, names: list[str]) -> list[str]:
         answered = {member.name for member in self.answers}
         return [name for name in names if name not in answered]
+
+
+def newest_of(*records: Record | None) -> Record | None:
+    return max(filter(None, records), key=lambda record: (record.epoch, record.version), default=None)
 
 
 def decide(poll: Poll) -> Claim | str:
@@ -95,6 +95,10 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
     else:
         reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
         absent = tuple(member.name for member in listed if member not in poll.answers)
+        # With no other member to ask, this one may have been dropped by a swap that the store has since lost. If two
+        # servers are silent, they may be serving together, so the claim does not vouch for what the primary holds.
+        if len(absent) == len(listed) and len(poll.silent(list({*poll.candidates, *record.names}))) > 1:
+            record = replace(record, unmerged=tuple(sorted({*record.unmerged, record.primary.name})))
     return _claim(poll, replace(record, standbys=listed), reason, absent)
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
-from draftcell.replication.claims import Claim, Poll, decide
+from draftcell.replication.claims import Claim, Poll, decide, newest_of
 from draftcell.replication.context import Context, stored_value
 from draftcell.replication.marks import Marks
 from draftcell.replication.timing import ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S, SETTLE_S
@@ -16,6 +16,7 @@ class Election:
         self, context: Context, testify: Callable[[int], Witness], won: Callable[[Claim, Marks], object]
     ) -> None:
         self.stored: Record | None = None
+        self.newest: Record | None = None  # that it has read, since the store may be rolled back between two reads
         self.waiting_for = "the cell record has not been read yet"
         self.spare_since: float | None = None  # when the record was found not to name this server
         self.recover = False
@@ -74,8 +75,8 @@ class Election:
             self._began_at, self.request, self._refusal = now + LATE_S, None, ""
             self._answers.clear()
         self.stored, self._value, self._busy, self._current = record, value, False, True
-        known = context.copy.record
-        newest = known if known is not None and known.newer_than(record) else record
+        self.newest = newest_of(self.newest, record)
+        newest = newest_of(self.newest, context.copy.record)
         names = newest.names if newest is not None else context.candidates[: context.standbys + 1]
         if context.me.name not in names and not self.recover:
             self.spare_since = self.spare_since or now

@@ -9,7 +9,7 @@ from typing import Protocol
 
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece, Record, Witness
-from draftcell.replication.claims import Claim
+from draftcell.replication.claims import Claim, newest_of
 from draftcell.replication.context import Context
 from draftcell.replication.election import Election
 from draftcell.replication.marks import Marks
@@ -50,9 +50,7 @@ class Replica:
     @property
     def record(self) -> Record | None:
         """The newest record that this server has seen, whether from a primary or from the store."""
-        known = self.context.copy.record
-        stored = self.election.stored if self.election else None
-        return stored if stored is not None and stored.newer_than(known) else known
+        return newest_of(self.context.copy.record, self.election.newest if self.election else None)
 
     @property
     def spare(self) -> bool:
@@ -134,7 +132,7 @@ class Replica:
         lost = isinstance(self.role, Standby) and self.role.lost
         copy = context.copy
         holdings = (bool(len(copy.table)), copy.table.clock)
-        return Witness(context.cell, poll, copy.record, lost, copy.whole, context.condition(), *holdings)
+        return Witness(context.cell, poll, self.record, lost, copy.whole, context.condition(), *holdings)
 
     def _won(self, claim: Claim, marks: Marks) -> None:
         known = self.context.copy.record

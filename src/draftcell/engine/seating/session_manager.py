@@ -294,12 +294,22 @@ class SessionManager:
             has_room = session.finish or (seat is not None and seat.session is None and not new)
             if seat is None and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
                 self._refuse(connection, resume.ticket, refusal, now)
-            elif not has_room and not self._guard.has_room(session.id, request, now, new):
+            elif not has_room and not self._make_room(session, now, new):
                 self._refuse(connection, resume.ticket, (RETRY_RESUME_S, NO_CACHE), now)
             else:
                 self._seat(connection, resume, session, now, new)
         else:
             self._scheduler.primary.survey.settle(partial(self._missing, connection, resume, now))
+
+    def _make_room(self, session: Session, now: float, new: bool) -> bool:
+        """A session that has been admitted takes the cache from requests that have not, the latest first."""
+        while not self._guard.has_room(session.id, session.head.request, now, new):
+            if new or (seat := self.starts.last_newcomer()) is None:
+                return False
+            if seat.connection is not None:
+                self._refuse(seat.connection, seat.ticket, full(seat.phone, now), now)
+            self._free(seat, now)
+        return True
 
     def _overdrawn(self, connection: PhoneConnection, ticket: int, name: bytes, request: Request, now: float) -> bool:
         """True if the phone has not yet earned the prefill that this session needs. It has then been refused."""

@@ -52,6 +52,12 @@ class Starts:
         if self._starts.pop(seat, None) is not None:
             self._starting[seat.number] = False
 
+    def last_newcomer(self) -> Seat | None:
+        """Of those that are not yet admitted, and have room in this server's cache."""
+        placement = self._scheduler.placement
+        here = placement.unadmitted & ~placement.hosted
+        return next((seat for seat in reversed(self._starts) if here[seat.number]), None)
+
     def keep_seats(self) -> None:
         """Their phones have no reason to speak."""
         for seat in self._starts:

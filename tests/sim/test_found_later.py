@@ -1,0 +1,88 @@
+"""Faults that once took a storm of others to find: claims on a rolled-back record, and a rider behind newcomers."""
+
+import pytest
+from msgspec.structs import replace
+from simulated import LONG, MODEL_SEED, Probe, running, scenario, stored
+
+from draftcell.lab.scenario.spec import VerifierSpec
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.trial import Trial
+from draftcell.protocol import phone as wire
+from draftcell.settings import ControlSettings
+
+
+def dropped_in_a_split(standbys):
+    """A standby and a witness are cut off, and never hear that the primary goes on with others."""
+    sim = running(servers=3 + standbys, standbys=standbys)
+    probe, listing, dropped = Probe(sim), sim.store.values[0], sim.members()[1]
+    probe.ask(LONG)
+    side = [dropped.name, sim.record(0).reserve.name if standbys > 1 else "s3"]
+    repairs = [sim.faults.inject("cut_from_records", sim.machines[name]) for name in side]
+    heal = sim.faults.cut(
+        [(one, other) for one in sim.machines for other in sim.machines if (one in side) != (other in side)]
+    )
+    sim.run_until(lambda: dropped not in sim.members(), 3, "it to be dropped")
+    sim.run_for(1)
+
+    def roll_back():
+        sim.store.values[0], sim.store.tampered = listing, True
+
+    def reconnect():
+        for repair in repairs:
+            repair()
+
+    return sim, probe, dropped, reconnect, roll_back, heal
+
+
+def all_is_well(sim, probe):
+    sim.settle()
+    assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+@pytest.mark.parametrize("standbys", [1, 2])
+def test_a_standby_that_has_read_of_its_dropping_does_not_believe_an_older_record(standbys):
+    sim, probe, _, reconnect, roll_back, heal = dropped_in_a_split(standbys)
+    reconnect()
+    sim.run_for(2.5)
+    roll_back()
+    sim.run_for(7)
+    assert sim.record(0).epoch == 1
+    heal()
+    all_is_well(sim, probe)
+
+
+@pytest.mark.parametrize("standbys", [1, 2])
+def test_a_standby_that_cannot_know_of_its_dropping_names_the_disk_that_it_lacks(standbys):
+    sim, probe, dropped, reconnect, roll_back, heal = dropped_in_a_split(standbys)
+    roll_back()
+    reconnect()
+    sim.run_until(lambda: sim.primary() is dropped, 5, "its claim", step_s=0.001)
+    assert sim.record(0).unmerged == ("s0",)
+    sim.run_for(2)
+    heal()
+    all_is_well(sim, probe)
+    assert sim.record(0).unmerged == ()
+
+
+def test_a_rider_who_moves_in_takes_the_cache_from_requests_that_are_not_yet_admitted():
+    verifier = VerifierSpec(max_batch=8, fixed_ms=60, prefill_token_ms=2, cache_tokens=4000)
+    quiet = {"count": 1, "prompt_bytes": 10, "reply_tokens": 10, "think_s": 100}
+    plan = replace(scenario(quiet, quiet, servers=6, lend=False), verifier=verifier)
+    plan = replace(plan, phones=(plan.phones[0], replace(plan.phones[1], cell=3)))
+    sim = Trial(plan, ControlSettings(), Hardware(), MODEL_SEED)
+    sim.run_for(4)
+    rider, request = Probe(sim), wire.Request("r" * 2000, LONG.seed, 400)
+    rider.send(wire.Ask(1, request))
+    sim.run_until(rider.tokens, 8, "its first tokens")
+    rider.send(wire.Leave())
+    newcomers = [Probe(sim, name=f"new {n}", cell=3) for n in range(3)]
+    for n, newcomer in enumerate(newcomers):
+        newcomer.send(wire.Ask(1, wire.Request(str(n) * 3200, LONG.seed, 300)))
+    sim.run_for(0.3)
+    assert not any(newcomer.all(wire.Admit | wire.Refuse) for newcomer in newcomers)
+    moved = Probe(sim, cell=3)
+    moved.resume(request, len(rider.tokens()), from_cell=0)
+    sim.run_until(lambda: moved.tokens() or moved.all(wire.Refuse), 5, "an answer")
+    assert not moved.all(wire.Refuse)
+    assert sum(bool(newcomer.all(wire.Refuse)) for newcomer in newcomers) == 1
