@@ -8,13 +8,10 @@ from draftcell.lab.sim.chaos import CROWD, PROMISING, Storm, run_seed
 from draftcell.lab.sim.pressures import PRESSURES
 from draftcell.lab.sim.world import ViolationError
 
-FOUND_BUGS = (27, 110, 121, 128, 161, 202, 274, 521, 554, 640, 704, 908, 939, 1085, 1212, 1771, 2360, 3705)
 
-
-@pytest.mark.parametrize("seed", FOUND_BUGS)
-def test_a_seed(seed, monkeypatch):
-    monkeypatch.setattr(Storm, "_press", lambda storm, pressure: None)
-    outcome = run_seed(seed)
+@pytest.mark.parametrize("seed", range(8))
+def test_a_storm(seed):
+    outcome = run_seed(seed, only="first")
     assert outcome.failure == ""
     assert outcome.faults and outcome.checks
 

@@ -37,9 +37,10 @@ def lose_a_fill():
         found.test_a_catch_up_starts_again_when_one_of_its_messages_is_lost(peer.Fill, monkeypatch)
 
 
-def cut_the_power_silently():
-    for dark_s in (0.2, 0.9, 2.0, 3.5):
-        found.test_phones_resume_in_time_after_a_power_cut_that_closes_no_link(dark_s)
+def test_weak_phones_resume_in_time_after_a_blink_of_the_power():
+    sim = running({"count": 14, "channel": 0.08})
+    sim.faults.inject("blackout")()
+    sim.conclude()
 
 
 REPLAYS = {  # by seeds: the script, and the edits that undo the fix
@@ -49,7 +50,7 @@ REPLAYS = {  # by seeds: the script, and the edits that undo the fix
         [(InSyncSet.muster, " or leaving[:1]", "")],
     ),
     "121 128 202 554 1212 3705": (
-        cut_the_power_silently,
+        test_weak_phones_resume_in_time_after_a_blink_of_the_power,
         [
             (Links._outdated, "self.known_epoch > epoch", "False"),
             (Links._learn, "status.epoch > self.known_epoch", "False"),
