@@ -269,7 +269,7 @@ class Policy(ABC):
     def _refresh(self, now: float) -> Ints:
         """Bring the estimates up to date, and return the seats that are taken."""
         seats = np.flatnonzero(self.seated)
-        self.estimates.refresh(now, seats)
+        self.estimates.refresh(now, seats, self.guesses.tokens)
         self.trust.refresh()
         return seats
 

@@ -29,7 +29,7 @@ class Guesses:
 
     def __init__(self, drafts: list[HeldDraft]) -> None:
         self.corpus: Source = no_corpus
-        self.tokens = 0.0  # that the server would have matched alone, in a recent turn
+        self.tokens = 0.0  # that the server would have matched alone, in a recent turn; 0 if that is too few to pay
         self.share = 0.0  # those, as a part of all that were matched
         self.checked = 0.0  # the same part of the tokens that were checked
         self._drafts = drafts
@@ -50,7 +50,7 @@ class Guesses:
             self._merger, self.checking, self._turns = corpus.merger(self._drafts) if corpus else None, {}, 0
             self.tokens = self.share = self.checked = 0.0
         self._batches += 1
-        paying = self.tokens > PAYING_TOKENS or self._turns < MEMORY_TURNS
+        paying = self.tokens or self._turns < MEMORY_TURNS
         if self._merger is None or least >= 1 or not (paying or self._batches % TRIAL_EVERY == 0):
             return None
         turns = [(seat, session) for seat in seats if (session := self._drafts[seat].session) is not None]
@@ -71,7 +71,8 @@ class Guesses:
         self._turns += len(turns)
         fresh = np.array([sum(unaided) / len(turns), matched / len(seats), checked / len(seats)])
         self._means += min(len(turns) / min(self._turns, MEMORY_TURNS), 1.0) * (fresh - self._means)
-        self.tokens, all_matched, all_checked = self._means.tolist()
+        alone, all_matched, all_checked = self._means.tolist()
+        self.tokens = alone if alone > PAYING_TOKENS else 0.0
         self.share = min(self.tokens / all_matched, 1.0) if all_matched else 0.0
         self.checked = self.share * all_checked
         return {seat: count for (seat, _), count in zip(turns, unaided, strict=True)}

@@ -76,7 +76,8 @@ class Estimates:
             if (outcome.checked or steps) and outcome.remaining:
                 turns += outcome.seat, outcome.checked, outcome.gained, steps
 
-    def refresh(self, now: float, seated: Ints) -> None:
+    def refresh(self, now: float, seated: Ints, guessed: float = 0.0) -> None:
+        """A turn also has so many tokens that the server `guessed`. They make a phone's own part of it vary more."""
         seats, checked, gained, steps = np.array(self._turns, np.int64).reshape(-1, 4).T
         self._turns.clear()
         # A tree counts with the agreement at which a chain of as many steps, cut at the same price, would earn as much.
@@ -89,9 +90,10 @@ class Estimates:
         self._matches = np.maximum(self._matches * keep + np.bincount(seats, matched, MAX_SEATS), 0)
         self._trials = np.maximum(self._trials * keep + tried, self._matches)
         matches, trials = self._matches[seated], self._trials[seated]
-        weight = 1 / (trials + PRIOR_TRIALS)
+        prior_trials = PRIOR_TRIALS * (1 + guessed) ** 2
+        weight = 1 / (trials + prior_trials)
         self._prior = float((matches @ weight + PRIOR_AGREEMENT) / (trials @ weight + 1))
-        mean = (matches + PRIOR_TRIALS * self._prior) * weight
+        mean = (matches + prior_trials * self._prior) * weight
         self.crowd.agreement[seated] = np.clip(mean + OPTIMISM * np.sqrt(mean * (1 - mean) * weight), 0.01, 0.99)
         if self._messages:
             self._fold_messages()

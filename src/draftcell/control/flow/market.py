@@ -41,7 +41,7 @@ class Market:
         self.lending = False
         self.floor = floor
         self._cost = cost
-        self._token_cutoff = self._guessed = 0.0
+        self._token_cutoff = self.guessed = 0.0
         self._matched = 0.5  # drafted tokens, in a turn
         self._size = float(cost.max_batch)
         self.pace_s = LONGEST_WAIT_S if padded else QUICKEST_PACE_S  # the longest wait that it plans for
@@ -57,7 +57,7 @@ class Market:
     def terms(self) -> Terms:
         longest_s = max(self.patience_s - SLACK_S, self.beat_s) + self.turn_s
         prices = self.slot_price, self.token_price, self.message_price
-        return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor.tokens_s, self._guessed)
+        return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor.tokens_s, self.guessed)
 
     @property
     def starved(self) -> bool:
@@ -106,7 +106,7 @@ class Market:
         Any turn gains the tokens that the server has `guessed`, for the price of checking its `guesses`. Bids and the
         slot price leave both out, so that price is below 0 where a slot is worth filling for them alone.
         """
-        self._guessed, free = guessed, max(guessed - self.token_price * guesses, 0.0)
+        self.guessed, free = guessed, max(guessed - self.token_price * guesses, 0.0)
         cost, elapsed_s = self._cost, self._last_at - self._settled_at
         if not self._batches or elapsed_s <= 0:
             return
@@ -157,7 +157,7 @@ class Market:
         if not self._padded:
             round_s = int(active.sum()) / slots_s * (1 - self._prefilling)  # or prefill would ease its own limit
             self.pace_s = min(max(PACE_ROUNDS * round_s, QUICKEST_PACE_S), LONGEST_WAIT_S)
-        tokens = choice.tokens + self._guessed
+        tokens = choice.tokens + self.guessed
         rates = tokens / np.where(choice.profit > 0, choice.cycle_s, self.pace_s)
         losses = (self.slot_price + self.token_price * choice.lengths - choice.tokens).clip(0)
         losses = np.where(choice.profit > 0, max(self.slot_price - 1, 0) * choice.tokens, losses)  # by bare turns

@@ -147,11 +147,11 @@ class Flow(Policy):
         return max(self.market.check_price, SPARE_GUESSES * self.market.token_price)
 
     def _ration(self, worths: Floats, seats: int, most: int) -> int:
-        paying = int(np.count_nonzero(worths > self.market.check_price))
-        unseen = (
-            self._least_worth() if self.guesses.checking and self.market.token_price > self.market.check_price else 0.0
-        )
-        self.market.rationed(float(worths[most]) if paying > most else unseen)
+        market = self.market
+        paying = int(np.count_nonzero(worths > market.check_price))
+        # The server leaves out its weakest guesses, so room to spare shows only that the price is below theirs.
+        unmade = SPARE_GUESSES * market.token_price if self.guesses.tokens else 0.0
+        market.rationed(float(worths[most]) if paying > most else unmade)
         return min(paying, most)
 
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:

@@ -32,11 +32,13 @@ def plan_trees(
     # Where a slot is worth less than a token, nobody queues, and a top-up would come too late.
     tops_up, top_up = market.slot_price > 1, TOP_UP_TOKENS + price + market.message_price
     # A step yields its leaf's worth times the chance that some guess is right, which lies between the agreement and 1.
-    ripe = HURRY * profit * pace_s / np.sqrt(crowd.agreement) + price / crowd.agreement
+    # The server's guesses carry on from it, so it yields more, and the length planned for a chain says less.
+    carried = 1 + market.guessed
+    ripe = HURRY * profit * pace_s / np.sqrt(crowd.agreement * carried) + price / crowd.agreement
     # A slow upload is followed by its count of tokens, so that phone drafts a fixed number of steps.
     ripe = np.minimum(ripe, MOST_RIPE) * (1 - slow)
     in_time = (market.patience_s - crowd.round_trip_s - TREE_BYTES * byte_s) / pace_s
-    longest = np.minimum(LONGEST_RUN * length, in_time) * (profit > 0) * (1 - slow)
+    longest = np.minimum(LONGEST_RUN * carried * length, in_time) * ((profit > 0) | (carried > 1)) * (1 - slow)
     send_at = np.maximum(length, longest).clip(max=MAX_DRAFT_TOKENS // 2).astype(int)
     draft_max = send_at + 2 + ((crowd.round_trip_s + market.turn_s + 3 * market.beat_s) / pace_s).astype(int)
     columns = (column.tolist() for column in (send_at, draft_max, least, ripe))
