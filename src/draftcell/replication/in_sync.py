@@ -99,14 +99,16 @@ class InSyncSet:
         first_in_step_at = min((follower.in_step_at for follower in confirming), default=now)
         # Where even the quickest is slow, they overtake each other by as much.
         behind_s = max(LATE_S, now - freshest - nearest_s)
+        lag_s = min((f.condition.lag_s for f in followers if f.condition and f.stage != Stage.CALLING), default=0.0)
 
         def late(follower: Follower) -> bool:
             if follower.lost_at is not None:
                 return freshest > follower.lost_at
             if now < follower.absent_at + ABSENT_S and follower.ailing:
                 return any(other is not follower for other in confirming)  # it answered between two stalls
-            farther_s = max(0.0, trip_s[follower.name] - nearest_s) * (1 if follower.confirming else CATCH_UP_TRIPS)
-            return freshest - max(follower.owes_since, first_in_step_at) > behind_s + farther_s
+            steps = 1 if follower.confirming else CATCH_UP_TRIPS
+            allowed_s = max(behind_s, steps * lag_s) + steps * max(0.0, trip_s[follower.name] - nearest_s)
+            return freshest - max(follower.owes_since, first_in_step_at) > allowed_s
 
         self._confirming, self.late = confirming, [follower.name for follower in followers if late(follower)]
         for name in self.late:
