@@ -102,3 +102,17 @@ def test_so_do_two_cells_of_one_server():
     sim.faults.inject("pause", cell=0)
     sim.run_for(2)
     assert sim.primary(0) is not sim.primary(1)
+
+
+@pytest.mark.parametrize("refuses_after_s", [0.01, 1.0])
+def test_a_store_that_reads_but_refuses_every_swap_is_named_as_what_stops_a_failover(refuses_after_s, monkeypatch):
+    def swap(client, cell, old, new, done, failed):
+        sim.world.after(refuses_after_s, lambda: failed("etcd is over its quota"))
+
+    sim = running()
+    monkeypatch.setattr("draftcell.lab.sim.records.RecordClient.swap", swap)
+    sim.faults.inject("kill")
+    sim.run_for(4)
+    for _ in range(30):
+        sim.run_for(0.13)
+        assert all("over its quota" in sim.machines[name].node.problem() for name in ("s1", "s2"))

@@ -209,8 +209,7 @@ class Service:
         delay_s = delays_s[reason]
         if stalls.lost_s > delay_s:
             reason = "its process keeps stalling"
-        lag_s, save_s = max(delay_s, stalls.lost_s), self.scheduler.controller.save_s()
-        return Plight(self.scheduler.running, wait_s, delay_s, lag_s, reason, batch_s=runner.last_s, save_s=save_s)
+        return Plight(self.scheduler.running, wait_s, delay_s, max(delay_s, stalls.lost_s), reason, runner.last_s)
 
     def _owed(self) -> dict[str, float]:
         """The phones that are owed tokens, each with how long a padded draft may keep it silent."""

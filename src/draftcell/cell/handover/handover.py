@@ -9,6 +9,7 @@ from collections.abc import Callable
 from math import inf
 
 from draftcell.cell.handover import rule
+from draftcell.cell.handover.lag import Delays
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Plight
 from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
@@ -46,6 +47,7 @@ class Handover:
         self._cooldown_s = min(request.cooldown_s, rule.LONGEST_COOLDOWN_S) if request else 0.0
         self._cool_at = now + self._cooldown_s if request and request.forced else -inf
         self._awaited = ("", False, inf)  # who should act, whether it was asked to take the cell, and since when
+        self._waits, self._delays = Delays(), Delays()  # both swing, so a planned move allows for their peaks
         self._draining_since = inf
         self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
 
@@ -58,6 +60,8 @@ class Handover:
         self._draining_since = min(self._draining_since, now) if own.draining else inf
         phones, crowd_at = self._crowd
         self._crowd = (own.phones, now) if own.phones > CROWD * phones + 1 else (min(phones, own.phones), crowd_at)
+        self._waits.note(now, plight.wait_s)
+        self._delays.note(now, plight.delay_s)
         fit = self.successors.fit(now, home, plight.sessions)
         if not (self._unplanned(fit, plight, now) or self._planned(fit, home, own, plight, relays, stopping, now)):
             self._awaited = "", False, inf
@@ -115,7 +119,8 @@ class Handover:
     def _prepare(self, successor: Successor, own: Condition, plight: Plight, now: float) -> None:
         """Ask the successor to get ready, and note anything for which the move would not keep every promise."""
         name, theirs, sessions = successor.name, successor.condition, plight.sessions
-        wait_s = rule.planned_wait_s(plight, successor.round_trip_s, theirs.lag_s)
+        lag_s = max(theirs.lag_s, self._delays.repeated_s)
+        wait_s = rule.planned_wait_s(self._waits.longest_s, plight.batch_s, successor.round_trip_s, lag_s)
         self.unsafe = sessions > 0 and wait_s > PROMISED_WAIT_S
         self.closing = own.draining and self.unsafe
         if self._primary.membership.trouble:

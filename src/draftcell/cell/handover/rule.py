@@ -25,9 +25,8 @@ class Plight(NamedTuple):
     delay_s: float = 0.0  # the hold-up that is going on, or that keeps coming back
     lag_s: float = 0.0  # that, or all the time lately in which the process was not run
     reason: str = ""
-    unreached: bool = False  # most phones are silent, and cannot ask for a relay
     batch_s: float = 0.0
-    save_s: float = 0.0  # as they usually take
+    unreached: bool = False  # most phones are silent, and cannot ask for a relay
 
 
 def failing(own: Plight) -> bool:
@@ -58,10 +57,9 @@ def next_cooldown_s(cooldown_s: float, led_s: float) -> float:
     return SETTLE_S if helped else min(max(2 * cooldown_s, SETTLE_S), LONGEST_COOLDOWN_S)
 
 
-def planned_wait_s(own: Plight, round_trip_s: float, their_lag_s: float) -> float:
+def planned_wait_s(wait_s: float, batch_s: float, round_trip_s: float, lag_s: float) -> float:
     """The longest wait if the cell moved now. A planned move earns no extra time, so this must fit in the promise.
 
-    The move takes three saves, two more round trips between servers, two batches, and the swap and the phones' resumes.
+    The move takes five round trips between servers, three saves that may lag, two batches, the swap and the resumes.
     """
-    save_s = max(own.save_s, round_trip_s + their_lag_s)
-    return own.wait_s + 3 * save_s + 2 * round_trip_s + 2 * own.batch_s + 2 * HEARTBEAT_S
+    return wait_s + 5 * round_trip_s + 3 * lag_s + 2 * batch_s + 2 * HEARTBEAT_S
