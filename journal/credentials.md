@@ -64,3 +64,8 @@ as an unknown key. A server now accepts them for a week after the fleet's first 
 The admin port had been guarded against web pages, but not the WebSocket ports, which browsers let any page open. No page has a use for the
 peer port. For the phone port with a secret, a required list would have broken every released web app and stopped nobody, since a page
 needs a token and browsers add none by themselves. So the list is optional there, and without a secret the default is pages on loopback.
+
+## The end of tokens with no expiry
+
+A fleet of 0.1.0 now upgrades by stopping every server, so its servers' tokens are always refused. The lineage keeps its `upgraded_at` field, unused. A stamp's checksum covers
+the encoded lineage, so without the field every stamp of format 2 would read as damaged, and in a fleet that had ever switched its model the server would then erase its sessions.

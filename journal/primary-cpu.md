@@ -137,3 +137,29 @@ On the quiet machine with slower cores it gave 0.831 at 2817da9, with the server
   is about 1% of `fast-verifier`'s time. Longer logs would make it rarer, but would lengthen each stall and every restart.
 - The stand-in's hashing is 7% of the server. I estimated that a process of its own would save 2 to 4% once jobs and verdicts had been encoded, and did not build it.
 - Compiling the turn with mypyc was not tried. An install with no compiler would gain nothing from it.
+
+## Do the writer and the timer wheel pay?
+
+Both were measured again at c67cd17, to delete whichever did not. Four variants ran at once on eight cores each, for 30 s, four times with the cores rotated. Without the
+writer, every write goes to the folder's thread. Without the wheel, a server uses the loop's timers; the lab kept its wheel. Each is a change of one line. The machine was a 32-core AMD EPYC
+virtual one that ran nothing else, but its host was short of CPU in seven runs of eight, so all figures are poor and only the comparisons count. Medians:
+
+| `rush-hour` | Tokens/s | Server, µs a token | With front and writer | Save, ms |
+| --- | --- | --- | --- | --- |
+| Both | 6,093 | 46.9 | 81 | 10.4 |
+| No writer | 6,083 | 51.9 | 82 | 10.0 |
+| No wheel | 6,059 | 48.2 | 83 | 10.1 |
+| Neither | 6,056 | 52.4 | 83 | 10.0 |
+
+| `fast-verifier` | Tokens/s | Server, µs a token | With front and writer | Save, ms |
+| --- | --- | --- | --- | --- |
+| Both | 16,662 | 44.3 | 65 | 17.1 |
+| No writer | 16,308 | 49.2 | 65 | 23.8 |
+| No wheel | 16,186 | 45.6 | 66 | 16.7 |
+| Neither | 15,631 | 50.6 | 67 | 24.1 |
+
+In the one run on a calm host, `rush-hour` gave 6,258, 6,258, 6,238 and 6,232 in that order.
+
+I expected to delete the writer, as it only moves work. On `rush-hour` it does gain nothing but a tenth of the busiest process. But once that process is full, a thread waits for the
+GIL, and a save takes 6 to 7.5 ms longer in every pair. Goodput was higher with it in six pairs of eight, and by 4% on average. The wheel gained 0.3% to 1.0% on `rush-hour` in all eight
+pairs, and the lab needs it anyway, so taking it from the servers would delete no code. **Both stay.**

@@ -40,3 +40,20 @@ another member after 0.15 s, and the first good answer wins. That makes a swap's
 try land again after the record had been rolled back to the same value, so a swap reads first and compares the revision. It costs a
 second round trip, 2 of the 5.2 ms. When a retried swap finds some other value, it reports "unknown" and never a clean "no", because an
 earlier try may have landed and been overwritten.
+
+## A token from before a restore
+
+With authentication on, a restored or replaced etcd hung every call, and `reload` did not help. etcd's simple token ends in the index of its log at which it was made, and a member waits
+until it has applied that index before it looks the token up. etcd's design page for authentication, in the part that I read, does not say so; its issues [11377](https://github.com/etcd-io/etcd/issues/11377) and
+[18437](https://github.com/etcd-io/etcd/issues/18437) describe the hang and the wait. We dropped a token only when it was refused. It was reproduced on etcd 3.4.23, with one member and with three.
+
+| Option | Outcome |
+| --- | --- |
+| Drop the token when a try is cancelled | Not built. The slower members' tries are cancelled in every call, and each login costs etcd a password hash and a write. |
+| Drop it when the whole call times out | Not built. A member's stale token would last for as long as another answered first, and then cost 1.8 s in a failover. |
+| **Let each try run its 1.8 s, even after its caller has gone, and drop the token if it times out** | Chosen. One call fails, and that is usually the probe that each server makes every 5 s. |
+
+`reload` also drops every token. Of the siblings, a dead pooled connection is closed by the same timeout, and the next try opens another after 0.15 s. Servers sign a new token for every link that they dial.
+
+A store over its quota still answers reads, so only a swap shows it. With three real servers, an alarm raised and the primary killed, `status` named the quota in 15 looks of 15, and the cell
+was served 0.06 s after the alarm was cleared. Nothing warns of the quota before a swap is needed.

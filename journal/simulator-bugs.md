@@ -181,3 +181,25 @@ Two were stopped when the code changed, so their sizes are estimated from the CP
 - Under `lockstep`, a round can wait on a session that is being prefilled. The longest such wait was 1.81 s.
 - After a jump of its clock, a primary whose sessions were checked by lenders had a wait of 1.79 s. The cause was not traced.
 - Nearly every large batch has found a kind that no earlier one had, so a clean ten thousand would not show that none is left.
+
+## Three seeds that had been left
+
+Each was replayed at the commit where it failed, and is now a script in `tests/sim/test_found_later.py` that fails at 7c6e92c.
+
+**9308811, at 4b092c5.** I had written that nobody on the dropped standby's side could know better. That was wrong here: by the log's times it had over a second in which to read the record that dropped it, and
+each read replaced the one before. An election now remembers the newest record that it has read, and tells others of it.
+
+**9104925, at 64990fe.** Here the record was rolled back 0.26 s after the swap, before any read, so the standby truly could not know.
+
+| Option | Outcome |
+| --- | --- |
+| Claim only with a majority of the candidates | Not built. It gives up failovers that work today, for a fault that loses nothing. |
+| Every takeover names the old primary's disk as unmerged | Not built. That disk has everything, so the watch's check of takeovers could never fail again. |
+| Excuse such claims in the watch | Not built. The record would still say what is false. |
+| **Name it only when no other member answers and two servers are silent** | Chosen. Those two may be serving together. The watch is unchanged. |
+
+The cost is that after such a takeover, a resume of a session that does not exist waits for that disk, where it might have got `unknown_session` sooner. Two standbys that are both dropped in one split, and
+both read only the rolled-back record, can still claim with short copies.
+
+**31004429, at 7c6e92c.** It was reported as a missing share, but the share was only the sign. After a power cut, a rider who had moved in mid-reply was refused for 6 s, because a cache of 4,000 tokens was
+promised to others, and four phones of that cell were admitted meanwhile. New requests were already refused while a resume waited, but those that had a seat kept it. A resume now takes the room of requests that are not yet admitted, the latest first.

@@ -72,3 +72,9 @@ One run each, 200 s on an 8-core AMD EPYC virtual machine:
 | Gaps of over 0.12 s in all acks | About 65, up to 0.36 s | 2, up to 0.15 s |
 | Writes of over 0.3 s | Up to 0.77 s | None |
 | The primary's peak memory | 247 MB | 176 MB |
+
+## A row that no search finds
+
+Log entries grew by a few bytes, so the test of random flipped bits met a new byte: the segment number in a session's row of the index. One flip there hid 1 session of 30, and another 11, with no report.
+A row's checksum is read only when a search finds the row, and `quick_check` does not check the order of keys. The check now compares the count of all rows with that of the rows which their segments lead to.
+My first query counted the join's rows, and missed a number that had become smaller, since a scan tests only its upper bound.
