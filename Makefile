@@ -4,16 +4,24 @@ export PATH := $(PATH):$(CURDIR)/.venv/tools
 CORES = $(shell $(PYTHON) -c "import os; print(len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)))")
 # Tests that run in real time get a core for each of their processes.
 WORKERS = $(shell $(PYTHON) -c "print(max(1, $(CORES) // 6))")
+VIRTUAL = tests/sim tests/control
 
-.PHONY: demo test lint install install-models
+.PHONY: demo test test-virtual test-real lint install install-models
 
 demo: .venv/run
 	$(BIN)/draftcell demo
 
 test: .venv/dev
 	@.ci/get-tools .venv/tools
-	$(BIN)/pytest -q -n $(CORES) --maxprocesses 12 -m "not cluster and not models"
+	@$(MAKE) --no-print-directory --keep-going -j2 test-virtual test-real
+
+# Nothing in virtual time minds being slow, so these take the CPU that the others leave idle.
+test-virtual:
+	nice -n 19 $(BIN)/pytest -q -n $(CORES) --maxprocesses 12 --dist worksteal --timeout 900 -m "not cluster and not models" $(VIRTUAL)
+
+test-real:
 	$(BIN)/pytest -q -n $(WORKERS) -m "cluster and not models"
+	$(BIN)/pytest -q -n $(CORES) --maxprocesses 12 -m "not cluster and not models" $(addprefix --ignore=,$(VIRTUAL))
 	$(BIN)/pytest -q -m models
 
 lint: .venv/dev

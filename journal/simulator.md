@@ -20,13 +20,13 @@ kinds, and 40% of strikes wait for the record to change and land just after it. 
 measured. Half of the storms shrink the catch-up chunk and the fold limits, since a dozen phones never reach the real ones.
 
 **Keep finds as scripts.** A seed is a path through one random stream, so any change to the code or the faults sends it elsewhere.
-The seeds that failed still run in the tests, but the protection comes from `tests/sim/test_found.py`. Those scripts were run against
+The protection comes from `tests/sim/test_found.py`, and `test_replays.py` takes the fixes of 18 early seeds out again to prove it. That showed that the power cut's script had gone stale, and that one bug had none. Those scripts were run against
 the replication code of ceb75ad. Two of them passed there at first, and were rewritten until they failed. The case of a lost `Compare` passes there too.
 A script can go stale as well. Once there was a reserve, the deposed primary of the damaged-record script heard of its successor through it,
 and the script passed with the guard removed. That showed only when each fix was taken out again in turn. It now has a sixth server (e4aa96f).
 
 **Computing takes no time.** Charging CPU time would tie the results to the host. The price is that the simulator flatters a cell
-whose primary is short of CPU, as on `fast-verifier`.
+whose primary is short of CPU, as on `fast-verifier`. Some random fleets now [count calls](simulator-pressures.md#a-cost-for-computing).
 
 ## What went wrong in the simulator itself
 
