@@ -14,6 +14,7 @@ TREE_BYTES = 150  # a usual message, with its headers
 UPLOAD_DELAY = 0.6  # the part of a longer upload by which the turn comes later
 SENT_PRICE = 0.8  # a token that is worth this part of the going price is sent, since the price varies
 HURRY = 1.25  # a phone stops a little early, since it keeps some of what it drafts ahead
+HASTY_PRICES = 1.0, 1.2
 MOST_RIPE = 0.98
 LONGEST_RUN = 2.5  # a tree that stays promising may take this many times the planned steps
 TOP_UP_TOKENS = 0.1  # the least gain that is worth another message
@@ -34,7 +35,10 @@ def plan_trees(
     # A step yields its leaf's worth times the chance that some guess is right, which lies between the agreement and 1.
     # The server's guesses carry on from it, so it yields more, and the length planned for a chain says less.
     carried = 1 + market.guessed
-    ripe = HURRY * profit * pace_s / np.sqrt(crowd.agreement * carried) + price / crowd.agreement
+    # But as the slot price falls towards that of a turn with no draft, slots go to phones that are halfway through a
+    # tree, which is then lost. Shorter trees fill those slots better.
+    haste = np.interp(market.slot_price, HASTY_PRICES, (carried, 1))
+    ripe = HURRY * haste * profit * pace_s / np.sqrt(crowd.agreement * carried) + price / crowd.agreement
     # A slow upload is followed by its count of tokens, so that phone drafts a fixed number of steps.
     ripe = np.minimum(ripe, MOST_RIPE) * (1 - slow)
     in_time = (market.patience_s - crowd.round_trip_s - TREE_BYTES * byte_s) / pace_s
