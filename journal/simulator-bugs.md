@@ -184,12 +184,13 @@ Two were stopped when the code changed, so their sizes are estimated from the CP
 
 ## Three seeds that had been left
 
-Each was replayed at the commit where it failed, and is now a script in `tests/sim/test_found_later.py` that fails at 7c6e92c.
+Each was replayed at the commit where it failed, and is now a script in `tests/sim/test_found_later.py` that fails at 7c6e92c. With its fix copied back to that commit, each seed passes.
 
-**9308811, at 4b092c5.** I had written that nobody on the dropped standby's side could know better. That was wrong here: by the log's times it had over a second in which to read the record that dropped it, and
-each read replaced the one before. An election now remembers the newest record that it has read, and tells others of it.
+**9104925, at 64990fe, and 9308811, at 4b092c5.** In both, a standby was dropped during a split and never read the record that said so. In the first the record was rolled back 0.26 s after the swap. In the
+second, its reads answered at 12.3 s and 15.8 s, and the swap and the rollback fell between. So it could not know.
 
-**9104925, at 64990fe.** Here the record was rolled back 0.26 s after the swap, before any read, so the standby truly could not know.
+From the log's times I first guessed that in 9308811 it had read the newer record and forgotten it, and a commit's message says so. Logging its reads showed otherwise. But a script showed that fault to be real too, since each
+read replaced the one before. An election now remembers the newest record that it has read, and tells others of it. For the standby that cannot know:
 
 | Option | Outcome |
 | --- | --- |
