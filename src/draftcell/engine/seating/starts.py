@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftcell.control.estimates.cost import RESERVE_S
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.capacity import Capacity
@@ -47,6 +47,8 @@ class Starts:
         if not self._start(seat, start, now) and seat.session is not None:
             self._scheduler.touch(seat.session)
             self._starts[seat], self._starting[seat.number] = start, True
+            if seat.session.tokens and (text := self._scheduler.placement.texts.get(seat.number)) is not None:
+                text.deadline = start.since + LONGEST_WAIT_S + (start.least_excused_s or 0.0)  # as for its turn
 
     def cancel(self, seat: Seat) -> None:
         if self._starts.pop(seat, None) is not None:
