@@ -43,7 +43,11 @@ def test_silent_phones_move_the_cell_only_to_a_server_that_hears_them(reached, c
     ("cooldown_s", "led_s", "next_s"), [(0, 3, 5), (5, 6, 10), (40, 90, 80), (40, 101, 5), (400, 1, 600)]
 )
 def test_the_cooldown(cooldown_s, led_s, next_s):
-    assert next_cooldown_s(cooldown_s, led_s) == next_s
+    assert next_cooldown_s(cooldown_s, led_s, doubling=True) == next_s
+
+
+def test_a_planned_move_carries_it_until_the_cell_has_been_well_for_a_minute():
+    assert [next_cooldown_s(40, led_s, doubling=False) for led_s in (41, 101)] == [40, 0]
 
 
 class Clock:

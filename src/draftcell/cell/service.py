@@ -2,6 +2,7 @@
 
 from collections import deque
 from dataclasses import dataclass
+from math import ceil
 from statistics import median
 from typing import TYPE_CHECKING
 
@@ -192,6 +193,7 @@ class Service:
             self.reach.reset(now)
         relays = list(self.relayed().values()) if relayed else []
         self.handover.consider(now, home, own, self._plight(now), relays, self._resources.stopping)
+        self.scheduler.deadlines.leaving = self.handover.leaving
 
     def _plight(self, now: float) -> Plight:
         """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""
@@ -209,7 +211,9 @@ class Service:
         delay_s = delays_s[reason]
         if stalls.lost_s > delay_s:
             reason = "its process keeps stalling"
-        return Plight(self.scheduler.running, wait_s, delay_s, max(delay_s, stalls.lost_s), reason, runner.last_s)
+        cost, lag_s = self._resources.cost, max(delay_s, stalls.lost_s)
+        round_s = ceil(self.scheduler.at_home / cost.max_batch) * cost.batch_s()
+        return Plight(self.scheduler.running, wait_s, delay_s, lag_s, reason, cost.batch_s(), round_s)
 
     def _owed(self) -> dict[str, float]:
         """The phones that are owed tokens, each with how long a padded draft may keep it silent."""

@@ -40,6 +40,7 @@ class Deadlines:
     """
 
     def __init__(self, controller: Controller) -> None:
+        self.leaving = False  # a planned handover is about to add to every wait, so the pace is the quickest possible
         self._controller = controller
         self._excused_s = np.zeros(MAX_SEATS)
 
@@ -55,6 +56,7 @@ class Deadlines:
         waits_s, (pace_s, longest_s) = self._controller.waits_s(now), self._controller.pace_s()
         seats = np.flatnonzero(waits_s >= 0 if among is None else (waits_s >= 0) & among)
         waits_s, excused_s, pace_s = waits_s[seats], self._excused_s[seats], min(pace_s + backlog_s, longest_s)
+        pace_s = 0.0 if self.leaving else pace_s
         wanted_s = np.where(excused_s >= PROMISED_WAIT_S, 0.0, pace_s) - waits_s
         return seats, np.array([wanted_s, pace_s + excused_s - waits_s, longest_s + excused_s - waits_s])
 

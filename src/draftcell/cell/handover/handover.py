@@ -21,7 +21,7 @@ from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ANSWER_S, SETTLE_S
 
 CROWD = 1.02  # the growth in linked phones that counts as one
-DRAIN_PATIENCE_S = 3 * SETTLE_S
+PATIENCE_S = 3 * SETTLE_S  # before a drain goes ahead regardless, or a home server that did not act is asked again
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 UNREACHED = "phones do not reach it"
@@ -37,6 +37,7 @@ class Handover:
         self.held_since = 0.0
         self.unsafe = False  # it would break the 2 s
         self.closing = False  # to new sessions, so that a drain's move becomes quick enough
+        self.leaving = False  # it will be made as soon as no wait is longer than a round
         self.reason = ""  # for which a standby is being asked to take the cell
         self._context = context
         self._primary = primary
@@ -47,7 +48,8 @@ class Handover:
         self._cooldown_s = min(request.cooldown_s, rule.LONGEST_COOLDOWN_S) if request else 0.0
         self._cool_at = now + self._cooldown_s if request and request.forced else -inf
         self._awaited = ("", False, inf)  # who should act, whether it was asked to take the cell, and since when
-        self._waits, self._delays = Delays(), Delays()  # both swing, so a planned move allows for their peaks
+        self._delays = Delays()
+        self._cleared_at = inf  # since when nothing else has stood in a planned move's way
         self._draining_since = inf
         self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
 
@@ -57,10 +59,10 @@ class Handover:
         """`relays` names a standby for each reply that goes through one. `stopping` is the last call of a drain."""
         self.held_since = self.held_since if self.held else now
         self.held, self.reason, self.unsafe, self.closing = "", "", False, False
+        self._cleared_at, self.leaving = self._cleared_at if self.leaving else now, False
         self._draining_since = min(self._draining_since, now) if own.draining else inf
         phones, crowd_at = self._crowd
         self._crowd = (own.phones, now) if own.phones > CROWD * phones + 1 else (min(phones, own.phones), crowd_at)
-        self._waits.note(now, plight.wait_s)
         self._delays.note(now, plight.delay_s)
         fit = self.successors.fit(now, home, plight.sessions)
         if not (self._unplanned(fit, plight, now) or self._planned(fit, home, own, plight, relays, stopping, now)):
@@ -105,22 +107,27 @@ class Handover:
         if not wanted:
             return False
         successor = wanted[0]
-        self._prepare(successor, own, plight, now)
+        lag_s = max(successor.condition.lag_s, self._delays.repeated_s)
+        gap_s = rule.gap_s(plight.batch_s, successor.round_trip_s, lag_s)
+        self._prepare(successor, own, plight.sessions, plight.round_s + gap_s, now)
         # A drain goes ahead in the end. If that could break a promise it waits for the last call, as a crash is worse.
-        if not self.held or (now > self._draining_since + DRAIN_PATIENCE_S and (stopping or not self.unsafe)):
-            self._ask(successor, reason, 0.0, now)
+        if not self.held or (now > self._draining_since + PATIENCE_S and (stopping or not self.unsafe)):
+            self.leaving = True
+            if plight.wait_s <= plight.round_s + plight.batch_s or now > self._cleared_at + PROMISED_WAIT_S:
+                self._cleared_at = -inf
+                self._ask(successor, reason, 0.0, now)
             return True
-        return bool(successor.unready(plight.sessions, now)) and self._await(successor, STRAGGLERS_S, now)
+        unready = len(wanted) > 1 and successor.unready(plight.sessions, now)
+        return bool(unready) and self._await(successor, STRAGGLERS_S, now)
 
     def _settled(self, home: Successor, now: float) -> bool:
         """It has kept up for a while, and phones are not still arriving."""
-        return now - max(home.follower.in_step_at, home.follower.late_at, self._crowd[1]) >= STRAGGLERS_S
+        since = max(home.follower.in_step_at, home.follower.late_at, self._crowd[1])
+        return now >= max(since + STRAGGLERS_S, home.passed_over_at + PATIENCE_S)
 
-    def _prepare(self, successor: Successor, own: Condition, plight: Plight, now: float) -> None:
+    def _prepare(self, successor: Successor, own: Condition, sessions: int, wait_s: float, now: float) -> None:
         """Ask the successor to get ready, and note anything for which the move would not keep every promise."""
-        name, theirs, sessions = successor.name, successor.condition, plight.sessions
-        lag_s = max(theirs.lag_s, self._delays.repeated_s)
-        wait_s = rule.planned_wait_s(self._waits.longest_s, plight.batch_s, successor.round_trip_s, lag_s)
+        name, theirs = successor.name, successor.condition
         self.unsafe = sessions > 0 and wait_s > PROMISED_WAIT_S
         self.closing = own.draining and self.unsafe
         if self._primary.membership.trouble:
@@ -140,11 +147,11 @@ class Handover:
         self.held = self.held or successor.unready(sessions, now)
 
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
-        context, forced = self._context, reason not in (DRAINING, HOMEWARD)
-        cooldown_s = rule.next_cooldown_s(self._cooldown_s, now - self._began_at) if forced else self._cooldown_s
+        context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at
+        cooldown_s = rule.next_cooldown_s(self._cooldown_s, now - self._began_at, doubling=forced and not cooling)
         step = context.cell, self._primary.epoch, successor.follower.sync
         unhealthy = lag_s > 0 or not context.condition().healthy
-        context.send(successor.name, peer.Handover(*step, reason, unhealthy, lag_s, cooldown_s, forced))
+        context.send(successor.name, peer.Handover(*step, reason, unhealthy, lag_s, cooldown_s, forced or cooling))
         self.reason = reason
         self._await(successor, ANSWER_S + 2 * successor.round_trip_s, now)
 

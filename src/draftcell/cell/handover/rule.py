@@ -26,6 +26,7 @@ class Plight(NamedTuple):
     lag_s: float = 0.0  # that, or all the time lately in which the process was not run
     reason: str = ""
     batch_s: float = 0.0
+    round_s: float = 0.0  # the least in which every session could have a turn
     unreached: bool = False  # most phones are silent, and cannot ask for a relay
 
 
@@ -51,15 +52,18 @@ def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool)
     return failing(own) and better(own.lag_s, successor.lag_s) and (stopped or (admitted and not cooling))
 
 
-def next_cooldown_s(cooldown_s: float, led_s: float) -> float:
-    """The cell's cooldown after an unplanned move. If one is needed soon after the last move, that did not help."""
-    helped = led_s > cooldown_s + LONGEST_COOLDOWN_S / 10
-    return SETTLE_S if helped else min(max(2 * cooldown_s, SETTLE_S), LONGEST_COOLDOWN_S)
+def next_cooldown_s(cooldown_s: float, led_s: float, doubling: bool) -> float:
+    """The cell's cooldown after a move. If an unplanned one is needed soon after the last, that one did not help.
 
-
-def planned_wait_s(wait_s: float, batch_s: float, round_trip_s: float, lag_s: float) -> float:
-    """The longest wait if the cell moved now. A planned move earns no extra time, so this must fit in the promise.
-
-    The move takes five round trips between servers, three saves that may lag, two batches, the swap and the resumes.
+    A drain, the return home and a move that could not wait for the cooldown only carry it along.
     """
-    return wait_s + 5 * round_trip_s + 3 * lag_s + 2 * batch_s + 2 * HEARTBEAT_S
+    carried_s = cooldown_s if led_s < cooldown_s + LONGEST_COOLDOWN_S / 10 else 0.0
+    return min(max(2 * carried_s, SETTLE_S), LONGEST_COOLDOWN_S) if doubling else carried_s
+
+
+def gap_s(batch_s: float, round_trip_s: float, lag_s: float) -> float:
+    """What a planned move adds to each wait. It earns no extra time, so this and a round must fit in the promise.
+
+    It takes five round trips between servers, three saves that may lag, two batches, the swap and the resumes.
+    """
+    return 5 * round_trip_s + 3 * lag_s + 2 * batch_s + 2 * HEARTBEAT_S
