@@ -13,6 +13,7 @@ from draftcell.cell.handover.lag import Delays
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
 from draftcell.engine.meter import CellMeter
+from draftcell.engine.recovery.bounds import MOVE_S
 from draftcell.engine.seating import migration as migrations
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
@@ -127,6 +128,8 @@ class Cell:
         lag_s = max(stalls.lately_s(now), self._syncs.longest_s, disk_s)
         others = sum(cell.taking for cell in self._cells.values() if cell is not self)
         cold = resources.prefill.needed and resources.lender.texts.cold.get(self.settings.id, True)
+        # A standby of the last release can use all of such a primary's helpers, and this one cannot.
+        cold |= resources.fleet.lend and self.settings.id in resources.lender.old_primaries.cells
         return Condition(
             healthy, resources.draining, resources.seats(), len(self.connections), room, cold, lag_s, others
         )
@@ -220,6 +223,8 @@ class Cell:
         if runner.slow:
             runner.probe_again(now)
             return "its verifier is slow"
+        if not self._resources.lender.old_primaries.ready(self.settings.id, MOVE_S / 2, now):
+            return "it is still prefilling the sessions"
         return "" if isinstance(role, Primary) or role.in_step else "it is catching up"
 
     def _answer_finally(self, service: Service, sender: Member, fetch: peer.Fetch) -> None:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.lending.guests import LIVE_S, GuestTexts
 from draftcell.engine.lending.offers import Offers
+from draftcell.engine.lending.upgrade import OldPrimaries
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import Rank, Text
@@ -54,6 +55,7 @@ class Lender:
         self.sequences = 0  # verified for others
         self.texts = GuestTexts(prefill)
         self.offers = offers
+        self.old_primaries = OldPrimaries()
         self._prefill = prefill
         self._cost = cost
         self._clock = clock
@@ -75,6 +77,8 @@ class Lender:
         self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time())
         texts = self.texts.warm(warm, self._clock.time())
         stock = self.summary(warm.cell, sessions, leaving)
+        queued = sum(missing for _, missing, rank in texts.values() if rank < Rank.NONE)
+        stock.idle |= self.old_primaries.polled(warm, queued / stock.tokens_s, self._clock.time())
         return replace(stock, poll=warm.poll, texts=texts, tokens_s=stock.tokens_s * working)
 
     def summary(self, cell: int, sessions: int, leaving: bool) -> Stock:

@@ -17,10 +17,10 @@ def hosting(batch_s: float, chunk_s: float) -> tuple[float, float]:
     """For sessions that only a helper can check: the wait at which a turn is sent, and the prefill that they may need.
 
     A helper's loss earns no time. A turn may wait there for a running batch and its own before the loss, and nearly
-    as long on the next verifier. The two figures share what those batches and the silence leave of the promise.
+    as long on the next verifier. The two figures share most of what those batches and the silence leave.
     """
     left_s = max(PROMISED_WAIT_S - 4 / 3 * SILENT_S - 3.5 * (batch_s + chunk_s), PROMISED_WAIT_S / 4)
-    return 0.45 * left_s, 0.55 * left_s
+    return 0.4 * left_s, 0.45 * left_s
 
 
 def recoverable(rates: Floats, warm: Floats) -> float:

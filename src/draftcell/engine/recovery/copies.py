@@ -12,8 +12,6 @@ from draftcell.engine.recovery.bounds import MOVE_S, PREFILL_S, hosting
 from draftcell.engine.recovery.holdings import Holdings
 from draftcell.engine.recovery.placement import NOWHERE, Placement
 
-TOP_UPS = 2  # each text is sent about this often more before it ends
-
 
 class Copies:
     """Owns one review's orders. No verifier is given more at a time than fits its cache and a moment's work."""
@@ -37,11 +35,11 @@ class Copies:
         self.some(rows, columns & ~too_long, least[~too_long].sum() + less - tokens.sum(), rank)
 
     def some(self, rows: Flags, columns: Flags, tokens: float, rank: Rank = Rank.NEEDED) -> None:
-        """Order just over so many tokens, of the gaps that stay closed longest for what they cost."""
+        """Order just over so many tokens, of the gaps that stay closed longest. Small ones waste a slot."""
         if tokens <= 0 or not rows.any():
             return
         gaps = self._holdings.planned[rows].min(axis=0) * columns
-        best = np.argsort(-(self._life_s + 1) * gaps / (gaps + TOP_UPS * self._placement.prefill.pace.slot_tokens))
+        best = np.argsort(-(self._life_s + 1) * gaps / (gaps + 2 * self._placement.prefill.pace.top_up))
         tokens = min(tokens, self._allowance[rows].clip(0).sum())
         self._order(rows, best[(gaps[best].cumsum() - gaps[best] < tokens) & (gaps[best] > 0)], rank)
 
