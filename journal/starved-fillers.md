@@ -21,3 +21,6 @@ draft and turn of the longest-waiting seat in the simulator showed three causes.
 
 What is left is a weak phone's own upload on an equal share, which is what the baseline is there to show. The last row loses 7%, since silent phones now get
 the airtime to be heard, as under every other policy.
+
+The new test then caught a fourth cause within the hour. A drafter had learnt to rest when its drafts did not pay, and woke only at an ack. A filler rested, was passed over,
+and waited for an ack that was waiting for its draft. It now also wakes when a turn is slow to come.

@@ -71,6 +71,18 @@ class Drafting(ABC):
     @abstractmethod
     def obey(self, ack: Ack) -> None: ...
 
+    def tick(self, now: float) -> None:
+        if (
+            self._wanted
+            and self._acked_at < self._pace.rest.until
+            and self._pace.rest.overdue(now, now - self._acked_at)
+        ):
+            self._draft_on()
+
+    @abstractmethod
+    def _draft_on(self) -> None:
+        """As far as the last order says."""
+
     @abstractmethod
     def stop(self) -> None: ...
 
@@ -124,6 +136,7 @@ class Chain(Drafting):
         self._step = 0
         self._send_max = 0
         self._draft_max = 0
+        self._ordered = 0, 0  # from which position, and how far
         drafter.begin(request, (), self._add)
         self._run_to(self._ahead(self._head_start))
 
@@ -149,7 +162,8 @@ class Chain(Drafting):
         self._step = order.step
         self._send_max = min(origin + min(order.send_max, MAX_DRAFT_TOKENS), self._request.max_tokens)
         self._send_at = min(origin + order.send_at, self._send_max) if order.send_at > 0 else NEVER
-        self._run_to(origin + self._ahead(order.draft_max))
+        self._ordered = origin, order.draft_max
+        self._draft_on()
         if self._start + len(self._tokens) >= self._send_at:
             self._send(self._acked_at)
 
@@ -161,6 +175,9 @@ class Chain(Drafting):
         self._tokens.clear()
         self._send_at = NEVER
         self._drafter.run_to(0)
+
+    def _draft_on(self) -> None:
+        self._run_to(self._ordered[0] + self._ahead(self._ordered[1]))
 
     def _run_to(self, position: int) -> None:
         if self._start + len(self._tokens) >= self._draft_max:

@@ -21,6 +21,12 @@ class Rest:
         self._credit = MOST_CREDIT
         self._turn_s = self._waking_turn_s = 0.0
 
+    def overdue(self, now: float, waited_s: float) -> bool:
+        """A turn that is slow to come ends the rest too, since the cell may be waiting for the draft."""
+        if slow := waited_s > self._waking_turn_s:
+            self.until = min(self.until, now)
+        return slow
+
     def turned(self, now: float, turn_s: float, won: int) -> None:
         """A turn for which a draft was wanted has ended, and `won` of its tokens were drafted."""
         self._turn_s += TURN_WEIGHT * (turn_s - self._turn_s)

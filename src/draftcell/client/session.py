@@ -132,6 +132,7 @@ class Session:
         elif now - self._links.sent_at > limits.SEAT_KEPT_S - 1:
             self._ask()  # this process was suspended for so long that the seat may be gone
         else:
+            self.draft.tick(now)
             self._stay_alive(now)
 
     def _stay_alive(self, now: float) -> None:

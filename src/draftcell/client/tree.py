@@ -46,7 +46,7 @@ class Tree(Drafting):
         self._sent_at = 0
         self._ripe = False  # it has been sent as whole
         self._rebuild()
-        self._step()
+        self._draft_on()
 
     @property
     def tokens(self) -> list[int]:
@@ -66,7 +66,7 @@ class Tree(Drafting):
         else:
             self._abandon()
         self._rebuild()
-        self._step()
+        self._draft_on()
         return won
 
     def obey(self, ack: Ack) -> None:
@@ -75,7 +75,7 @@ class Tree(Drafting):
         self._send_at, self._sent_at, self._ripe = order.send_at or NEVER, 0, False
         self._rebuild()
         self._send_if_due(self._acked_at)
-        self._step()
+        self._draft_on()
 
     def unsend(self) -> None:
         super().unsend()
@@ -119,7 +119,7 @@ class Tree(Drafting):
             heappop(leaves)
         return leaves[0] if leaves else None
 
-    def _step(self) -> None:
+    def _draft_on(self) -> None:
         if self._steps >= min(self._ahead(self._order.draft_max), 2 * MAX_DRAFT_TOKENS):
             self._abandon()
         elif self._asked is None and (leaf := self._best_leaf()) and self._pays(-leaf[0]):
@@ -144,7 +144,7 @@ class Tree(Drafting):
         if path in self._worths:
             self._add(path, self._worths[path])
         self._send_if_due(now)
-        self._step()
+        self._draft_on()
         self._grew()
 
     def _send_if_due(self, now: float) -> None:
