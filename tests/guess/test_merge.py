@@ -166,3 +166,13 @@ def test_a_corpus_can_be_replaced_or_removed_during_a_turn(cell, tmp_path):
     assert (60, 61) in cell.paths()
     cell.corpus = None
     assert cell.paths() is None and cell.verify([60]) is None
+
+
+def test_what_is_left_of_one_seats_tree_does_not_shift_the_next_seats_draft(cell):
+    cell.ask()
+    cell.send([777, 778, 779], [1, 2, 3])
+    cell.verify([777])  # which leaves only dead branches
+    cell.ask(seat=1)
+    cell.drafts[1].add(Draft(0, [888, 889], False, None, 0, 0, b"", bytes([1, 0, 1, 0])), [])
+    cell.guesses.merge([0, 1], [(1.0, 1.0)] * 4, 0.05)
+    assert {888, 889} <= set(cell.drafts[1].best(MAX_DRAFT_TOKENS, 0)[0])

@@ -90,8 +90,9 @@ class HeldDraft:
 
     def sent(self) -> tuple[list[int], bytes, bytes]:
         """The phone's tokens after the committed text, the distance back to each one's parent, and their codes."""
-        tokens = self._tokens if self.steps else NO_TOKENS
-        return (tokens, self._backs, self._codes) if self.worths else (tokens, b"\1" * len(tokens), b"")
+        if not self.steps:
+            return NO_TOKENS, b"", b""
+        return self._tokens, self._backs or b"\1" * len(self._tokens), self._codes
 
     def best(self, count: int, deepest: int) -> tuple[list[int], Sequence[int]]:
         """Up to `count` tokens of the highest worth, and their parents, with no path longer than `deepest`."""
