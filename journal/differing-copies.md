@@ -58,6 +58,8 @@ The concern stays until the process restarts. It needs no timer, and mending an 
 
 - A follower refused a whole piece that differed, as it does one with a gap, and the catch-up would have begun again for ever if that session was in no listed second. It now names the session in its answer.
 - While both texts were being kept, a catch-up of several pages waited for checksums that could not agree. The table test found that.
+- Eight of the first 400 wavering fleets showed joined texts, and the fault was the simulated engine's. It kept a state for each session although it declared no cache, and so was never told to drop it.
+  Only a deterministic engine may do that.
 
 ## How it is tested
 

@@ -36,9 +36,11 @@ class Accelerator(HashVerifier):
                 self._process.run(self, answer)
 
     def _check(self, job: Job) -> Verdict:
-        """An engine that wavers goes on from the token that it gave, by its own state and not by the job's text."""
+        """An engine that wavers goes on from what its cache holds. With no cache, it has only the job's text."""
         if self.waver is None:
             return super()._check(job)
+        if not self.cache_tokens:
+            self._states.pop(job.session, None)
         position, state = self._states.get(job.session) or (0, b"")
         if not state or position > job.position:
             position, state = 0, first_state(self._settings.seed, job.request)
@@ -49,6 +51,11 @@ class Accelerator(HashVerifier):
             return verdict
         self._states[job.session] = job.position + len(verdict.tokens), advance(state, [token])
         return Verdict([*verdict.tokens[:-1], token], verdict.finish)
+
+    def _finish(self, done: Callable[[Verified], object], verified: Verified) -> None:
+        for key in self._drops[0]:  # which this batch may have cached again
+            self._states.pop(key, None)
+        super()._finish(done, verified)
 
     def _ended(self, jobs: list[Job], done: Callable[[Verified], object], verified: Verified) -> None:
         process = self._process
