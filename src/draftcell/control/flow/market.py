@@ -158,7 +158,7 @@ class Market:
             round_s = int(active.sum()) / slots_s * (1 - self._prefilling)  # or prefill would ease its own limit
             self.pace_s = min(max(PACE_ROUNDS * round_s, QUICKEST_PACE_S), LONGEST_WAIT_S)
         tokens = choice.tokens + self.guessed
-        rates = tokens / np.where(choice.profit > 0, choice.cycle_s, self.pace_s)
+        rates = tokens / choice.cycle_s * (choice.profit > 0)  # the others have just the floor
         losses = (self.slot_price + self.token_price * choice.lengths - choice.tokens).clip(0)
         losses = np.where(choice.profit > 0, max(self.slot_price - 1, 0) * choice.tokens, losses)  # by bare turns
         self.floor.review(rates, tokens, losses, slots_s, self._matched)
