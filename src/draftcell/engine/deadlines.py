@@ -85,8 +85,9 @@ class Line:
         seats, cells = self._seats[places], self._cells[places]
         return [seats[cells == cell] for cell in range(self._count)]
 
-    def spare_s(self, slots: int, checks_s: float, paced: bool) -> float:
-        """Within the pace, or else within the longest wait."""
+    def spare_s(self, slots: int, checks_s: float, paced: bool, late_s: float = 0.0) -> float:
+        """Within the pace, or else within the longest wait. The sessions of this batch leave it `late_s` at least."""
         left_s = np.sort(self._paced_s if paced else self._promised_s)
+        left_s[:slots] = np.maximum(left_s[:slots], checks_s + late_s)
         left_s = np.concatenate([left_s[:1].repeat(self._guests), left_s, left_s[-1:].repeat(self._running)])
         return spare_s(left_s, slots, checks_s)

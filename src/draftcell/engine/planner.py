@@ -14,6 +14,7 @@ from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import PRESSING, Prefill
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.scheduler import CellScheduler, Turn
+from draftcell.engine.seating.capacity import MARGIN_S
 from draftcell.models.base import NO_LIMIT, Job, Verifier
 
 SMALLEST_CELL = 1 / 8  # of a batch, that a cell counts as, so that a few phones need not wait out a crowd's whole round
@@ -60,7 +61,8 @@ class BatchPlanner:
         top_ups_s = top_ups * cost.prefill_token_s
 
         prefill_slots = min(max(int(PREFILL_SLOTS * space.slots), space.slots - wanted, 1), 2 * texts)
-        spare_s = line.spare_s(max(space.slots - prefill_slots, 1), checks_s, paced=True) if prefill.needed else 0.0
+        slots, late_s = max(space.slots - prefill_slots, 1), MARGIN_S * recovering  # those phones are no less late
+        spare_s = line.spare_s(slots, checks_s, paced=True, late_s=late_s) if prefill.needed else 0.0
         if spare_s < least_s:
             prefill_slots, spare_s = min(prefill_slots, 1), least_s
         due = line.due(max(space.slots - prefill_slots, 1), checks_s, pace.chunk_s, backlog_s + top_ups_s)
