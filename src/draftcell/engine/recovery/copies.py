@@ -16,7 +16,8 @@ from draftcell.engine.recovery.placement import NOWHERE, Placement
 class Copies:
     """Owns one review's orders. No verifier is given more at a time than fits its cache and a moment's work."""
 
-    def __init__(self, placement: Placement, holdings: Holdings, life_s: Floats) -> None:
+    def __init__(self, placement: Placement, holdings: Holdings, life_s: Floats, now: float) -> None:
+        self._deadline = now + PREFILL_S  # so that new prompts go first
         _, self.exposed_s = hosting(placement.prefill.pace.batch_s, placement.prefill.pace.chunk_s)
         self._placement = placement
         self._holdings = holdings
@@ -79,16 +80,17 @@ class Copies:
         held = (holdings.whole - holdings.planned).sum(axis=1)
         for column in columns.tolist():
             gaps, seat = holdings.planned[:, column], int(holdings.seats[column])
-            roomy = rows & (holdings.free >= gaps)
+            roomy = rows & (holdings.room >= holdings.whole[column] if rank == Rank.NEW else holdings.free >= gaps)
             row = int(np.where(roomy, gaps, np.inf).argmin())
             if gaps[row] == holdings.whole[column]:
                 row = int(np.where(roomy & (self._allowance > 0), held / holdings.rates, np.inf).argmin())
             if not roomy[row] or self._allowance[row] <= 0 or holdings.rank[row, column] <= Rank.NEW:
                 continue
             if row:
-                holdings.helpers[row - 1].order(seat, holdings.reply[column], rank)
+                holdings.helpers[row - 1].order(seat, holdings.reply[column], rank, self._deadline)
             else:
-                placement.prefill.queue.add(placement.texts[seat], rank)
+                placement.prefill.queue.add(placement.texts[seat], rank, self._deadline)
+            holdings.room[row] -= holdings.whole[column] * (rank == Rank.NEW)
             for tokens in self._allowance, holdings.free:
                 tokens[row] -= gaps[row]
             held[row] += gaps[row]

@@ -14,7 +14,7 @@ from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import MOST_COLD_S, MOVE_S, recoverable, slow_standbys
+from draftcell.engine.recovery.bounds import MOST_COLD_S, MOVE_S, RESUME_S, recoverable, slow_standbys
 from draftcell.engine.recovery.copies import Copies
 from draftcell.engine.recovery.holdings import Heirs, Holdings
 from draftcell.engine.recovery.hosts import rehost
@@ -24,6 +24,7 @@ from draftcell.protocol.peer import Stock
 from draftcell.protocol.phone import Request
 
 FULL_BATCHES = 2  # of sessions; a verifier with fewer has empty slots, so text is worth bringing to it
+WAITING_S = 2 * RESUME_S  # that new sessions wait for a cell to become recoverable, before they are refused
 UNNOTICED = 0.03  # of a busy verifier's time
 RATE_SMOOTHING = 0.03  # of a session's rate of tokens, at each review
 
@@ -55,6 +56,7 @@ class RecoveryGuard:
         self._successor, self._wanted_at, self._ready_at = "", -inf, -inf
         self._others_s, self._room = 0.0, inf
         self._reviewed_at = self._resuming_until = -inf
+        self._recoverable_at = inf
         self._lengths, self._tokens_s = np.zeros(MAX_SEATS), np.ones(MAX_SEATS)
 
     @property
@@ -86,7 +88,7 @@ class RecoveryGuard:
         placement, prefill = self._placement, self._placement.prefill
         if not prefill.needed or session in placement.seats:
             return True
-        if new and (self.recovery_s > MOST_COLD_S or now < self._resuming_until):
+        if new and (now > self._recoverable_at + WAITING_S or now < self._resuming_until):
             return False
         text = prefill.cache.open(session, request)
         if new and placement.destination(text) is not None:
@@ -153,7 +155,7 @@ class RecoveryGuard:
         lacking = holdings.cold[holdings.host, columns] * holdings.admitted
         helpers.hurried = lacking[lacking > pace.top_up].sum() > pace.tokens(pace.chunk_s)
         self._assess(holdings, around, now)
-        copies = Copies(placement, holdings, self._life_s(holdings, elapsed_s))
+        copies = Copies(placement, holdings, self._life_s(holdings, elapsed_s), now)
         staying = holdings.checkers & ~holdings.leaving
         parts = np.zeros(len(staying))
         if holdings.host.any() and staying.any():
@@ -186,6 +188,8 @@ class RecoveryGuard:
             heirs = holdings.rows([helper.name for helper in chosen])
         self._heirs = Heirs(holdings, heirs)
         placement.recovery_s, self._others_s = self._heirs.seconds(), sum(around.others_s)
+        if self.recovery_s <= MOST_COLD_S or self._recoverable_at == inf:
+            self._recoverable_at = now
         self._room = float(holdings.room[heirs].sum()) if heirs.any() else inf
         for row, helper in enumerate(holdings.helpers, start=1):
             helper.claim = ceil(heirs[row] * holdings.room[row] / max(self._room, 1) * max(peak, 1))
@@ -222,7 +226,8 @@ class RecoveryGuard:
             columns = holdings.host == row
             needed = holdings.planned[staying].min(axis=0)[columns].sum() / max(stocks[row].leaving_s, elapsed_s, 1e-3)
             spare = (holdings.rates * np.where(holdings.idle, 1, UNNOTICED))[staying].sum()
-            copies.some(staying, columns, max(needed, spare) * elapsed_s)
+            # These will be checked where they go, so they may displace text that is only kept warm.
+            copies.some(staying, columns, max(needed, spare) * elapsed_s, Rank.NEW)
         for row in np.flatnonzero(holdings.idle & holdings.rows(around.standbys) & ~holdings.leaving).tolist():
             copies.cover(rows == row, holdings.whole > 0, UNNOTICED, rank=Rank.SPARE)
         if staying[0] and (empty := self._full() - around.own.sessions) > 0:
