@@ -11,6 +11,7 @@ from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Plight
 from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.crowd import Floats, Ints
 from draftcell.control.policies import make_controller
 from draftcell.engine.lending.borrower import Borrower
 from draftcell.engine.lending.helpers import Helpers, pool
@@ -116,7 +117,7 @@ class Service:
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch)
-        placement = Placement(context.cell, resources.prefill, self.helpers, controller.waits_s)
+        placement = Placement(context.cell, resources.prefill, self.helpers, self._left_s)
         outbox = Outbox(primary, clock, self._next_batch_at)
         self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
         self.scheduler = CellScheduler(primary, table, controller, seats, outbox, resources.verifier, placement, meter)
@@ -233,6 +234,9 @@ class Service:
         """When a batch should next be saved, for a cell that is busy enough to be in each."""
         runner = self._resources.loop.runner
         return runner.ends_at if self.scheduler.running > self._resources.verifier.max_batch else 0.0
+
+    def _left_s(self, now: float) -> tuple[Ints, Floats]:
+        return self.scheduler.deadlines.left_s(now)
 
     def _surroundings(self) -> Surroundings:
         fleet, loop, me = self._resources.fleet, self._resources.loop, self._context.me.name

@@ -7,6 +7,7 @@ from a verifier that is leaving, and any whole copy draws it home.
 
 import numpy as np
 
+from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import MOVE_S
@@ -24,7 +25,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     away = host != 0
     for column in np.flatnonzero(away & (cold[0] <= pace.top_up) & ~holdings.leaving[0]).tolist():
         if placement.nearly_home(int(seats[column])):
-            placement.assign(int(seats[column]), None, now)
+            placement.assign(int(seats[column]), None)
             host[column] = 0
     columns = np.arange(len(seats))
     waiting = (host != NOWHERE) & (cold[host, columns] > pace.top_up)
@@ -32,18 +33,20 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     staying = holdings.checkers & ~holdings.leaving
     nearest = cold[staying].min(axis=0, initial=NEVER)
     drawn = holdings.leaving[host] & (nearest <= NEARLY_WHOLE * pace.top_up) & (nearest < holdings.whole)
-    loose = (host == NOWHERE) | (waiting & (~ordered | (nearest <= pace.top_up))) | drawn
+    loose = (host == NOWHERE) | (waiting & (~ordered | ((nearest <= pace.top_up) & holdings.admitted))) | drawn
     if not (loose.any() or waiting.any()):
         return
     waiting &= ~loose
-    queued = np.maximum(holdings.urgent, np.bincount(host[waiting], cold[host, columns][waiting], len(cold)))
-    queued += holdings.prefixes
     deadlines = placement.deadlines(seats, now)
+    # Sessions that are due within the usual wait go ahead of another cell's resumes.
+    others = holdings.urgent * ((deadlines[waiting | loose] > now + LONGEST_WAIT_S).mean() > 1 / 2)
+    queued = np.maximum(others, np.bincount(host[waiting], cold[host, columns][waiting], len(cold))) + holdings.prefixes
     loose |= _overflow(holdings, waiting & holdings.admitted, deadlines, queued, pace.chunk_s)
 
     cached = (cold <= pace.top_up) & ~(holdings.leaving[:, None] & drawn)
     favour = np.where(cached, -NEVER * (2 - holdings.leaving[:, None]), NEVER * holdings.leaving[:, None])
     favour[~holdings.checkers] = np.inf
+    favour[0, ~holdings.admitted & ~holdings.leaving[0]] = -3 * NEVER  # nothing says that its copies would suffice
     if cold[0, loose].sum() <= MOVE_S / 2 * holdings.rates[0] and not (holdings.leaving[0] or holdings.urgent[0]):
         favour[0] -= 1 + queued[0] / holdings.rates[0] + WORK_WEIGHT * MOVE_S / 2 * ~drawn  # not worth a loan
     room, chosen = holdings.room.copy(), np.flatnonzero(loose)
@@ -53,7 +56,8 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
         whole, lacks = holdings.whole[column], cold[:, column]
         done_s = (queued + WORK_WEIGHT * lacks) / holdings.rates + NEVER / 2 * (room < whole)
         row = int((done_s + favour[:, column]).argmin())
-        placement.assign(int(seats[column]), holdings.helpers[row - 1] if row else None, now, int(lacks[row]))
+        placement.texts[seat := int(seats[column])].deadline = float(deadlines[column])
+        placement.assign(seat, holdings.helpers[row - 1] if row else None, int(lacks[row]))
         if waiting[column] and row != host[column]:
             holdings.planned[host[column], column] = whole
         host[column], holdings.planned[row, column] = row, 0

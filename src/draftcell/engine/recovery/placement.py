@@ -16,7 +16,7 @@ from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import Rank, Text
-from draftcell.engine.recovery.bounds import RESUME_S
+from draftcell.engine.recovery.bounds import RESUME_S, hosting
 from draftcell.models.base import NO_LIMIT, Job
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.sessions.table import Session
@@ -27,7 +27,9 @@ HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers
 class Placement:
     """Owns the cell's texts in this server's cache, and each one's host. It is empty if the verifier has no cache."""
 
-    def __init__(self, cell: int, prefill: Prefill, helpers: Helpers, waits_s: Callable[[float], Floats]) -> None:
+    def __init__(
+        self, cell: int, prefill: Prefill, helpers: Helpers, left_s: Callable[[float], tuple[Ints, Floats]]
+    ) -> None:
         self.texts: dict[int, Text] = {}
         self.seats: dict[bytes, int] = {}  # by session
         self.host = np.full(MAX_SEATS, HOME)
@@ -44,7 +46,7 @@ class Placement:
         self.prefill = prefill
         self._cell = cell
         self._helpers = helpers
-        self._waits_s = waits_s
+        self._left_s = left_s
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
         self._queued: dict[int, Text] = {}
@@ -73,25 +75,27 @@ class Placement:
         if new:
             text.entry.began_in = self._cell
             helper = self.destination(text) if text.own_missing() else None
-            self.assign(seat, helper, now)
+            self.assign(seat, helper)
             if helper is not None:
                 helper.stock.room -= text.prompt_tokens + text.longest
         elif self.nearly_home(seat):
             self.bring_home(seat)
         elif (cached := self.cached_at.pop(text.entry.key, None)) is not None:
-            self.assign(seat, self._helpers.named(cached[0]), now)
+            self.assign(seat, self._helpers.named(cached[0]))
         else:
             self._unhost(seat)
 
     def destination(self, text: Text) -> Helper | None:
-        """Where a new session should start. None stands for home."""
+        """Where a new session should start. None stands for home, as for a text too long to be only on one helper."""
+        pace = self.prefill.pace
+        if not self.emptiest or text.entry.tokens > pace.tokens(hosting(pace.batch_s, pace.chunk_s)[1] / 2):
+            return None
         roomy = (helper for helper in self.emptiest if helper.stock.room >= text.prompt_tokens + text.longest)
         return min(roomy, key=lambda helper: helper.stock.sessions + helper.sessions, default=None)
 
-    def assign(self, seat: int, helper: Helper | None, now: float, lacks: int = NO_LIMIT) -> None:
+    def assign(self, seat: int, helper: Helper | None, lacks: int = NO_LIMIT) -> None:
         """Make that verifier the seat's host, and have it prefill what it lacks."""
         text = self.texts[seat]
-        text.deadline = float(self.deadlines(np.array([seat]), now)[0])
         last = self._helpers.numbered(int(self.host[seat]))
         if last is not None and last is not helper and last.rank[seat] <= Rank.NEW:
             last.forget(text, seat)
@@ -107,9 +111,11 @@ class Placement:
 
     def deadlines(self, seats: Ints, now: float) -> Floats:
         """By when each should be cached. One that has not started here has the time that it was given on arrival."""
-        waits_s = self._waits_s(now)[seats]
-        given = [self.texts[seat].deadline for seat in seats.tolist()]
-        return np.where(waits_s >= 0, now + LONGEST_WAIT_S - waits_s, given)
+        deadlines = np.zeros(MAX_SEATS)
+        deadlines[seats] = [self.texts[seat].deadline for seat in seats.tolist()]
+        waiting, (*_, promised_s) = self._left_s(now)
+        deadlines[waiting] = now + promised_s
+        return deadlines[seats]
 
     def await_phone(self, seat: int, now: float) -> None:
         """The text was inherited, but its phone may have left. Until the phone claims it, others' texts come first."""
