@@ -75,6 +75,7 @@ class Run(Struct, frozen=True):
     orderly: bool
     crowded: bool = False
     cached: bool = False  # its verifiers must prefill
+    wide: bool = False  # it has many servers, which lend
     policies: tuple[PolicyName, ...] = POLICIES
     wavering: bool = False  # its engines sometimes differ
 
@@ -88,7 +89,8 @@ SECOND_RUNS = {  # and the share of seeds that have each
 THIRD_RUNS = {
     Run(orderly=True, cached=True, policies=PROMISING): 0.15,
     Run(orderly=False, cached=True): 0.10,
-    None: 0.75,
+    Run(orderly=False, cached=True, wide=True): 0.02,
+    None: 0.73,
 }
 WAVERING_RUNS = {
     Run(orderly=False, wavering=True): 0.06,
@@ -172,6 +174,8 @@ class Storm:
             scenario = _crowded(rng, scenario)
         if run.cached:
             scenario = _cached(rng, scenario)
+        if run.wide:
+            scenario = replace(scenario, servers=rng.choice((8, 12, 20)), lend=True)
         control = ControlSettings(policy=rng.choice(run.policies))
         lending = "lending" if scenario.lend else "no lending"
         self.say(f"{scenario.servers} servers, {scenario.standbys} standbys, cells {scenario.cells}, {lending}")
