@@ -1,8 +1,10 @@
-"""llama.cpp's server on the crowd of `model_goodput.py`: the same weights, precision, cores and prompts.
+"""llama.cpp's server on the crowd of `model_goodput.py`: the same weights, cores and prompts.
 
     python benchmarks/model_llama_cpp.py --server llama-server --gguf smol.gguf --phones 64 [--option=-fa=off]
 
-`model_gguf.py` writes the weights. Every slot is given the system prompt before the clock starts.
+`model_gguf.py` writes fp32 weights, which take twice the memory that draftcell keeps a bf16 model in. So time
+`llama-quantize`'s BF16 copy too, with which llama.cpp also rounds its activations.
+Every slot is given the system prompt before the clock starts.
 """
 
 import asyncio
@@ -17,7 +19,7 @@ from pathlib import Path
 import aiohttp
 import cyclopts
 import numpy as np
-from model_prompts import REPLY_TOKENS, Recording, recordings
+from model_prompts import QUESTIONS, REPLY_TOKENS, Recording, recordings
 
 from draftcell.lab.cluster.processes import LOOPBACK, Children, Ports
 
@@ -83,10 +85,14 @@ def main(
     system_tokens: int = 1500,
     warmup_s: float = 10,
     seconds: float = 30,
+    system_file: Path | None = None,
+    questions: Path | None = None,
     option: tuple[str, ...] = (),
 ) -> None:
     """Each `--option` goes to the server, after those that set an fp32 cache."""
-    recorded, allowed = recordings(system_tokens), sorted(os.sched_getaffinity(0))
+    system = system_file.read_text().strip() if system_file else ""
+    recorded = recordings(system_tokens, questions.read_text().splitlines() if questions else QUESTIONS, system)
+    allowed = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, allowed[cores:] or allowed)
     extra = [word for each in option for word in each.split("=")]
 
