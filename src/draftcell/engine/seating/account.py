@@ -15,6 +15,7 @@ from draftcell.sessions.table import TOKEN_BYTES, Session
 SERVER_PART = 0.05
 LEAST_VERIFIER_PART = 0.1  # a phone has an equal part with the others that are seated, or else this
 AHEAD_S = 5.0  # of earnings, that a phone may spend in advance
+HELLO_DEBTS = 3  # times that, since the longest request and its resume each cost less than it
 REFUSE_EVERY_S = 0.25  # a phone that retries sooner waits that long for its answer
 
 MESSAGE_S = 40e-6
@@ -64,6 +65,13 @@ class Account:
             return wait_s + REQUEST_S / SERVER_PART
         self.charge(REQUEST_S + size_bytes * STORED_BYTE_S, now)
         return 0.0
+
+    def hello(self, now: float) -> bool:
+        """Charge for a new link, or refuse it. No debt for requests is enough, or a resume might find no link."""
+        if self.paid_at - now > HELLO_DEBTS * AHEAD_S:
+            return False
+        self.charge(REQUEST_S, now)
+        return True
 
     def quote(self, verifier_s: float, others: int, resumed: bool, now: float) -> float:
         """How long a session that needs this prefill must wait for a seat. It is charged if it is seated."""

@@ -110,7 +110,7 @@ class PhoneListener:
     def _link(self, connection: "PhoneConnection", host: Host) -> None:
         now, connection.phone = self.clock.time(), connection.grant.name
         connection.account = self.accounts.link(connection.phone)
-        if connection.account.request(0, now):
+        if not connection.account.hello(now):
             connection.close(limits.TOO_OFTEN)
         else:
             connection.host = host
