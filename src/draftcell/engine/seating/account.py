@@ -15,7 +15,6 @@ from draftcell.sessions.table import TOKEN_BYTES, Session
 SERVER_PART = 0.05
 LEAST_VERIFIER_PART = 0.1  # a phone has an equal part with the others that are seated, or else this
 AHEAD_S = 5.0  # of earnings, that a phone may spend in advance
-HELLO_DEBTS = 3  # times that, since the longest request and its resume each cost less than it
 REFUSE_EVERY_S = 0.25  # a phone that retries sooner waits that long for its answer
 
 MESSAGE_S = 40e-6
@@ -52,7 +51,7 @@ class Account:
         self.answer_at = 0.0  # its next request waits until then
         self.vetting = False  # and until the verifier has looked at its last one
         self.links = 0
-        self._prefilled_at = self._price_s = 0.0
+        self._links_paid_at = self._prefilled_at = self._price_s = 0.0
         self._reply: Sized = ()  # that its seat last held
         self._charged = 0  # of that reply's tokens
 
@@ -66,12 +65,14 @@ class Account:
         self.charge(REQUEST_S + size_bytes * STORED_BYTE_S, now)
         return 0.0
 
-    def hello(self, now: float) -> bool:
-        """Charge for a new link, or refuse it. No debt for requests is enough, or a resume might find no link."""
-        if self.paid_at - now > HELLO_DEBTS * AHEAD_S:
-            return False
-        self.charge(REQUEST_S, now)
-        return True
+    def may_link(self, now: float) -> bool:
+        """Only a debt for links keeps a phone from another, or after a long request its resume might find none."""
+        return self._links_paid_at - now <= AHEAD_S
+
+    def linked(self, sent_bytes: int, now: float) -> None:
+        server_s = REQUEST_S + sent_bytes * READ_BYTE_S
+        self._links_paid_at = max(self._links_paid_at, now) + server_s / SERVER_PART
+        self.charge(server_s, now)
 
     def quote(self, verifier_s: float, others: int, resumed: bool, now: float) -> float:
         """How long a session that needs this prefill must wait for a seat. It is charged if it is seated."""

@@ -8,7 +8,7 @@ from typing import Protocol
 
 import msgspec
 
-from draftcell.engine.seating.account import MESSAGE_S, READ_BYTE_S, Account, Accounts
+from draftcell.engine.seating.account import MESSAGE_S, Account, Accounts
 from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.errors import TokenError
 from draftcell.ports import Clock, Link
@@ -110,11 +110,11 @@ class PhoneListener:
     def _link(self, connection: "PhoneConnection", host: Host) -> None:
         now, connection.phone = self.clock.time(), connection.grant.name
         connection.account = self.accounts.link(connection.phone)
-        if not connection.account.hello(now):
+        if not connection.account.may_link(now):
             connection.close(limits.TOO_OFTEN)
         else:
             connection.host = host
-            connection.account.charge(connection.offer(self.named) * READ_BYTE_S, now)
+            connection.account.linked(connection.offer(self.named), now)
             host.arrived(connection)
 
     def confirm(self, connection: "PhoneConnection") -> bool:
