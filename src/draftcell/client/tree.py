@@ -12,9 +12,8 @@ from draftcell.models.base import Guesses, RankedDrafter
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Ack, Request, TreeOrder
-from draftcell.protocol.trees import NO_CLAIM, chances, confidence_code
+from draftcell.protocol.trees import chances, confidence_code
 
-FORESEEN = 0.7  # how far a suggestion makes a step at its place needless
 SENT_WORTH = 0.5  # the part of its worth that a sent guess has for drafting ahead
 LEAST_WORTH = 0.02
 
@@ -46,7 +45,6 @@ class Tree(Drafting):
         self._send_at = NEVER  # these two in steps
         self._sent_at = 0
         self._ripe = False  # it has been sent as whole
-        self._suggested: dict[Path, tuple[int, float]] = {}
         self._rebuild()
         self._draft_on()
 
@@ -61,7 +59,7 @@ class Tree(Drafting):
         """Only the branch that foresaw all of `new` lives on, and it is sent afresh."""
         final, depth = tuple(new), len(new)
         won = sum(final[:end] in self._sent for end in range(1, depth))
-        self._reply, self._sent, self._send_at, self._suggested = reply, {}, NEVER, {}
+        self._reply, self._sent, self._send_at = reply, {}, NEVER
         self._answers = {path[depth:]: guesses for path, guesses in self._answers.items() if path[:depth] == final}
         if self._asked is not None and self._asked[:depth] == final:
             self._asked = self._asked[depth:]
@@ -75,8 +73,6 @@ class Tree(Drafting):
         self._heard(ack)
         order = self._order = ack.order if isinstance(ack.order, TreeOrder) else TreeOrder(*astuple(ack.order))
         self._send_at, self._sent_at, self._ripe = order.send_at or NEVER, 0, False
-        hints = enumerate(zip(order.suggested, order.sureness, strict=False))
-        self._suggested = {order.suggested[:at]: (token, chances(1.0, 1.0)[code]) for at, (token, code) in hints}
         self._rebuild()
         self._send_if_due(self._acked_at)
         self._draft_on()
@@ -99,26 +95,19 @@ class Tree(Drafting):
         self._add((), 1.0)
 
     def _add(self, path: Path, worth: float) -> None:
-        guesses, (hint, sure) = self._answers.get(path), self._suggested.get(path, (-1, 0.0))
-        children = [
-            (self._chances[code], token, code) for token, claim in guesses or () for code in [confidence_code(claim)]
-        ]
-        if guesses is not None:
-            self._steps += 1
-        elif len(self._reply) + len(path) + 1 < self._request.max_tokens:  # the last token needs no guess
-            self._worths[path] = worth
-            if (*path, hint) not in self._sent:
-                heappush(self._leaves, (-worth * (1 - FORESEEN * sure), path))
-        if sure:
-            own, _, code = next((child for child in children if child[1] == hint), (0.0, hint, NO_CLAIM))
-            both = (sure + own) / 2 if children else sure
-            others = [(chance * (1 - both) / (1 - own + 1e-6), *rest) for chance, *rest in children if rest[0] != hint]
-            children = sorted([(both, hint, code), *others], reverse=True)
+        guesses = self._answers.get(path)
+        if guesses is None:
+            if len(self._reply) + len(path) + 1 < self._request.max_tokens:  # the last token needs no guess
+                self._worths[path] = worth
+                heappush(self._leaves, (-worth, path))
+            return
+        self._steps += 1
         left, least = worth, -1.0
-        for chance, token, code in children:
-            part = min(worth * chance, left)
-            if part <= least and token != hint:
-                continue
+        for token, confidence in guesses:
+            code = confidence_code(confidence)
+            part = min(worth * self._chances[code], left)
+            if part <= least:
+                break
             left, least, child = left - part, self._order.least, (*path, token)
             if child not in self._sent:
                 self._unsent.append((part, child, code))
@@ -152,9 +141,7 @@ class Tree(Drafting):
             return
         self._pace.observe(now - self._token_began_at)
         self._answers[path] = guesses
-        if path in self._suggested:
-            self._rebuild()
-        elif path in self._worths:
+        if path in self._worths:
             self._add(path, self._worths[path])
         self._send_if_due(now)
         self._draft_on()
@@ -167,19 +154,13 @@ class Tree(Drafting):
         leaf = self._best_leaf()
         if self._ripe:
             last = leaf is None or len(self._sent) + len(self._unsent) >= order.send_max
-            due = (
-                order.step
-                and (since >= order.step or last)
-                and sum(worth for worth, _, code in self._unsent if code != NO_CLAIM) >= order.top_up
-            )
+            due = order.step and (since >= order.step or last) and sum(map(_worth, self._unsent)) >= order.top_up
         else:
             self._ripe = self._steps >= self._send_at or leaf is None or -leaf[0] < order.ripe
             due = self._ripe
         if due:
             self._sent_at = self._steps
             self._send(now)
-            if self._suggested:
-                self._rebuild()
             if not order.step:
                 self._look_ahead()
 
@@ -192,12 +173,8 @@ class Tree(Drafting):
         sent, unsent = self._sent, self._unsent
         first, tokens, shape = len(sent), [], bytearray()
         room = min(self._order.send_max, MAX_DRAFT_TOKENS) - first
-        needed = {path[:end] for _, path, code in unsent if code != NO_CLAIM for end in range(1, len(path) + 1)}
-        unsent[:] = [each for each in unsent if each[1] in needed]
         unsent.sort(key=_worth, reverse=True)  # which is stable, so parents still come first
         for _, path, code in unsent[: max(room, 0)]:
-            if len(path) > 1 and path[:-1] not in sent:
-                continue
             shape.append(len(sent) - sent[path[:-1]] if len(path) > 1 else len(sent) + 1)
             shape.append(code)
             sent[path] = len(sent)

@@ -7,7 +7,7 @@ from draftcell.guess.evidence import PROMPT, REPLY, Floats
 from draftcell.guess.index import Ids
 from draftcell.guess.trees import DRAFTED, END, PARENT, REPLY_AT, ROOM, TOKEN, Scratch, Seats, append, follow, grow
 from draftcell.jit import scalar_kernel
-from draftcell.protocol.trees import CODES_A_NAT, NO_CLAIM
+from draftcell.protocol.trees import CODES_A_NAT
 
 SEAT, SIZE, DEEPEST = range(3)  # the columns of a turn
 
@@ -37,7 +37,7 @@ def take_drafts(
         for node in range(turns[turn, SIZE]):
             claim = min(scale * np.exp(-power * codes[at] / CODES_A_NAT), 1.0) if scale else seats.agreement[seat]
             seats.draft[seat, node], seats.parents[seat, node] = tokens[at], node - np.int64(backs[at])
-            seats.claims[seat, node] = 0 if scale and codes[at] == NO_CLAIM else claim
+            seats.claims[seat, node] = claim
             at += 1
 
 

@@ -4,10 +4,8 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from draftcell.protocol.phone import Order, TreeOrder
 from draftcell.sessions.drafts import HeldDraft
 from draftcell.sessions.table import Session
 
@@ -59,13 +57,6 @@ class Guesses:
         self.checking.update(turns)
         self._least = max(least, LEAST_WORTH)
         return self._merger.merge(turns, [trusts[seat] for seat in seats], self._least)
-
-    def suggest(self, seat: int, order: Order) -> Order:
-        session = self._drafts[seat].session
-        if type(order) is not TreeOrder or self._merger is None or session is None or not self.tokens:
-            return order
-        suggested, sureness = self._merger.suggest(seat, session)
-        return replace(order, suggested=suggested, sureness=sureness)
 
     def forget(self, seat: int) -> None:
         """The seat's turn will have no verdict."""

@@ -10,13 +10,11 @@ from draftcell.guess import batches
 from draftcell.guess.batches import SIZE
 from draftcell.guess.index import COUNT, FIRST, Ids
 from draftcell.guess.judge import first_weights
-from draftcell.guess.trees import DRAFTED, ROOM, WINDOW, grow, new_scratch, new_seats
+from draftcell.guess.trees import WINDOW, new_scratch, new_seats
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.protocol.trees import confidence_code
 from draftcell.sessions.drafts import HeldDraft
 from draftcell.sessions.table import Session
 
-SUGGESTED_WORTH = 0.2
 PROMPT_CHARS = 4096  # from the end of a prompt, which bounds the time to tokenise it
 
 
@@ -91,21 +89,6 @@ class Merger:
         if not np.isfinite(corpus.weights.sum()):
             corpus.weights = first_weights()
         return list(table[:, SIZE].tolist())
-
-    def suggest(self, seat: int, session: Session) -> tuple[tuple[int, ...], bytes]:
-        """The likeliest run of the server's own guesses, and the codes of their chances."""
-        corpus, marks, worths = self.corpus, self.seats.marks[seat], np.empty(MAX_DRAFT_TOKENS, np.float32)
-        if self._copied[seat] != (session.id, position := len(session.tokens)):
-            self._copy(seat, session)
-        marks[DRAFTED], marks[ROOM] = 0, session.head.request.max_tokens - position - 1
-        size = grow(corpus.nodes, corpus.weights, self.seats, self._work, seat, SUGGESTED_WORTH, corpus.ends, worths)
-        tokens, codes, last, before = [], [], -1, 1.0
-        for node, ((token, parent, *_), worth) in enumerate(zip(self._work.tree[:size].tolist(), worths.tolist())):
-            if parent == last:
-                tokens.append(token)
-                codes.append(confidence_code(worth / before))
-                last, before = node, worth
-        return tuple(tokens), bytes(codes)
 
     def _copy(self, seat: int, session: Session) -> None:
         prompt = self.corpus.encode(session.head.request.text[-PROMPT_CHARS:])

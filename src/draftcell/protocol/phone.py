@@ -108,8 +108,6 @@ class TreeOrder(Order, frozen=True, gc=False):
     top_up: float = 0.0  # afterwards, send only when the unsent tokens are worth this much together
     power: Annotated[float, Meta(ge=0, le=10)] = 1.0  # a confidence c stands for the chance scale * c ** power
     scale: Annotated[float, Meta(ge=0, le=10)] = 1.0
-    suggested: tuple[Count, ...] = ()  # the server's own guess at what follows, which a phone may draft beyond
-    sureness: bytes = b""  # the code of each one's chance
 
 
 class Message(Struct, array_like=True, omit_defaults=True, gc=False):

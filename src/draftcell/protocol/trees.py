@@ -8,7 +8,6 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 CHAIN = tuple(range(-1, MAX_DRAFT_TOKENS - 1))  # the parents in a draft that does not branch
 CODES = 256
 CODES_A_NAT = 32  # a confidence c travels as the byte nearest to -32 ln c
-NO_CLAIM = CODES - 1  # for a suggested token that the drafter did not guess
 LEAST_CONFIDENCE = exp((1 - CODES) / CODES_A_NAT)
 
 

@@ -5,11 +5,10 @@ from operator import sub
 
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Draft
-from draftcell.protocol.trees import CHAIN, CODES, NO_CLAIM, chances
+from draftcell.protocol.trees import CHAIN, CODES, chances
 from draftcell.sessions.table import Session
 
 DEAD = -1.0  # the worth of a token on a branch that the committed text has left
-SUGGESTED_CHANCE = 0.7
 AS_CLAIMED = chances(1.0, 1.0)
 NO_TOKENS: list[int] = []  # these lists are replaced and never changed, so an empty draft makes none
 NO_WORTHS: list[float] = []
@@ -153,8 +152,6 @@ class HeldDraft:
                     trials.append(codes[index] + CODES)
                 else:
                     trials.append(codes[index])
-                if codes[index] == NO_CLAIM:
-                    trials.pop()
             if found < 0:
                 return False
             root, depth = found, depth + 1
@@ -173,13 +170,11 @@ class HeldDraft:
             if parent < 0 or worths[parent] == DEAD:
                 worth = DEAD
             else:
-                worth = worths[parent] * (table[code] if code != NO_CLAIM else SUGGESTED_CHANCE)
+                worth = worths[parent] * table[code]
                 if worth > left[parent]:
                     worth = left[parent]
                 left[parent] -= worth
-                if leaves[parent] != DEAD and code == NO_CLAIM:
-                    leaves[parent] = 0.0
-                elif leaves[parent] != DEAD:
+                if leaves[parent] != DEAD:
                     leaves[parent] = DEAD
                     self.steps += 1
             worths.append(worth)

@@ -148,7 +148,6 @@ class Bidder:
         """A tree is whole once its next step would earn less than the phone earns by starting again."""
         market, plan, draft = self._market, self.plan, self._draft
         whole = draft.frontier < order.ripe or draft.steps >= min(order.send_at, self._remaining - 1)
-        whole |= market.guessed > 0 and draft.steps > 0 and now > self.ordered_at  # as the phone weighed it
         if not plan.profit:
             # Deep guesses are seldom put to the test, so a tree may promise only so much more than its phone has given.
             price = market.token_price

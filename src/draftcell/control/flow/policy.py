@@ -181,7 +181,7 @@ class Flow(Policy):
             uploads.ordered(seat, bidder.wanted - held, now, in_pieces=True)
         if self._grants.on and (order.send_at or seat not in uploads.pending):
             self._grants.forecast.ordered(seat, max(bidder.wanted - held, 0), now)
-        return self.guesses.suggest(seat, order)
+        return order
 
     def _tick(self, now: float) -> None:
         self._ticked_at = now
