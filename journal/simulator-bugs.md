@@ -197,7 +197,9 @@ read replaced the one before. An election now remembers the newest record that i
 | Claim only with a majority of the candidates | Not built. It gives up failovers that work today, for a fault that loses nothing. |
 | Every takeover names the old primary's disk as unmerged | Not built. That disk has everything, so the watch's check of takeovers could never fail again. |
 | Excuse such claims in the watch | Not built. The record would still say what is false. |
-| **Name it only when no other member answers and two servers are silent** | Chosen. Those two may be serving together. The watch is unchanged. |
+| **Name it only when no other member answers and two servers are silent** | Chosen. Those two may be serving together. |
+
+I thought that this left the watch as strict as before, but two planted bugs then went unnoticed, as the named disk excused them. The watch now honours such a name only if the store really was rolled back.
 
 The cost is that after such a takeover, a resume of a session that does not exist waits for that disk, where it might have got `unknown_session` sooner. Two standbys that are both dropped in one split, and
 both read only the rolled-back record, can still claim with short copies.

@@ -39,6 +39,7 @@ class Watch:
         self._on_disk: dict[tuple[int, Process], Lengths] = {}
         self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
         self._records: dict[int, Record] = {}
+        self._precautions: defaultdict[int, set[str]] = defaultdict(set)  # unmerged disks that excuse nothing
         cluster.on_machine = self._attach
         cluster.store.on_change = self._recorded
 
@@ -102,11 +103,20 @@ class Watch:
         if before is not None and before.newer_than(record) and self._cluster.store.tampered:
             return  # it landed on a rolled-back record, and vouches for no more than that one did
         self._records[cell] = record
+        self._note_precautions(cell, before, record)
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
         disks = cache(partial(lengths_on_disk, cell=cell))
         for session, (length, shown_at) in self._shown[cell].items():
             if shown_at > kept_since and (short := self._short(cell, session, length, disks)):
                 self._fail(f"cell {cell} listed {short}, which lacks tokens of {session.hex()} that were shown")
+
+    def _note_precautions(self, cell: int, before: Record | None, record: Record) -> None:
+        """A takeover may name a disk in case the store was rolled back. If it was not, that disk must not be needed."""
+        named = set(record.unmerged) - set(before.unmerged if before else ())
+        if named or record.quorum:
+            taken_over = before is not None and record.epoch > before.epoch and not record.quorum
+            self._precautions[cell] = named if taken_over and not self._cluster.store.tampered else set()
+        self._precautions[cell] &= set(record.unmerged)
 
     def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine], Lengths]) -> str:
         """The members that lack these tokens, if that is more than the record allows."""
@@ -127,7 +137,8 @@ class Watch:
             short.append(record.reserve)
         if len(short) <= record.skips:
             return ""
-        awaited = (lengths_on_disk(machines[name], cell).get(session, -1) >= length for name in record.unmerged)
+        unmerged = set(record.unmerged) - self._precautions[cell]
+        awaited = (lengths_on_disk(machines[name], cell).get(session, -1) >= length for name in unmerged)
         return "" if any(awaited) else " and ".join(member.name for member in short)
 
     def _fail(self, what: str) -> None:
