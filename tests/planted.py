@@ -50,7 +50,11 @@ BUGS = {
     ],
     "a takeover that keeps the epoch": [(claims._claim, "epoch=epoch, ", "")],
     "a takeover by a standby that was unlisted": [
-        (Election._read, "context.me.name not in names and", "known is None and context.me.name not in names and"),
+        (
+            Election._read,
+            "context.me.name not in names and",
+            "not context.copy.record and context.me.name not in names and",
+        ),
         (claims.decide, '        return ""\n', f"        return _take_over(poll, {AS_IF_LISTED})\n"),
     ],
     "a takeover by a standby that has restarted": [
