@@ -31,3 +31,23 @@ From there to 1.9 s the seats fall in a line to one, as the slack for a standby'
 
 Between 0.3 and 0.6 s the seats still fall in steps of one batch. A round is a whole number of batches, and smoothing those steps would
 only give up seats.
+
+## One test for admission
+
+Four stations with verifiers of 753 turns a second each seated 900 riders. When one server died, its heir's round took 2.4 s. Admission had never asked what a loss would leave.
+Now `engine/seating/capacity.py` counts the sessions whose bare round fits, and a cell may seat only what the survivors could carry.
+
+| The round after a loss | Seats in a station of `full-heirs`, by arithmetic |
+| --- | --- |
+| 90% of the longest wait, as in calm | 612 |
+| The longest wait, 1.3 s | 706 |
+| **90% of that and half the reserve, 1.49 s** | **800** |
+
+The reserve is kept for a fault, and this is one. Admission alone was not enough: with 3,097 seated the heir's round was 2.13 s, until its turns [overflowed](recovery.md) to the others.
+Batch times now err long by twice their mean error, and include the time that the verifier waits for the process.
+
+## Long prompts in a full cache
+
+A request was admitted if it fitted now. Short ones took each bit of room as it came free, so a long one never fitted. A strict queue would admit one rider for each retry, about
+one a second. So a refused request keeps a place in line, and a later one must leave room for the largest ahead of it. Where all are alike, that holds back one request's room.
+In `test_deadlines.py` all four long prompts start, which at 7c6e92c they did not.

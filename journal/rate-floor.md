@@ -27,3 +27,29 @@ floor was then no longer met (1.5 against 2.0). The cap needs no loop. In a coll
 
 It applies only to padded drafts. Light drafts never overshot, and there the cap held the floor down in a new cell's first seconds. Phones were then all
 served at their deadlines, in one wave, and waits rose from 1.45 to 1.7 s on a shared verifier.
+
+## Raising the default
+
+On `rush-hour` a quarter of phones got under 5 tokens/s. What a higher floor costs depends on the cell, so no fixed default would do. These are simulated at 7c6e92c:
+
+| Floor | `rush-hour` | `ranked` | `token-cost` | `assistant` | `overload` |
+| --- | --- | --- | --- | --- | --- |
+| 3 | | | -2.2% | -5.5% | |
+| 4 | -0.3% | | -5.4% | | -4.7% |
+| 5 | -0.7% | -1.1% | -8.6% | | |
+
+`flow` already plans each phone's tokens a turn, and knows a turn's price. So it estimates what each floor would lose, and takes the highest that loses under 1%.
+
+| Estimate | `rush-hour`: slowest 5%, cost | `token-cost` | `assistant` | `overload` |
+| --- | --- | --- | --- | --- |
+| Trusted as it is | 4.76, 0.6% | 1.3% | 1.8% | 2.0% |
+| With half the budget | 4.44, 0.4% | 0.7% | 0.9% | 1.1% |
+| A smaller budget for a smaller rise (988848c) | 4.76, 0.6% | 0.7% | 0.8% | 1.5% |
+| **And with the mistake below mended** (8cfded0) | **4.78, 0.7%** | **0.4%** | **0.5%** | **0.7%** |
+
+The estimate was low just where the floor was dear, and I blamed the slot price, which rises with the floor. The larger cause was a mistake. I had credited phones that cannot pay
+for a turn with a plan's tokens at every deadline, about 2.1 a second, so the first part of the rise looked free. The floor also rises slowly now. A new primary's prices start low, and
+made 5 look cheap after every failover.
+
+With `admit_to_floor`, the first version counted seats from the plans. In a test's small cell it seated 99 in a burst, of whom 70 could have had the floor, and they got 3.7 tokens/s.
+A seat cannot be taken back. It now starts from bare turns and counts only the tokens that turns have given, which seated 67 at 4.9.
