@@ -8,7 +8,7 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import MOVE_S, PREFILL_S, hosting
+from draftcell.engine.recovery.bounds import MOVE_S, PREFILL_S
 from draftcell.engine.recovery.holdings import Holdings
 from draftcell.engine.recovery.placement import NOWHERE, Placement
 
@@ -18,7 +18,6 @@ class Copies:
 
     def __init__(self, placement: Placement, holdings: Holdings, life_s: Floats, now: float) -> None:
         self._deadline = now + PREFILL_S  # so that new prompts go first
-        _, self.exposed_s = hosting(placement.prefill.pace.batch_s, placement.prefill.pace.chunk_s)
         self._placement = placement
         self._holdings = holdings
         self._life_s = life_s
@@ -44,8 +43,8 @@ class Copies:
         tokens = min(tokens, self._allowance[rows].clip(0).sum())
         self._order(rows, best[(gaps[best].cumsum() - gaps[best] < tokens) & (gaps[best] > 0)], rank)
 
-    def spare_each(self, holders: Ints, rows: Flags) -> Floats:
-        """No verifier may be the only holder of more than the other rows can prefill in time.
+    def spare_each(self, holders: Ints, rows: Flags, seconds: float) -> Floats:
+        """No verifier may be the only holder of more than the other rows can prefill in that time.
 
         `holders` has each text's row, or NOWHERE for one that they would share. Returns how full each one's part is.
         """
@@ -56,10 +55,10 @@ class Copies:
         lacking = others.min(axis=0)
         shared = holdings.whole[holders == NOWHERE].sum() * rates / rates.sum()
         parts: Floats = np.bincount(holders[held], lacking, len(rows)) + shared
-        parts /= np.maximum(self.exposed_s * (rates.sum() - rates), 1)
-        too_long = holders[held][lacking > self.exposed_s * rates.max() - holdings.prefixes[rows].min()]
+        parts /= np.maximum(seconds * (rates.sum() - rates), 1)
+        too_long = holders[held][lacking > seconds * rates.max() - holdings.prefixes[rows].min()]
         for row in {*np.flatnonzero(parts > 1).tolist(), *too_long.tolist()} - {0}:
-            self.cover(rows & (np.arange(len(rows)) != row), holders == row, self.exposed_s, shared[row])
+            self.cover(rows & (np.arange(len(rows)) != row), holders == row, seconds, shared[row])
         return parts
 
     def release(self, rows: Flags, copies: int) -> None:

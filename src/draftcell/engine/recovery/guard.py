@@ -14,7 +14,15 @@ from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import MOST_COLD_S, MOVE_S, RESUME_S, recoverable, slow_standbys
+from draftcell.engine.recovery.bounds import (
+    MOST_COLD_S,
+    MOVE_S,
+    PREFILL_S,
+    RESUME_S,
+    hosting,
+    recoverable,
+    slow_standbys,
+)
 from draftcell.engine.recovery.copies import Copies
 from draftcell.engine.recovery.holdings import Heirs, Holdings
 from draftcell.engine.recovery.hosts import rehost
@@ -25,6 +33,7 @@ from draftcell.protocol.phone import Request
 
 FULL_BATCHES = 2  # of sessions; a verifier with fewer has empty slots, so text is worth bringing to it
 WAITING_S = 2 * RESUME_S  # that new sessions wait for a cell to become recoverable, before they are refused
+AIM = 0.6  # of a bound that has no slack of its own, since copies lag behind the text
 UNNOTICED = 0.03  # of a busy verifier's time
 RATE_SMOOTHING = 0.03  # of a session's rate of tokens, at each review
 
@@ -157,10 +166,12 @@ class RecoveryGuard:
         self._assess(holdings, around, now)
         copies = Copies(placement, holdings, self._life_s(holdings, elapsed_s), now)
         staying = holdings.checkers & ~holdings.leaving
-        parts = np.zeros(len(staying))
+        parts, (_, exposed_s) = np.zeros(len(staying)), hosting(pace.batch_s, pace.chunk_s)
         if holdings.host.any() and staying.any():
-            parts = copies.spare_each(np.where(holdings.leaving[holdings.host], 0, holdings.host), staying)
-        self._keep_warm(copies, around)
+            parts = copies.spare_each(
+                np.where(holdings.leaving[holdings.host], 0, holdings.host), staying, AIM * exposed_s
+            )
+        self._keep_warm(copies, around, exposed_s)
         self._spend_spare_time(copies, around, elapsed_s)
         sessions = np.bincount(holdings.host, minlength=len(staying))
         for row, helper in enumerate(holdings.helpers, start=1):
@@ -200,21 +211,26 @@ class RecoveryGuard:
         movers = successor | (heirs & holdings.checkers) if around.lenders else successor
         self._movers = Heirs(holdings, movers) if successor.any() else None
 
-    def _keep_warm(self, copies: Copies, around: Surroundings) -> None:
+    def _keep_warm(self, copies: Copies, around: Surroundings, exposed_s: float) -> None:
         """For the loss of this server, for a planned move, and for the loss of an heir just after either."""
         holdings, heirs = self._holdings, self._heirs.rows
         every = np.ones(len(holdings.seats), dtype=bool)
         if self._movers is not None and not (holdings.leaving[0] and around.lenders and holdings.checkers[1:].any()):
-            copies.cover(self._movers.rows, every, MOVE_S / 2)
+            copies.cover(self._movers.rows, every, AIM * MOVE_S)
         if not heirs.any():
             return
         rates = holdings.rates[heirs]
         bound_s = recoverable(rates, self._heirs.warm) / rates.sum()
-        copies.cover(heirs, every, max(bound_s - self._others_s, bound_s / (1 + len(around.others_s))))
-        narrow = len(rates) > 2 and holdings.whole.sum() / len(rates) > copies.exposed_s * (rates.sum() - rates.max())
+        left_s = max(AIM * PREFILL_S - self._others_s, bound_s / (1 + len(around.others_s)))
+        copies.cover(heirs, every, min(bound_s, left_s))
+        # Two losses are allowed for in all, so one that has already happened counts.
+        whole = 2 < len(rates) == len(around.lenders)
+        narrow = whole and holdings.whole.sum() / len(rates) > exposed_s * (rates.sum() - rates.max())
         if narrow:
             planned = np.where(heirs[:, None], holdings.planned, holdings.whole)
-            copies.spare_each(np.where(planned.min(axis=0) < holdings.whole, planned.argmin(axis=0), NOWHERE), heirs)
+            copies.spare_each(
+                np.where(planned.min(axis=0) < holdings.whole, planned.argmin(axis=0), NOWHERE), heirs, exposed_s
+            )
         copies.release(heirs, 1 + narrow)
 
     def _spend_spare_time(self, copies: Copies, around: Surroundings, elapsed_s: float) -> None:
