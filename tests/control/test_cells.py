@@ -139,8 +139,9 @@ def test_lent_slots_raise_goodput():
     assert report.held and report.goodput_tokens_s > 1.6 * yardstick(alone)["ceiling"]
 
 
-def test_lent_sessions_keep_to_one_verifier_if_it_has_a_cache(monkeypatch):
-    alone = small("rush-hour", 14, verifier=(("prefill_token_ms", 0.1),), count=900 // SCALE)
+@pytest.mark.parametrize("prompts", [{}, {"prompt_bytes": 600}], ids=["short", "too long for a loan"])
+def test_lent_sessions_keep_to_one_verifier_if_it_has_a_cache(prompts, monkeypatch):
+    alone = small("rush-hour", 14, verifier=(("prefill_token_ms", 0.1),), count=900 // SCALE, **prompts)
     places, pick = {}, Flow.pick
 
     def watched(flow, now, room):

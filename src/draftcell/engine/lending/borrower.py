@@ -90,7 +90,7 @@ class Borrower:
         if shunned or not offer.hashes or lender not in self._asked or not self._scheduler.ready(now):
             return
         helper = self._helpers.named(lender)
-        helper.offered_at = now
+        helper.offered_at, helper.offered_slots = now, offer.slots
         placement = self._scheduler.placement
         cached = helper.lendable | placement.hosted_on(helper) if placement.prefill.needed else None
         room = Room(offer.slots, helper.number, offer.drafted_tokens, cached)

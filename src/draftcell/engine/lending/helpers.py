@@ -51,6 +51,7 @@ class Helper:
         self.claim = 0  # the cache that the cell counts on there
         self.sessions = 0  # of the cell, that it checks
         self.offered_at = self.polled_at = self.poll_at = -inf
+        self.offered_slots = 0
         self.poll = 0  # the one that awaits an answer
         self.silent_s = 0.0
         self.known: dict[int, tuple[bytes, int]] = {}  # the session, and the length of the reply that it has

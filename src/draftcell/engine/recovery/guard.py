@@ -165,23 +165,32 @@ class RecoveryGuard:
         helpers.hurried = lacking[lacking > pace.top_up].sum() > pace.tokens(pace.chunk_s)
         self._assess(holdings, around, now)
         copies = Copies(placement, holdings, self._life_s(holdings, elapsed_s), now)
-        staying = holdings.checkers & ~holdings.leaving
-        parts, (_, exposed_s) = np.zeros(len(staying)), hosting(pace.batch_s, pace.chunk_s)
+        staying, (_, exposed_s) = holdings.staying, hosting(pace.batch_s, pace.chunk_s)
+        parts = np.zeros(len(staying))
         if holdings.host.any() and staying.any():
-            parts = copies.spare_each(
-                np.where(holdings.leaving[holdings.host], 0, holdings.host), staying, AIM * exposed_s
-            )
+            holders = np.where(holdings.leaving[holdings.host], 0, holdings.host)
+            parts = copies.spare_each(holders, staying, AIM * exposed_s)
         self._keep_warm(copies, around, exposed_s)
         self._spend_spare_time(copies, around, elapsed_s)
-        sessions = np.bincount(holdings.host, minlength=len(staying))
-        for row, helper in enumerate(holdings.helpers, start=1):
-            helper.sessions, helper.lendable[:] = int(sessions[row]), False
-            if holdings.checkers[row] and parts[row] < 1 / 2 and not holdings.leaving[row] and helper.known:
-                helper.lendable[holdings.seats] = holdings.cold[row] <= pace.top_up
-        # An inherited cell's new sessions even out the pool, and so start at its home once that is back.
+        self._invite(staying & (parts < 1), around, now)
+
+    def _invite(self, rows: Flags, around: Surroundings, now: float) -> None:
+        """These helpers may take on more sessions, through slots that they offer or as new ones start.
+
+        An inherited cell's new sessions even out the pool, and so start at its home once that is back.
+        """
+        holdings, placement = self._holdings, self._placement
+        sessions, top_up = np.bincount(holdings.host, minlength=len(rows)).tolist(), placement.prefill.pace.top_up
         most = inf if holdings.leaving[0] else 0 if around.at_home else around.own.sessions - self._full()
-        pool = [helper for row, helper in enumerate(holdings.helpers, start=1) if staying[row] and parts[row] < 1]
-        placement.emptiest = [helper for helper in pool if helper.stock.sessions + helper.sessions < most]
+        placement.emptiest = []
+        for row, helper in enumerate(holdings.helpers, start=1):
+            helper.sessions, helper.lendable[:] = sessions[row], False
+            slots = helper.offered_slots * (now < helper.offered_at + PROMISED_WAIT_S)
+            if rows[row] and slots:
+                helper.lendable[holdings.seats] = holdings.cold[row] <= top_up
+            wanted = helper.sessions < FULL_BATCHES * slots and around.own.sessions > self._full()
+            if rows[row] and (wanted or helper.stock.sessions + helper.sessions < most):
+                placement.emptiest.append(helper)
 
     def _assess(self, holdings: Holdings, around: Surroundings, now: float) -> None:
         placement, peak = self._placement, self._placement.prefill.budget.peak
@@ -236,7 +245,7 @@ class RecoveryGuard:
     def _spend_spare_time(self, copies: Copies, around: Surroundings, elapsed_s: float) -> None:
         """Empty the verifiers that are leaving as slowly as they allow, and fill those that have nothing to do."""
         holdings, rows = self._holdings, np.arange(len(self._holdings.rates))
-        staying: Flags = holdings.checkers & ~holdings.leaving
+        staying = holdings.staying
         stocks = [around.own, *(helper.stock for helper in holdings.helpers)]
         for row in np.flatnonzero(holdings.leaving).tolist() if staying.any() else ():
             columns = holdings.host == row

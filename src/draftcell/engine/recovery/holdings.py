@@ -24,6 +24,7 @@ class Holdings:
         self.leaving: Flags = np.array([stock.leaving for stock in stocks])
         self.idle: Flags = np.array([False, *(helper.idle for helper in helpers)])
         self.checkers: Flags = np.array([True, *(h.stock.hashes and h.name in lenders for h in helpers)])
+        self.staying: Flags = self.checkers & ~self.leaving
 
         families = Counter(text.entry.parent for text in texts.values())
         shared = {text.entry.parent: text.shared for text in texts.values()}

@@ -30,7 +30,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     columns = np.arange(len(seats))
     waiting = (host != NOWHERE) & (cold[host, columns] > pace.top_up)
     ordered = (host == 0) | (holdings.rank[host, columns] <= Rank.NEW)
-    staying = holdings.checkers & ~holdings.leaving
+    staying = holdings.staying
     nearest = cold[staying].min(axis=0, initial=NEVER)
     drawn = holdings.leaving[host] & (nearest <= NEARLY_WHOLE * pace.top_up) & (nearest < holdings.whole)
     loose = (host == NOWHERE) | (waiting & (~ordered | ((nearest <= pace.top_up) & holdings.admitted))) | drawn
@@ -71,7 +71,7 @@ def _overflow(holdings: Holdings, waiting: Flags, deadlines: Floats, queued: Flo
     The first division cannot foresee another cell's recovery on the same verifiers, or a rider who moves in.
     """
     rates, taken = holdings.rates, np.zeros_like(waiting)
-    staying = holdings.checkers & ~holdings.leaving
+    staying = holdings.staying
     level_s = queued[staying].sum() / max(rates[staying].sum(), 1)
     for row in np.flatnonzero(staying & (queued / rates > level_s + slack_s)).tolist():
         columns: Ints = np.flatnonzero(waiting & (holdings.host == row))
