@@ -6,7 +6,7 @@ from draftcell import jsonlines
 from draftcell.errors import UserError
 from draftcell.guess import samples
 from draftcell.guess.index import START
-from draftcell.guess.tokens import Greedy
+from draftcell.guess.tokens import Greedy, bulk_encoder
 from draftcell.models.standin.recording import Ids
 
 GOOD = '{"reply": "4 5", "question": "?"}\n{"reply": [6]}\n'
@@ -14,7 +14,7 @@ GOOD = '{"reply": "4 5", "question": "?"}\n{"reply": [6]}\n'
 
 def read(tmp_path, data):
     (path := tmp_path / "corpus.jsonl").write_bytes(data)
-    return samples.read_samples(path, Ids().encode).tolist()
+    return samples.read_samples(path, bulk_encoder(Ids())).tolist()
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,5 @@
 """Loading a corpus. Numba is slow to import and optional, so it is imported only here, and only when one is named."""
 
-from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -9,14 +8,14 @@ import numpy as np
 from draftcell.extras import optional_imports
 from draftcell.guess.index import START, Ids, build_index
 from draftcell.guess.samples import read_samples
-from draftcell.guess.tokens import Text, encoder, end_tokens
+from draftcell.guess.tokens import Text, bulk_encoder, encoder, end_tokens
 
 if TYPE_CHECKING:
     from draftcell.guess.merger import Corpus
 
 
-def index_of(file: str, encode: Callable[[str], list[int]]) -> Ids:
-    return build_index(read_samples(Path(file), encode))
+def index_of(file: str, text: Text) -> Ids:
+    return build_index(read_samples(Path(file), bulk_encoder(text)))
 
 
 def compile_kernels() -> None:
@@ -34,4 +33,4 @@ def corpus_of(nodes: Ids, text: Text) -> "Corpus":
 
 def load_corpus(file: str | None, text: Text) -> "Corpus | None":
     """All in this process, and at once."""
-    return corpus_of(index_of(file, encoder(text)), text) if file else None
+    return corpus_of(index_of(file, text), text) if file else None

@@ -7,7 +7,7 @@ PROBED_IDS = 2**18
 
 
 class Text(Protocol):
-    """A model's tokenizer. It may also have `encode` and `end_tokens`."""
+    """A model's tokenizer. It may also have `encode`, `encode_replies` and `end_tokens`."""
 
     def piece(self, token: int) -> bytes: ...
 
@@ -35,6 +35,11 @@ class Greedy:
 
 def encoder(text: Text) -> Callable[[str], list[int]]:
     return getattr(text, "encode", None) or Greedy(text.piece)
+
+
+def bulk_encoder(text: Text) -> Callable[[list[str]], list[list[int]]]:
+    encode = encoder(text)
+    return getattr(text, "encode_replies", lambda replies: list(map(encode, replies)))
 
 
 def end_tokens(text: Text) -> Iterable[int]:

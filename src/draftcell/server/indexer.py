@@ -10,17 +10,17 @@ import msgspec
 
 from draftcell.errors import UserError
 from draftcell.guess.load import compile_kernels, index_of
-from draftcell.guess.tokens import encoder
 from draftcell.models.load import load_text
 from draftcell.models.standin.recording import Ids
 from draftcell.settings import ModelSettings
 
 if __name__ == "__main__":
     os.nice(10)
+    os.environ["RAYON_NUM_THREADS"] = "4"  # for the tokenizer
     model = msgspec.json.decode(sys.argv[1], type=ModelSettings)
     try:
         compile_kernels()  # into Numba's cache, from which the server reads them
-        nodes = index_of(sys.argv[2], encoder(Ids() if model.replies else load_text(model.name)))
+        nodes = index_of(sys.argv[2], Ids() if model.replies else load_text(model.name))
     except UserError as error:
         print(error, file=sys.stderr)
         sys.exit(2)

@@ -42,6 +42,7 @@ class RealText:
         framed = core.encode("a")
         self._opening: list[int] = framed.ids[: framed.sequence_ids.index(0)] if 0 in framed.sequence_ids else []
         core.post_processor = None  # it would trim the tokens' offsets
+        self._core = core
         self._markers = Markers(core, str(library.chat_template))
         self._blank = library.bos_token_id or library.eos_token_id or 0
 
@@ -87,6 +88,10 @@ class RealText:
     def encode(self, prompt: str) -> list[int]:
         """At least one token, since a model needs something to continue."""
         return self.encode_blocks((), prompt)[0]
+
+    def encode_replies(self, replies: list[str]) -> list[list[int]]:
+        """Many at once, and with no opening token."""
+        return [each.ids for each in self._core.encode_batch_fast(replies, add_special_tokens=False)]
 
     def encode_blocks(self, blocks: Sequence[str], rest: str) -> tuple[list[int], list[int]]:
         """The tokens of all the text, and for each block a place near its end at which to cut them.
