@@ -1,7 +1,7 @@
 """Changes of primary that no fault calls for, on real processes: `python benchmarks/handovers.py CASE OUT [CORES]`
 
 - `busy`: `rush-hour` for ten minutes. Its three servers share three cores with six processes that only compute.
-- `one-core`: five servers with 300 phones each share one core for 35 s, with ten such processes.
+- `one-core`: five servers with 1,500 phones, unevenly spread, share one core for 35 s, with four such processes.
 
 CORES is a list such as 4,5,6. Phones and shapers may run anywhere. OUT must be a new folder.
 """
@@ -27,9 +27,9 @@ scenario = load_scenario("rush-hour")
 if case == "busy":
     scenario, burners, from_s, for_s = replace(scenario, duration_s=600), 2 * len(cores), 0, 600
 else:
-    groups = tuple(replace(scenario.phones[0], cell=cell, count=300) for cell in range(5))
+    groups = tuple(replace(scenario.phones[0], cell=cell, count=n) for cell, n in enumerate((700, 500, 100, 100, 100)))
     scenario = replace(scenario, duration_s=60, servers=5, phones=groups)
-    cores, burners, from_s, for_s = cores[:1], 10, 15, 35
+    cores, burners, from_s, for_s = cores[:1], 4, 15, 35
 
 
 def started(command):

@@ -39,3 +39,10 @@ def test_a_failover_is_not_taken_for_a_late_heartbeat():
     silence.heard(epoch=2)
     silence.tick(6)
     assert silence.limit_s == pytest.approx(0.4)
+
+
+def test_nor_is_the_rest_between_two_streams():
+    silence = hearing(*STEADY)
+    silence.tick(0.3)
+    silence.heard(epoch=1, streaming=False)
+    assert silence.limit_s == pytest.approx(0.4)

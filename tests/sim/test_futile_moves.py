@@ -94,14 +94,18 @@ def test_two_neighbours_that_are_lost_together_have_different_heirs(kind, first)
     assert [sim.primary(cell).number for cell in cells] == [(first + 2) % 5, (first + 3) % 5]
 
 
-def test_so_do_two_cells_of_one_server():
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_so_do_two_cells_of_one_server(kind):
     sim = running(3, 3, servers=4, standbys=3)
-    sim.faults.inject("kill", cell=0)
-    sim.run_for(6)
-    sim.faults.inject("pause", cell=1)
-    sim.faults.inject("pause", cell=0)
-    sim.run_for(2)
-    assert sim.primary(0) is not sim.primary(1)
+    wakes = [sim.faults.pause(sim.machines[name]) for name in ("s2", "s3")]
+    sim.machines["s0"].node.drain()
+    sim.run_until(lambda: sim.primary(0) is sim.primary(1), 5, "both cells to be on one server")
+    for wake in wakes:
+        wake()
+    sim.run_for(8)
+    sim.faults.inject(kind)
+    sim.run_for(1)
+    assert {sim.primary(cell).name for cell in (0, 1)} == {"s2", "s3"}
 
 
 @pytest.mark.parametrize("refuses_after_s", [0.01, 1.0])

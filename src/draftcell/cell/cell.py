@@ -98,13 +98,13 @@ class Cell:
         record = self.replica.record
         return self.service is None and record is not None and self.context.me in record.standbys
 
-    @property
-    def taking(self) -> bool:
-        """This server leads the cell, or is about to: its primary is going silent, and no other standby has spoken."""
-        election, silence = self.replica.election, self.context.silence
+    def taking(self, missed: Member | None) -> bool:
+        """It leads the cell or soon will: its primary is going silent, and any other standby is `missed`."""
+        election, silence, record = self.replica.election, self.context.silence, self.replica.record
         if self.service is not None or (election is not None and election.claiming):
             return True
-        return 2 * silence.seconds > silence.limit_s and self.standing_by and (election is None or election.alone)
+        orphaned = 2 * silence.seconds > silence.limit_s
+        return orphaned and record is not None and {*record.standbys} - {missed} == {self.context.me}
 
     @property
     def standbys_wanted(self) -> int:
@@ -126,7 +126,8 @@ class Cell:
         healthy = healthy and disk_s < rule.STALLED_S
         room = 0 if runner.slow else resources.room()
         lag_s = max(stalls.lately_s(now), self._syncs.longest_s, disk_s)
-        others = sum(cell.taking for cell in self._cells.values() if cell is not self)
+        primary = self.replica.record.primary if self.replica.record else None
+        others = sum(cell.taking(missed=primary) for cell in self._cells.values() if cell is not self)
         cold = resources.prefill.needed and resources.lender.texts.cold.get(self.settings.id, True)
         # A standby of the last release can use all of such a primary's helpers, and this one cannot.
         cold |= resources.fleet.lend and self.settings.id in resources.lender.old_primaries.cells

@@ -48,11 +48,6 @@ class Election:
         current = self._current and not self._busy and now < self._poll_at
         return now - self.spare_since if current and self.spare_since is not None else 0.0
 
-    @property
-    def alone(self) -> bool:
-        """No other standby has answered, so the cell would fall to this one."""
-        return self.stored is None or not any(member.name in self._answers for member in self.stored.standbys)
-
     def hurry(self) -> None:
         self._poll_at = 0.0
 

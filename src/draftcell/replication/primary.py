@@ -19,7 +19,7 @@ from draftcell.replication.membership import Membership
 from draftcell.replication.quorum import Quorum
 from draftcell.replication.streams import Streams
 from draftcell.replication.survey import Survey
-from draftcell.replication.timing import ANSWER_S, FRESH_S, HEARTBEAT_S, SETTLE_S
+from draftcell.replication.timing import ANSWER_S, FRESH_S, HEARTBEAT_S, LATE_S, SETTLE_S
 from draftcell.sessions.archive import span_s
 from draftcell.sessions.table import Erasures
 
@@ -241,7 +241,7 @@ class Primary:
         self._relisted_seq = self._streams.seq
         for member in before:
             if member not in self._listed and (follower := self.in_sync.of(member)) is not None:
-                self._streams.restart(follower, now + ANSWER_S)
+                self._streams.restart(follower, now + LATE_S)
         gone = [m.name for m in before if m.name not in self.membership.record.names]
         dropped = f"; {', '.join(gone)} fell silent, left or gave way" if gone else ""
         if before != self._listed:

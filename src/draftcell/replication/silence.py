@@ -38,10 +38,10 @@ class Silence:
         self._followed_s += elapsed_s
         self._longest_s *= exp(-elapsed_s / MEMORY_S)
 
-    def heard(self, epoch: int) -> None:
-        """A gap that no limit would have covered was a fault, and says nothing of the next."""
+    def heard(self, epoch: int, streaming: bool = True) -> None:
+        """Only gaps within a stream of writes count. One that no limit would have covered was a fault."""
         if epoch != self._epoch:
             self._epoch, self._followed_s = epoch, 0.0
-        elif self.seconds < FRESH_S:
+        elif streaming and self.seconds < FRESH_S:
             self._longest_s = max(self._longest_s, self.seconds)
         self.seconds = 0.0

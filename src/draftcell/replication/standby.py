@@ -4,7 +4,7 @@ from collections import deque
 from math import inf
 
 from draftcell.protocol import peer
-from draftcell.protocol.peer import Member, Piece, Record
+from draftcell.protocol.peer import Member, Piece
 from draftcell.replication import catch_up
 from draftcell.replication.context import Context
 from draftcell.replication.timing import GIVE_UP_S, LATE_S
@@ -55,7 +55,7 @@ class Standby:
             self._decline(sender, message)
             return
         if isinstance(message, peer.Lead | peer.Write):
-            self._heard(message.record, message.deaf)
+            self._heard(message)
         attempt = (message.epoch, message.sync)
         if attempt < self._following or copy.stalled_s(self._context.clock.time()) > GIVE_UP_S:
             return
@@ -68,11 +68,11 @@ class Standby:
             self._seq, self.in_step = None, False
             self._decline(sender, message)
 
-    def _heard(self, record: Record, deaf: bool) -> None:
-        if record.newer_than(self._copy.record):
-            self._copy.record = record
-        if not deaf or self._context.condition().lag_s > LATE_S:  # its own lag explains why it was not heard
-            self.silence.heard(record.epoch)
+    def _heard(self, message: peer.Lead | peer.Write) -> None:
+        if message.record.newer_than(self._copy.record):
+            self._copy.record = message.record
+        if not message.deaf or self._context.condition().lag_s > LATE_S:  # its own lag explains why it was not heard
+            self.silence.heard(message.epoch, streaming=isinstance(message, peer.Write))
 
     def _take(self, sender: Member, message: peer.Compare | peer.Fill | peer.Write) -> bool:
         """False if something before this message went missing."""
