@@ -1,6 +1,5 @@
 """Run the independent check: python -m tests.independent --help."""
 
-import asyncio
 import dataclasses
 import json
 import secrets
@@ -11,6 +10,7 @@ from collections import Counter
 from pathlib import Path
 
 import cyclopts
+import uvloop
 
 from .check_bench import BenchCheck
 from .check_record import RecordCheck
@@ -19,6 +19,7 @@ from .record import read
 from .run import Layout, run
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
+POOL = {"etcd": True, "lend": True, "cache_tokens": 400_000}
 LAYOUTS = {
     "sqlite": Layout(servers=3, phones=(300,), etcd=False),
     "etcd": Layout(servers=3, phones=(300,), etcd=True),
@@ -30,6 +31,11 @@ LAYOUTS = {
     "cache": Layout(servers=3, phones=(250,), etcd=True, cache_tokens=250_000),
     "small-cache": Layout(servers=3, phones=(250,), etcd=False, cache_tokens=30_000, may_refuse=True),
     "cache-network": Layout(servers=6, phones=(200, 40, 25, 15), etcd=True, lend=True, cache_tokens=250_000),
+    "corpus": Layout(servers=3, phones=(250,), etcd=False, corpus=True),
+    "corpus-network": Layout(servers=5, phones=(200, 40, 25), corpus=True, **POOL),
+    "full": Layout(servers=4, phones=(150, 150, 60, 20), etcd=True, slow=True, may_refuse=True),
+    "full-pool": Layout(servers=6, phones=(160, 120, 40, 20, 20, 20), slow=True, may_refuse=True, **POOL),
+    "pool": Layout(servers=10, phones=(220, 60, *[12] * 8), long_texts=True, **POOL),
 }
 app = cyclopts.App(name="python -m tests.independent")
 
@@ -67,7 +73,7 @@ def faults(
     folder.mkdir(parents=True)
     print(f"Playing faults for {seconds} s in {folder}", flush=True)
     chosen = dataclasses.replace(LAYOUTS[layout], policy=policy, released=released and released.resolve())
-    events = asyncio.run(run(chosen, seed, seconds, folder, only))
+    events = uvloop.run(run(chosen, seed, seconds, folder, only))
     return verdict(f"{layout}, seed {seed}, {folder}", RecordCheck(events))
 
 

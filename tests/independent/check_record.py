@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
+from .corpus import PRIVATE, STOCK
 from .record import (
     ACK,
     ADMIT,
@@ -31,6 +32,8 @@ CACHED_ADMISSION_S = 45
 # Expiry counts only the time in which the cell was served, and an abandoned reply runs on for 10 s.
 EXPIRY_LATE = 2
 SEAT_KEPT_S = 10
+ACK_BYTES = 256
+GUESSED = 1.3  # times the tokens in an ack of a reply that nobody could guess
 MOVING = "moving"  # stands among the cells of a wait that began with a move
 FORGETS_SHARES = ("restart_shaper", "two_old_disks")  # an old copy does not know who was admitted
 EMPTY_CACHES = ("power_cut", "two_old_disks")
@@ -48,6 +51,7 @@ class Session:
     id: str | None = None
     held: int = 0
     served_at: float = 0
+    kind: str | None = None  # if its phone never drafts a right token
     own_tokens: int = 0  # of its prompt, without a named prefix
 
 
@@ -95,6 +99,7 @@ class RecordCheck:
         self._waits, self._allowances, self._stopped_at = [], [], {}
         self._prefixes, self._rotated, self._short_until = [{}], False, float("-inf")
         self._cut, self._in_use, self._disks_stalled = {}, {}, False
+        self._lags, self._gains = [], defaultdict(list)
         for event in events:
             self._t = event["t"]
             if handler := getattr(self, f"_on_{event['event']}", None):
@@ -102,14 +107,24 @@ class RecordCheck:
         for phone in list(self._wants):
             self._stop_wanting(phone)
         self.shares.finish(self._t)
-        self.violations += [*judge_waits(self._waits, self._allowances), *self.shares.violations]
+        self.violations += [*judge_waits(self._waits, self._allowances, self._lags), *self.shares.violations]
+        self._judge_guesses()
         self.violations.sort(key=lambda violation: violation.t)
         self.counts.update(sessions=len(self._owners), epochs=len(self._leaders))
 
     def _broken(self, check, detail):
         self.violations.append(Violation(check, self._t, detail))
 
+    def _judge_guesses(self):
+        gains = {kind: sum(counts) / len(counts) for kind, counts in self._gains.items() if len(counts) >= 100}
+        self.counts.update({f"{kind}_tokens_in_100_acks": round(100 * gain) for kind, gain in gains.items()})
+        if gains.get(PRIVATE, 0) > GUESSED * gains.get("unique", inf):
+            self._broken("leak", "replies that only other riders had been given were guessed")
+        if gains.get(STOCK, inf) < GUESSED * gains.get("unique", 0):
+            self._broken("guesses", "replies that are in the corpus were not guessed")
+
     def _on_start(self, event):
+        self._mixed = event.get("mixed", False)
         self._model_seed, self._retention_s = event["model_seed"], event.get("retention_s", 900)
         self._prefill_s, self._urls = event.get("prefill_s", 0), event.get("urls", [])
         self._shaped = event.get("shaped", True)
@@ -119,6 +134,15 @@ class RecordCheck:
 
     def _on_prefixes(self, event):
         self._prefixes.append(event["texts"])
+
+    def _on_upgraded(self, event):
+        self._mixed = False
+
+    def _on_hosted(self, event):
+        self.counts["most_hosted"] = max(self.counts["most_hosted"], event["sessions"])
+
+    def _on_machine(self, event):
+        self.counts["load"] = max(self.counts["load"], round(event["load"]))
 
     def _on_rotation(self, event):
         self._rotated = True
@@ -141,7 +165,9 @@ class RecordCheck:
         self.counts["faults"] += 1
 
     def _on_lag(self, event):
-        self.counts["phones_late_ms"] = max(self.counts["phones_late_ms"], round(event["late_s"] * 1000))
+        name = f"{event.get('who', 'phones')}_late_ms"
+        self.counts[name] = max(self.counts[name], round(event["late_s"] * 1000))
+        self._lags.append((self._t - event["late_s"], self._t))
 
     def _on_shares(self, event):
         self.shares.apply(event)
@@ -212,7 +238,7 @@ class RecordCheck:
         key = (phone, *event["request"])
         if not event["expect"]:
             if key not in self._sessions:
-                self._sessions[key] = Session(phone, reply(self._model_seed, *event["request"]))
+                self._sessions[key] = Session(phone, reply(self._model_seed, *event["request"]), kind=event.get("kind"))
                 self._sessions[key].own_tokens = (len(event["request"][0].encode()) - event.get("named_bytes", 0)) // 4
             self._tickets[phone, event["ticket"]] = self._sessions[key]
         is_new = why in ("ask", "probe") or (why == "read_back" and self._prefill_s)
@@ -235,6 +261,7 @@ class RecordCheck:
         phone, code = event["phone"], event["code"]
         want = self._wants.get(phone)
         session = self._tickets.get((phone, event["ticket"]))
+        self.counts["false_hashes"] += code == "text_differs"
         if session and code == "unknown_session" and self._t - session.served_at >= self._retention_s:
             self.counts["expired"] += 1
             if want:  # it is refused, and not told, while a server that could have it is unheard
@@ -271,6 +298,8 @@ class RecordCheck:
         ticket = fields[0]
         who = f"phone {phone} ticket {ticket} on link {event['link']} to s{link.server}"
         session = self._tickets.get((phone, ticket))
+        if tag == ACK and event.get("size", 0) % ACK_BYTES and not self._mixed:
+            self._broken("padding", f"{who} got an ack of {event['size']} bytes")
         if tag in (REFUSE, ERROR):
             self.counts["refusals"] += tag == REFUSE
             self.counts["missing_texts"] += fields[1] == "missing_text"
@@ -342,12 +371,14 @@ class RecordCheck:
             session.served_at = self._t
         if fresh and not is_answer and self._disks_stalled:
             self._broken("unsaved", f"{who} got new tokens while no disk could be written")
+        if fresh and session.kind and not is_answer:
+            self._gains[session.kind].append(fresh)
         self.counts["tokens"] += fresh
         self.counts["relayed_tokens"] += fresh * link.relayed
         self.counts["end_tokens"] += bool(fresh and finish == 1)
         want = self._wants.get(session.phone)
         if want and want.ticket == ticket:
-            if finish or want.why == "read_back":
+            if finish or (want.why == "read_back" and (is_answer or tokens)):
                 self._stop_wanting(session.phone, link.epoch)
             elif fresh:
                 self._progress(session.phone, want, link.epoch)

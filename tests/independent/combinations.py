@@ -10,6 +10,7 @@ from functools import partial
 import psutil
 
 from .faults import REWRITE_S, Faults
+from .phone import NEAR
 from .visitors import Visitor
 
 # An old disk learns of an erasure when it catches up.
@@ -27,7 +28,8 @@ class Combinations(Faults):
         layout = self.fleet.layout
         more = [self.two_old_disks, self.reload_prefixes, self.reload_one_and_lose_it, self.erase_behind_a_disk]
         more += [self.drain_and_lose_heir, self.lose_home_as_it_returns, self.wipe_each_in_turn]
-        more += [self.pause_a_child, self.kill_a_child, self.move_home_and_lose_it]
+        more += [self.pause_a_child, self.kill_a_child]
+        more += [self.move_home_and_lose_it] if layout.servers <= NEAR else []
         more += [self.helper_lost_in_recovery, self.split] if layout.servers > 3 else []
         more += [self.rotate] if layout.secure else []
         if layout.etcd:
@@ -230,18 +232,18 @@ class Combinations(Faults):
 
     async def upgrade(self):
         """Servers one at a time, with a fault while the fleet is mixed, and then the shapers."""
-        wipes = [] if self.fleet.layout.secure else ["wipe_standby"]  # with a secret, an upgrade must keep its folders
         for number in self.rng.sample(self.everyone, len(self.everyone)):
             self.fleet.servers[number].source = None
             await self.restart_gently(number)
             await asyncio.sleep(1)
-            await self.play(self.rng.choice(["kill_primary", "pause_primary", "power_cut", *wipes]))
+            await self.play(self.rng.choice(["kill_primary", "pause_primary", "power_cut", "wipe_standby"]))
             await self.wait(1, 2)
             await self.settle()
         for cell, shaper in enumerate(self.fleet.shapers):
             self.cell, shaper.source = cell, None
             await self.restart_shaper()
-        await self.reload_prefixes()
+        self.radio.mixed.clear()
+        self.record("upgraded")
 
     async def visit(self):
         self.visitors.append(visitor := Visitor(self.cell))

@@ -30,7 +30,8 @@ def early_enders(model_seed):
 
 
 class Crowd:
-    def __init__(self, urls, folder, cell_weights, seed, record):
+    def __init__(self, urls, folder, layout, seed, record):
+        self.layout, self.mixed, cell_weights = layout, bool(layout.released), layout.phones
         self._folder, self._names_at, self.names, self.spellings = folder, 0, [], spellings()
         self.urls, self.cell_weights, self.model_seed, self.record = urls, cell_weights, seed, record
         self.early_enders = early_enders(seed)
@@ -47,7 +48,7 @@ class Crowd:
                 ssl.load_verify_locations(self._folder / "ca.pem")
 
     async def run(self, ssl, radio, read_back):
-        parent, cut = os.getppid(), radio.state()
+        parent, cut, train = os.getppid(), radio.state(), radio.last_train()
         connector = aiohttp.TCPConnector(limit=0, ssl=ssl)
         async with aiohttp.ClientSession(connector=connector) as self.http, asyncio.TaskGroup() as self.tasks:
             lives = [self.tasks.create_task(rider.live()) for rider in self.riders]
@@ -60,7 +61,11 @@ class Crowd:
                 if self.recent_lag_s > TICK_S:
                     self.record("lag", late_s=round(self.recent_lag_s, 3))
                 self.radio_up, self.reading_back = not radio.down.is_set(), read_back.is_set()
+                self.mixed = radio.mixed.is_set()
                 self._renew(ssl)
+                if train != (train := radio.last_train()):
+                    for rider in self.riders:
+                        rider.board(*train[:3])
                 if cut != (cut := radio.state()):
                     for rider in self.riders:
                         rider.phone.set_cut(cut_of(rider.phone.number, cut))
@@ -71,13 +76,13 @@ class Crowd:
                 rider.phone.hang_up()
 
 
-def run_crowd(folder, origin, urls, cell_weights, seed, radio, read_back):
+def run_crowd(folder, origin, urls, layout, seed, radio, read_back):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     # A full collection would show as a wait that the servers did not cause.
     gc.set_threshold(50_000, 50, 1000)
     record = Recorder(folder / "phones.jsonl", origin)
     try:
-        uvloop.run(Crowd(urls, folder, cell_weights, seed, record).run(trust(folder), radio, read_back))
+        uvloop.run(Crowd(urls, folder, layout, seed, record).run(trust(folder), radio, read_back))
     finally:
         record.close()

@@ -18,6 +18,7 @@ import trustme
 
 from . import credentials
 from .cell_records import EtcdRecords, SqliteRecords
+from .corpus import samples
 from .credentials import DRAFTCELL
 from .proxy import Wires
 
@@ -113,6 +114,8 @@ class Fleet:
         }
         if self.layout.cache_tokens:
             settings["model"] |= CACHED_MODEL | {"cache_tokens": self.layout.cache_tokens}
+        if self.layout.slow:
+            settings["model"] |= {"max_batch": 16, "fixed_ms": 100.0}
         if self.layout.etcd:
             self._add_etcd()
             settings["records"] = {"etcd": self._etcd_urls}
@@ -121,8 +124,9 @@ class Fleet:
             credentials.name_authorities(self.folder, self._authority)
             credentials.issue(self.folder, self.host, self._authority)
             settings |= credentials.SETTINGS
-        if not self.layout.released:
-            record("prefixes", texts=self.new_prefixes(rng))
+        if self.layout.corpus:
+            self.new_corpus(rng)
+        record("prefixes", texts=self.new_prefixes(rng))
         await self._hand_out()
         self._ssl = credentials.trust(self.folder)
         connector = aiohttp.TCPConnector(ssl=self._ssl)
@@ -170,6 +174,11 @@ class Fleet:
         prefixes = {"trips": "You help with trips. " * 100, "news": f"Delays: {rng.getrandbits(64)}. " * 40}
         self._change(prefixes=prefixes)
         return prefixes
+
+    def new_corpus(self, rng):
+        (self.folder / "new-corpus").write_text(samples(rng, self.seed))
+        (self.folder / "new-corpus").replace(self.folder / "corpus.jsonl")
+        self._change(corpus="corpus.jsonl")
 
     def set_home(self, cell, number):
         self._settings["cells"][cell]["home"] = f"s{number}"
@@ -230,6 +239,19 @@ class Fleet:
             cell["cell"]: [int(name[1:]) for name in (cell["primary"], *cell["standbys"])]
             for cell in sorted(serving, key=lambda cell: cell["epoch"])
         }
+
+    async def readings(self, metric):
+        """Each server's sum of a metric. Also used only to aim faults."""
+
+        async def reading(ports):
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                url = f"http{self._s}://{self.host}:{ports[2]}/metrics"
+                async with self._http.get(url, headers=self._headers) as response:
+                    lines = (await response.text()).splitlines()
+                    return sum(float(line.split()[-1]) for line in lines if line.startswith(metric))
+            return 0
+
+        return await asyncio.gather(*map(reading, self._ports))
 
     async def settle(self, within_s):
         """Wait until every cell has a primary and two standbys."""

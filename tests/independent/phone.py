@@ -11,11 +11,13 @@ from msgspec import msgpack
 from .drafts import drafts, packed, tree_drafts
 from .radio import DOWN, UP
 from .record import ACK, ADMIT, ALIVE, DRAFT, ERROR, HELLO, LEAVE, LOST, PREFIXES, REFUSE, RESUME, STATUS, is_relayed
+from .target import text_hash
 from .texts import Text
 
 DEAD_S = 2.5
 LOST_S = 1.5
 HEARD_S = 1.25
+NEAR = 6  # in a larger fleet, a phone dials only the members, or this many from its cell's home
 _link_ids = itertools.count()
 
 
@@ -27,6 +29,8 @@ class Session:
     held: int = 0
     home: int | None = None
     text: Text | None = None
+    kind: str = "unique"
+    false_hash: int | None = None
 
 
 @dataclass(eq=False)
@@ -59,6 +63,7 @@ class Phone:
         self.cut, self.healed = None, asyncio.Event()
         self.primary_heard_at = self.relay_at = 0.0
         self.version, self.prefixes = 0, {}
+        self.hashes, self.admitted, self.members = rng.random() < 0.8, False, {}
         self.online = True
         self.links, self.dialling, self.dial_at = [], set(), {}
         self.primary, self.epoch = None, 0
@@ -76,10 +81,13 @@ class Phone:
         self.ticket += not same_ticket
         self.session, self.claim, self.token_at = session, claim, time.monotonic()
         self.primary_heard_at = max(self.primary_heard_at, self.token_at - LOST_S)  # it was not waiting before
+        self.admitted = False
         self.answered.clear()
         self.over.clear()
         cells = sorted({self.cell, session.home} - {None})
         keys = {"cell": self.cell, "cells": cells, "named_bytes": session.text.named_bytes if session.text else 0}
+        if self.crowd.layout.corpus and not self.agreement:  # whatever it gains beyond a token a turn was guessed
+            keys["kind"] = session.kind
         self.note("want", why=why, ticket=self.ticket, request=session.request, expect=expect, **keys)
         self.request()
 
@@ -103,6 +111,10 @@ class Phone:
                 position = session.held if rng.random() < 0.5 else rng.randint(0, session.held)
             waited_ms = int((time.monotonic() - self.token_at) * 1000)
             message = [RESUME, self.ticket, session.id, position, waited_ms, session.home if moving else None]
+            if session.false_hash is not None:
+                message.append(session.false_hash)
+            elif self.hashes and position <= len(session.answer):
+                message.append(text_hash(session.answer[:position]))
         self.retry_at = time.monotonic() + 3
         self.send(self.primary, message)
         if rng.random() < 0.1:
@@ -137,7 +149,7 @@ class Phone:
                 self.close(link, "silent" if self.crowd.radio_up else "no radio")
         if self.online and self.crowd.radio_up and self._wants_spares():
             linked = self.dialling | {link.server for link in self.links}
-            for server in range(len(self.crowd.urls)):
+            for server in self._servers(now):
                 if server not in linked and now >= self.dial_at.get(server, 0):
                     self.dial(server)
         if self.session and self.relays and now >= self.relay_at:
@@ -147,6 +159,13 @@ class Phone:
                 self.request()
             elif now - self.sent_at > 2:
                 self.send(self.primary, [ALIVE])
+
+    def _servers(self, now):
+        count, members = len(self.crowd.urls), self.members.get(self.cell, [])
+        if count <= NEAR:
+            return range(count)
+        near = [(self.cell + step) % count for step in range(NEAR)]
+        return {*members, *near} if now > self.primary_heard_at + DEAD_S else members or near[:3]
 
     def _wants_spares(self):
         return self.keeps_spares or not self.primary or self.primary.relayed
@@ -228,7 +247,7 @@ class Phone:
             if frame.type is aiohttp.WSMsgType.PING:
                 link.outbox.put_nowait(frame)
             else:
-                self._receive(link, msgpack.decode(frame.data))
+                self._receive(link, msgpack.decode(frame.data), len(frame.data))
         await self._passable(server, DOWN)
         self.close(link, f"by server: {frame.extra or ''}")
 
@@ -245,10 +264,10 @@ class Phone:
         await self._passable(link.server, UP)
         await link.socket.close()
 
-    def _receive(self, link, message):
+    def _receive(self, link, message, size):
         link.heard_at = time.monotonic()
-        self.note("recv", link=link.id, message=message)
         tag, *fields = message
+        self.note("recv", link=link.id, message=message[:7] if tag == ACK else message, size=size)
         if tag == STATUS:
             self._status(link, fields)
         if link is self.primary:
@@ -262,11 +281,13 @@ class Phone:
             return
         if tag == ADMIT:
             self.session.id, self.session.home = fields[1], self.cell
-            link.just_admitted, link.timed_at = True, 0
+            link.just_admitted, link.timed_at, self.admitted = True, 0, True
             if link is self.primary:
                 self.retry_at = None
             elif link.epoch == self.epoch:  # a request has taken the seat by another way
                 self.request()
+        elif tag == ACK and not self.admitted and not fields[2]:  # prefill is advancing
+            self.retry_at = time.monotonic() + 3
         elif tag == ACK:
             self._ack(link, *fields[1:6])
         elif tag == REFUSE and link is self.primary:
@@ -290,6 +311,8 @@ class Phone:
     def _status(self, link, fields):
         epoch, serving, servers = fields[:3]
         link.epoch = epoch
+        if servers and (link is self.primary or not self.primary or epoch > self.epoch):
+            self.members[self.cell] = [self.crowd.urls.index(url) for url in servers]
         relay_ended = link.relayed and not is_relayed(fields)
         link.relayed, link.first, link.packed_s = is_relayed(fields), "".join(servers[:1]), sum(fields[6:7]) / 1000
         if serving and self._is_better(link, epoch):
@@ -331,7 +354,7 @@ class Phone:
             return
         twins = sum(link.server == self.primary.server for link in self.links) > 1
         links = self.links if twins or self.rng.random() < 0.03 else [self.primary]
-        if self.drafts_trees and self.prefixes:  # prefixes are named last in an upgrade, so every server takes trees
+        if self.drafts_trees:
             messages = tree_drafts(self.rng, session.answer, session.held, self.agreement)
         else:
             messages = drafts(self.rng, session.answer, session.held, length, self.agreement)

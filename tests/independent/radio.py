@@ -9,6 +9,15 @@ class Radio:
     def __init__(self, spawn):
         self.down = spawn.Event()
         self._cut = spawn.Array("i", 4)
+        self._train = spawn.Array("i", 4)
+        self.mixed = spawn.Event()  # some servers still run the last release
+
+    def train(self, source, sink, percent):
+        """Some of one cell's riders move to another, all at once."""
+        self._train[:] = source, sink, percent, self._train[3] + 1
+
+    def last_train(self):
+        return tuple(self._train[:])
 
     def cut(self, server=0, percent=0, ways=0, salt=0):
         """Silently hold back what passes between that server and some of the phones. The defaults heal."""

@@ -2,18 +2,20 @@
 
 import asyncio
 import multiprocessing
+import os
 import random
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from .ailments import Ailments
 from .crowd import run_crowd
 from .fleet import CACHED_MODEL, Fleet
+from .pool import Pool
 from .radio import Radio
 from .record import Recorder, read, write
 
 READ_BACK_S = 90
+TICK_S = 0.05
 
 
 @dataclass(frozen=True)
@@ -27,6 +29,9 @@ class Layout:
     lend: bool = False
     shaped: bool = True
     cache_tokens: int = 0
+    slow: bool = False  # each verifier gives about 160 turns a second
+    corpus: bool = False
+    long_texts: bool = False  # so that no verifier could prefill a cell's text in time
     may_refuse: bool = False  # the cell cannot hold its crowd
     released: Path | None = None  # the `src` folder of the version that the fleet starts on
 
@@ -44,25 +49,39 @@ async def run(layout, seed, for_s, folder, only=()):
     radio, read_back = Radio(spawn), spawn.Event()
     fleet = Fleet(layout, seed, folder)
     keys |= {"urls": fleet.urls, "retention_s": layout.retention_s, "full": layout.may_refuse, "shaped": layout.shaped}
-    record("start", model_seed=seed, origin=origin, **keys)
-    crowd = None
+    record("start", model_seed=seed, origin=origin, mixed=bool(layout.released), **keys)
+    if layout.released:
+        radio.mixed.set()
+    crowd, watch = None, asyncio.create_task(_watch_machine(record))
     try:
         await fleet.start(rng, record)
-        arguments = (folder, origin, fleet.urls, layout.phones, seed, radio, read_back)
+        arguments = (folder, origin, fleet.urls, layout, seed, radio, read_back)
         crowd = spawn.Process(target=run_crowd, args=arguments, daemon=True)
         crowd.start()
         await asyncio.sleep(5)
-        await _play(Ailments(fleet, rng, record, radio), for_s, only)
+        await _play(Pool(fleet, rng, record, radio), for_s, only)
         read_back.set()
         await asyncio.to_thread(crowd.join, READ_BACK_S)
         if crowd.exitcode != 0:
             raise RuntimeError(f"the phones did not finish; see {folder}")
     finally:
+        watch.cancel()
         if crowd and crowd.is_alive():
             crowd.kill()
         await fleet.stop()
         record.close()
     return _merge(folder, origin)
+
+
+async def _watch_machine(record):
+    """This process carries the wires between servers, so its own lateness is a fault that nobody drew."""
+    while True:
+        for _ in range(100):
+            due = time.monotonic() + TICK_S
+            await asyncio.sleep(TICK_S)
+            if (late_s := time.monotonic() - due) > 2 * TICK_S:
+                record("lag", who="wires", late_s=round(late_s, 3))
+        record("machine", load=os.getloadavg()[0])
 
 
 async def _play(faults, for_s, only):

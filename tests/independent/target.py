@@ -1,9 +1,15 @@
 """The hash stand-in, written from the protocol page."""
 
 import hashlib
+import struct
+import zlib
 
 VOCABULARY = 32000
 END = 0
+
+
+def text_hash(tokens):
+    return zlib.crc32(struct.pack(f"<{len(tokens)}I", *tokens))
 
 
 def reply(model_seed, prompt, seed, max_tokens):

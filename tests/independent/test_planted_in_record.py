@@ -133,6 +133,16 @@ PLANTED = {
     ),
     "another phone's cut earns nothing": ("progress", {"fault": event(3, "cut", server=0, relays=True, phone=1)}),
     "a slow relay": ("resume", {"fault": event(3, "cut", server=0, relays=True), "last": ack(8.1, 1, 3, 5, 2)}),
+    "an ack that is not padded": ("padding", {"first": ack(1, 0, 0, 2) | {"size": 31}}),
+    "a false hash that is taken": (
+        "owner",
+        {"a": want(22, "probe", 4, "text_differs"), "b": recv(22, 1, ADMIT, 4, "id")},
+    ),
+    "a true hash that is refused": ("error", {"stored": event(20, "gave_up", ticket=2, code="text_differs")}),
+    "a read-back that only hears of prefill": (
+        "resume",
+        {"admit back": None, "stored": ack(20, 1, 0, 0, ticket=2), "probe": None, "gave up": event(26, "away")},
+    ),
     "a server that exits": ("recovery", {"a": event(9, "trouble", what="s0 exited by itself")}),
 }
 
@@ -140,3 +150,17 @@ PLANTED = {
 @pytest.mark.parametrize(("check", "changes"), PLANTED.values(), ids=PLANTED)
 def test_a_planted_violation_is_found(check, changes):
     assert found(changes) == {check}
+
+
+@pytest.mark.parametrize(
+    ("stock", "private", "checks"), [(3, 1, set()), (3, 2, {"leak"}), (1, 1, {"guesses"})], ids=str
+)
+def test_only_the_corpus_may_be_guessed_from(stock, private, checks):
+    events = {}
+    for ticket, (kind, gain) in enumerate({"unique": 1, "stock": stock, "private": private}.items(), 4):
+        t, request = 30 + ticket, [kind, 1, 600]
+        tokens = reply(1, *request)
+        events[kind] = want(t, "ask", ticket, request=request) | {"kind": kind}
+        for at in range(0, 100 * gain, gain):
+            events[kind, at] = recv(t, 1, ACK, ticket, at, tokens[at : at + gain], 0, 0, [])
+    assert found(events) == checks

@@ -41,7 +41,8 @@ def outage(cell, t, repaired_at, prefill_s=0):
     return Allowance(cell, t, repaired_at + IN_FLIGHT_S, repaired_at + RESUME_S + prefill_s)
 
 
-def judge_waits(waits, allowances):
+def judge_waits(waits, allowances, lags=()):
+    """`lags` are the spans in which the check itself was held up. They are reported, and excuse nothing."""
     allowances = sorted(allowances, key=lambda allowance: allowance.start)
     for wait in waits:
         due, check = wait.start + wait.limit_s, "resume" if wait.limit_s > PROGRESS_S else "progress"
@@ -54,4 +55,6 @@ def judge_waits(waits, allowances):
                 due, check = max(due, allowance.deadline), "resume"
         if wait.end > due:
             length_s, late_s = wait.end - wait.start, wait.end - due
-            yield Violation(check, wait.start, f"{wait.who} waited {length_s:.2f} s, {late_s:.2f} s too long")
+            lag_s = sum(max(0, min(end, wait.end) - max(start, wait.start)) for start, end in lags)
+            detail = f"{wait.who} waited {length_s:.2f} s, {late_s:.2f} s too long; the check lagged {lag_s:.2f} s"
+            yield Violation(check, wait.start, detail)
