@@ -1,4 +1,8 @@
-"""The compiled loops over a batch's seats, since a call from Python costs as much as a few guesses."""
+"""The compiled loops over a batch's seats, since a call from Python costs as much as a few guesses.
+
+Numba's cache sees only this file change, though the code that it calls is compiled in. After editing that code,
+delete the `*.nb?` files in `__pycache__`.
+"""
 
 import numpy as np
 from numpy.typing import NDArray

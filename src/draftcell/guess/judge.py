@@ -43,15 +43,15 @@ def first_weights() -> Floats:
 
 @scalar_kernel
 def judge(weights: Floats, rows: Floats, count: int, hidden: Floats, chances: Floats) -> None:
-    total = np.float32(1)
+    units, total = hidden.shape[1], np.float32(1)  # a loop of constant length would be unrolled, and not vectorised
     for row in range(count):
         score = np.float32(0)
-        for unit in range(HIDDEN):
+        for unit in range(units):
             level = np.float32(0)
             for feature in range(FEATURES):
-                level += weights[unit, feature] * rows[row, feature]
+                level += weights[feature, unit] * rows[row, feature]
             hidden[row, unit] = max(level, np.float32(0))
-        for unit in range(HIDDEN):
+        for unit in range(units):
             score += weights[DIRECT, unit] * rows[row, unit] + weights[OUTPUT, unit] * hidden[row, unit]
         chances[row] = np.exp(min(score, np.float32(20)))
         total += chances[row]
@@ -62,13 +62,15 @@ def judge(weights: Floats, rows: Floats, count: int, hidden: Floats, chances: Fl
 @scalar_kernel
 def learn(weights: Floats, rows: Floats, count: int, hidden: Floats, chances: Floats, right: int) -> None:
     """One step down the gradient of the log loss, after `judge`. No row was `right` if that is `count`."""
+    units = hidden.shape[1]
     for row in range(count):
         step = np.float32(RATE * ((row == right) - chances[row]))
-        for unit in range(HIDDEN):
-            if hidden[row, unit] > 0:
-                back = step * weights[OUTPUT, unit]
-                for feature in range(FEATURES):
-                    weights[unit, feature] += back * rows[row, feature]
-        for unit in range(HIDDEN):
+        for unit in range(units):
+            level = hidden[row, unit]
+            hidden[row, unit] = step * weights[OUTPUT, unit] if level > 0 else np.float32(0)
             weights[DIRECT, unit] += step * rows[row, unit]
-            weights[OUTPUT, unit] += step * hidden[row, unit]
+            weights[OUTPUT, unit] += step * level
+        for feature in range(FEATURES):
+            value = rows[row, feature]
+            for unit in range(units if value else 0):
+                weights[feature, unit] += value * hidden[row, unit]

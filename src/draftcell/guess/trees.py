@@ -14,10 +14,11 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 
 WINDOW = 2048  # the latest tokens of a session's own text that are searched
 FIRST_AGREEMENT, AGREEMENT_RATE = 0.65, 0.02
+SUREST = 0.9  # few chances are higher, so a guess that is barely worth its price is not extended
 NOWHERE = -2  # in the phone's tree, whose root is -1
 POOL = MAX_DRAFT_TOKENS * MOST_CANDIDATES
 REPLY_AT, END, DRAFTED, ROOM = range(4)  # a seat's marks
-TOKEN, PARENT, STATE, NODE, DEPTH = range(5)  # the columns of a guess
+TOKEN, PARENT, STATE, NODE, DEPTH = range(GUESS := 5)  # the columns of a guess
 
 
 class Seats(NamedTuple):
@@ -52,9 +53,16 @@ def new_seats(count: int) -> Seats:
 
 def new_scratch() -> Scratch:
     rows = MOST_CANDIDATES + 1
-    ids = (np.zeros(shape, np.int32) for shape in (rows, rows, (POOL, 5), (MAX_DRAFT_TOKENS, 5)))
-    floats = (np.zeros(shape, np.float32) for shape in ((rows, FEATURES), (rows, HIDDEN), rows, POOL))
-    return Scratch(next(ids), next(ids), next(floats), next(floats), next(floats), next(ids), next(floats), next(ids))
+    return Scratch(
+        tokens=np.zeros(rows, np.int32),
+        states=np.zeros(rows, np.int32),
+        rows=np.zeros((rows, FEATURES), np.float32),
+        hidden=np.zeros((rows, HIDDEN), np.float32),
+        chances=np.zeros(rows, np.float32),
+        pool=np.zeros((POOL, GUESS), np.int32),
+        pool_worths=np.zeros(POOL, np.float32),
+        tree=np.zeros((MAX_DRAFT_TOKENS, GUESS), np.int32),
+    )
 
 
 @scalar_kernel
@@ -100,9 +108,9 @@ def grow(
     end, size, pooled = marks[END], 0, 0
     state, node, depth, worth = evidence.state_after(nodes, text, marks[REPLY_AT], end), -1, 0, 1.0
     while size < MAX_DRAFT_TOKENS:
-        for row in range(
-            _weigh(nodes, weights, seats, work, seat, end + depth, state, node) if depth < marks[ROOM] else 0
-        ):
+        hopeful = depth < marks[ROOM] and worth * SUREST > least
+        count = _weigh(nodes, weights, seats, work, seat, end + depth, state, node) if hopeful else 0
+        for row in range(count):
             token = work.tokens[row]
             if worth * work.chances[row] > least and token not in ends:
                 guess, pool_worths[pooled] = pool[pooled], worth * work.chances[row]
@@ -118,7 +126,7 @@ def grow(
         pooled -= 1
         worth = worths[size] = pool_worths[best]
         pool_worths[best] = pool_worths[pooled]
-        for column in range(5):
+        for column in range(GUESS):
             tree[size, column], pool[best, column] = pool[best, column], pool[pooled, column]
         state, node, depth, on_path = tree[size, STATE], tree[size, NODE], tree[size, DEPTH], size
         while on_path >= 0:
