@@ -1,57 +1,48 @@
-"""The designs for surviving the loss of a KV cache, side by side in the simulator.
+"""Designs for placing sessions, side by side in the simulator: `python benchmarks/recovery.py SCENARIO [DESIGN ...]`
 
-    python benchmarks/recovery.py SCENARIO [DESIGN ...] [--second-loss]
-
-A design is `none`, `warm`, `scatter`, `both`, or `both:SECONDS` for another bound on the cold text. Those without warm
-text admit every session, so that they show how long a recovery takes. `--second-loss` also kills a busy helper one
-second after each of the scenario's faults.
+`pool` is the product. Each of the others changes one thing in it, and they can be joined with `+`.
 """
 
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 
-from msgspec.structs import replace
-
-from draftcell.engine.recovery import guard, warming
+from draftcell.engine.lending import helpers, lender
+from draftcell.engine.recovery import guard
 from draftcell.lab.scenario.overrides import overridden
 from draftcell.lab.scenario.spec import draw_phones, load_scenario
 from draftcell.lab.scenario.yardstick import figures
 from draftcell.lab.sim.run import simulate
 from draftcell.settings import ControlSettings
 
-DESIGNS = {"none": (False, False), "warm": (True, False), "scatter": (False, True), "both": (True, True)}
+DESIGNS = {
+    "pool": (guard, {}),
+    "eight": (helpers, {"POOL": 9}),  # a cell has only its eight nearest neighbours
+    "fetch": (guard, {"FULL_BATCHES": 10**6}),  # every session starts at its primary, which fetches all text at once
+    "burst": (lender, {"LEAVE_WITHIN_S": 0.0}),  # a drain moves its text as fast as it can
+}
 
 
 def measure(scenario, design):
-    name, _, cold_s = design.partition(":")
-    warm, lend = DESIGNS[name]
-    bounds = {"COLD_S": float(cold_s or guard.COLD_S)} if warm else {"MOST_COLD_S": 1e6}
-    with overridden(vars(guard), bounds), overridden(vars(warming), {} if warm else {"QUEUED_S": 0}):
-        return simulate(replace(scenario, lend=lend), ControlSettings())
+    with ExitStack() as stack:
+        for module, values in map(DESIGNS.__getitem__, design.split("+")):
+            stack.enter_context(overridden(vars(module), values))
+        return simulate(scenario, ControlSettings())
 
 
-def with_second_loss(scenario):
-    others = [
-        replace(fault, at_s=fault.at_s + 1, kind="kill", cell=(fault.cell + 5) % len(scenario.cells))
-        for fault in scenario.faults
-    ]
-    return replace(scenario, faults=tuple(sorted((*scenario.faults, *others), key=lambda fault: fault.at_s)))
-
-
-def main(name, *words):
-    scenario, designs = load_scenario(name, None), [word for word in words if word != "--second-loss"] or list(DESIGNS)
-    if "--second-loss" in words:
-        scenario = with_second_loss(scenario)
+def main(name, *designs):
+    scenario, designs = load_scenario(name, None), designs or list(DESIGNS)
     phones = draw_phones(scenario)
     ceiling = sum(figures(scenario, [p for p in phones if p.cell == cell])["ceiling"] for cell in scenario.cells)
     with ProcessPoolExecutor() as pool:
         for design, report in zip(designs, pool.map(partial(measure, scenario), designs), strict=True):
-            goodput = report.goodput_before_fault_tokens_s
+            before = report.goodput_before_fault_tokens_s
+            worst = min(report.goodput_by_5_s[int(scenario.warmup_s / 5) : int(scenario.duration_s / 5)])
             resumes = ", ".join(f"{fault.kind} {fault.resume_s.max:.2f} s" for fault in report.faults)
             print(
-                f"{design:10} {goodput:7.0f} tokens/s, {goodput / ceiling:.1%} of the ceiling;"
-                f" {report.refusals_before_fault} refusals before a fault, {report.refusals} in all; {resumes};"
+                f"{design}: {report.goodput_tokens_s:.0f} tokens/s; {before / ceiling:.1%} of the ceilings before a"
+                f" fault, and {worst / before:.0%} of that in the worst 5 s; {report.refusals} refusals; {resumes};"
                 f" other waits {report.longest_wait_without_fault_s:.2f} s; {'held' if report.held else 'BROKEN'}",
                 flush=True,
             )

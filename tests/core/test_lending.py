@@ -13,7 +13,6 @@ from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.sim.world import World
-from draftcell.models.base import Job
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol import peer
 from draftcell.protocol.phone import Finish, Request
@@ -89,6 +88,5 @@ def test_two_cells_share_a_sessions_cache_only_if_their_replies_agree(first, cac
     ids=["the same text", "another text", "no hash"],
 )
 def test_a_primary_believes_only_a_verdict_on_its_own_text(hashes, tokens):
-    job = Job(b"a", REQUEST, array("I", REPLY[:6]), 6, [])
-    verdicts = borrower.believed([job], peer.Lent(0, 1, [([7], Finish.NOT_YET)], hashes))
+    verdicts = borrower.believed([crc32(array("I", REPLY[:6]))], peer.Lent(0, 1, [([7], Finish.NOT_YET)], hashes))
     assert [verdict.tokens for verdict in verdicts] == tokens

@@ -4,7 +4,6 @@ import pytest
 from sim import test_prefill as cached
 from simulated import Probe, events, running
 
-from draftcell.engine.recovery.bounds import MOST_COLD_S
 from draftcell.protocol import phone as wire
 
 
@@ -71,8 +70,7 @@ def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadlin
     sim.run_for(2)
     assert cached.longest_wait_s(sim, since_s) < 1.8
     assert not events(sim, "refuse", since_s)
-    # With one cache gone, the others may be too full to bring the recovery back under its bound.
-    assert newcomer.all(wire.Admit) or cached.service(sim).guard.recovery_s > MOST_COLD_S
+    assert newcomer.all(wire.Admit)
     restart()
     newcomer.wait_for(wire.Admit, within_s=5)
     assert not newcomer.all(wire.Refuse)

@@ -5,9 +5,7 @@ there when its turn is due, whether or not that helper has room to spare. A loan
 reserve at most, or twice that if no other verifier could have given it.
 """
 
-from array import array
 from dataclasses import dataclass
-from typing import cast
 
 import numpy as np
 
@@ -18,22 +16,21 @@ from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.recovery.bounds import hosting
 from draftcell.engine.scheduler import CellScheduler, Turn
-from draftcell.models.base import NO_LIMIT, Job, Verdict
+from draftcell.models.base import NO_LIMIT, Verdict
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.peer import Borrow, Lent, Need, Offer
 from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
-from draftcell.sessions.running_hash import hash_at
 
 ASK_EVERY_S = 0.2
 LACKING = Verdict([], Finish.NOT_YET)
 
 
-def believed(jobs: list[Job], lent: Lent) -> list[Verdict]:
+def believed(hashes: list[int | None], lent: Lent) -> list[Verdict]:
     """A verdict counts only for the text that it was computed from. Any other is as if the lender lacked the text."""
     return [
-        Verdict(*verdict) if theirs == hash_at(cast("array[int]", job.tokens), job.position) else LACKING
-        for job, verdict, theirs in zip(jobs, lent.verdicts, lent.hashes, strict=False)
+        Verdict(*verdict) if theirs == ours else LACKING
+        for ours, verdict, theirs in zip(hashes, lent.verdicts, lent.hashes, strict=False)
     ]
 
 
@@ -41,6 +38,7 @@ def believed(jobs: list[Job], lent: Lent) -> list[Verdict]:
 class Out:
     lender: Helper
     turns: list[Turn]
+    hashes: list[int | None]  # of the replies as they were sent
     sent_at: float
     until: float
     due: bool
@@ -98,7 +96,7 @@ class Borrower:
 
     def lent(self, lent: Lent) -> None:
         if (out := self._out.get(lent.serial)) is not None:
-            self._settle(lent.serial, believed([job for _, job in out.turns], lent))
+            self._settle(lent.serial, believed(out.hashes, lent))
 
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""
@@ -114,9 +112,10 @@ class Borrower:
     def _lend(self, helper: Helper, room: Room, now: float, within_s: float, offered_at: float | None) -> None:
         if turns := self._scheduler.take(now, room):
             self._serial += 1
-            self._out[self._serial] = Out(helper, turns, now, now + within_s, room.due)
             hosted = (self._scheduler.placement.host == helper.number).item
             loans = [helper.loan(seat.number, job, hosted(seat.number)) for seat, job in turns]
+            hashes = [loan.excerpt.whole for loan in loans]
+            self._out[self._serial] = Out(helper, turns, hashes, now, now + within_s, room.due)
             self._context.send(helper.name, Borrow(self._context.cell, self._serial, offered_at, loans))
 
     def _settle(self, serial: int, verdicts: list[Verdict]) -> None:
@@ -130,4 +129,5 @@ class Borrower:
             elif seat.job is job:
                 self._scheduler.placement.lacking(helper, seat.number)
         self._loop.lent(self._scheduler, out.turns, verdicts)
-        self._scheduler.placement.checked_on(helper, checked)
+        if self._scheduler.placement.texts:
+            self._scheduler.placement.checked_on(helper, checked)

@@ -73,6 +73,11 @@ class RecoveryGuard:
         """Of prefill, if this server were lost."""
         return self._placement.recovery_s + self._others_s
 
+    @property
+    def pooled(self) -> bool:
+        """Other servers would share this cell's turns with whichever inherited it."""
+        return bool(self._surroundings().lenders)
+
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
         while helpers.answers:

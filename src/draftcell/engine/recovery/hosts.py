@@ -22,8 +22,8 @@ NEVER = 1e6
 
 def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     seats, host, cold, pace = holdings.seats, holdings.host, holdings.cold, placement.prefill.pace
-    away = host != 0
-    for column in np.flatnonzero(away & (cold[0] <= pace.top_up) & ~holdings.leaving[0]).tolist():
+    copied = (host != 0) & (cold[0] <= np.minimum(pace.top_up, holdings.whole - 1))
+    for column in np.flatnonzero(copied & ~holdings.leaving[0]).tolist():
         if placement.nearly_home(int(seats[column])):
             placement.assign(int(seats[column]), None)
             host[column] = 0

@@ -1,0 +1,112 @@
+"""The fleet as one pool of verifiers: where sessions are checked, and how little text moves."""
+
+from collections import Counter
+
+import pytest
+from sim import test_prefill as cached
+from simulated import Probe, events, running
+
+from draftcell.cell.peers import Peers
+from draftcell.protocol import peer
+from draftcell.protocol import phone as wire
+
+FEW = 5  # riders, which fill a batch of four
+GROUP = {"join_s": [0, 4], "draft_tokens_s": [3, 10], "reply_tokens": [300, 500]}
+
+
+def prefilled_s(sim, since_s, sessions):
+    """The verifiers' time that went on these sessions' text."""
+    jobs = (job for batch in events(sim, "batch", since_s) for job in batch["jobs"])
+    return sum(job[1] for job in jobs if job[0] in sessions) * cached.VERIFIER["prefill_token_ms"] / 1000
+
+
+def live(sim, cell=0):
+    return {session.hex() for session in cached.service(sim, cell).scheduler.placement.seats}
+
+
+@pytest.fixture
+def wide():
+    sim = cached.running(24, *[FEW] * 11, servers=12, lend=True, for_s=16, max_batch=4, fixed_ms=30, group=GROUP)
+    assert cached.live_s(sim) > 4
+    return sim
+
+
+def test_a_wide_fleet_keeps_nothing_warm_and_moves_text_about_once_for_a_failover_and_the_return(wide):
+    sim, sessions, text_s = wide, live(wide), cached.live_s(wide)
+    guests = [m.node.lender.texts._cells[0] for m in sim.machines.values()]
+    assert not any(guests)
+    since_s = sim.now_s
+    repair = sim.faults.inject("kill")
+    sim.run_for(2)
+    assert len(cached.checkers(sim, 0, since_s + 0.1)) > 8
+    repair()
+    sim.run_until(sim.at_home, 15, "the return home")
+    sim.run_for(4)
+    assert prefilled_s(sim, since_s, sessions) < 1.6 * text_s
+    assert cached.longest_wait_s(sim, since_s) < 2
+    sim.conclude()
+
+
+def test_a_drain_spreads_its_prefill_and_its_verifier_works_meanwhile(wide):
+    sim, old, sessions, text_s = wide, wide.primary(), live(wide), cached.live_s(wide)
+    since_s = sim.now_s
+    old.node.drain()
+    sim.run_for(3)
+    assert sim.primary() is not old and cached.checkers(sim, 0, since_s + 2)[0] > 50
+    assert prefilled_s(sim, since_s, sessions) < text_s / 2
+    sim.run_until(old.node.drained, 17, "the drain")
+    assert not events(sim, "refuse") and cached.longest_wait_s(sim, since_s) < 1.5
+
+
+@pytest.mark.parametrize("lend", [False, True])
+def test_the_cell_that_a_crowd_has_left_goes_on_checking_it(lend):
+    sim = cached.running(40, 20, servers=4, lend=lend, for_s=16)
+    assert cached.live_s(sim) > 5
+    since_s = sim.now_s
+    for phone in range(1, 40):
+        sim.move(phone, 1)
+    sim.run_for(3)
+    assert cached.longest_wait_s(sim, since_s) < 2
+    assert cached.checkers(sim, 0, since_s + 1.5)[0] > 10
+    sim.conclude()
+
+
+def test_an_heir_with_no_cache_spreads_the_turns_that_it_has_no_time_for():
+    riders = [{"cell": cell, "count": 52, "draft_tokens_s": 4, "reply_tokens": 400} for cell in range(4)]
+    sim = running(*riders, servers=4, lend=True, max_batch=4, fixed_ms=85, for_s=8)
+    sim.faults.inject("kill")
+    sim.run_for(5)
+    since_s = sim.now_s
+    sim.run_for(6)
+    assert cached.longest_wait_s(sim, since_s) < 1.8
+
+
+@pytest.mark.parametrize("lend", [False, True])
+def test_a_move_that_may_be_under_way_admits_no_long_cold_text(lend):
+    sim = cached.running(3, 3, 3, lend=lend, for_s=8)
+    guard, old = cached.service(sim).guard, sim.primary()
+    sim.run_until(lambda: guard.ready_for("s1", old.process.time()), 5, "the move to be ready")
+    probe = Probe(sim)
+    probe.send(wire.Ask(1, wire.Request("Where? " * 500, 1, max_tokens=10)))
+    placement = cached.service(sim).scheduler.placement
+    sim.run_until(lambda: placement.unadmitted.any(), 1, "the request")
+    (seat,) = placement.unadmitted.nonzero()[0]
+    placement.ready[seat] = True
+    assert guard.ready_for("s1", now := old.process.time()) and not guard.admit(seat, now)
+    assert guard.admit(seat, now + 1)
+
+
+def test_a_calm_primary_polls_no_more_in_a_larger_fleet(monkeypatch):
+    polls, send = Counter(), Peers.send
+
+    def counted(peers, name, message):
+        if isinstance(message, peer.Warm) and message.cell == 0:
+            polls[name] += 1
+        send(peers, name, message)
+
+    monkeypatch.setattr(Peers, "send", counted)
+    for servers, helpers in (12, 11), (70, 31):
+        sim = cached.running(FEW, FEW, FEW, servers=servers, lend=True, for_s=3, group={"join_s": 0})
+        polls.clear()
+        sim.run_for(4)
+        assert len(polls) == helpers and polls.total() <= 4 * 20
