@@ -137,9 +137,10 @@ def test_no_handover_is_made_when_every_server_is_as_slow():
     assert epochs(sim) == 1
 
 
-def test_one_short_pause_is_not_slowness(monkeypatch):
-    sim = wary(running(100), monkeypatch)
-    sim.world.after(0.7, sim.faults.pause(sim.primary()))
+@pytest.mark.parametrize("for_s", [0.3, 0.7])
+def test_one_short_pause_is_not_slowness(for_s, monkeypatch):
+    sim = running(100) if for_s < 0.4 else wary(running(100), monkeypatch)
+    sim.world.after(for_s, sim.faults.pause(sim.primary()))
     sim.run_for(6)
     assert epochs(sim) == 1
 
@@ -251,6 +252,9 @@ def test_a_successor_does_not_wait_for_the_stalling_primary_that_it_replaces(ser
     sim.run_for(1)
     times = [sim.start_s + since_s, *(row["t"] for row in events(sim, "ack", since_s)), sim.start_s + sim.now_s]
     assert max(later - earlier for earlier, later in pairwise(times)) < 0.25
+    firsts = [row for row in events(sim, "ack", since_s) if row["tokens"] and row["t"] < times[0] + 0.3]
+    assert len({row["phone"] for row in firsts}) == 30
+    assert longest_gap_s(sim, since_s) < 0.4
 
 
 @pytest.mark.parametrize("after_s", [0.0, 0.02, 0.04, 0.06, 0.08])
@@ -330,13 +334,16 @@ def test_a_stalling_primary_hands_over_to_a_standby_with_a_little_less_room():
     sim.run_until(lambda: sim.primary() is not slow, 2, "a handover")
 
 
-def test_a_verifier_that_falls_behind_just_before_a_planned_handover_breaks_no_wait():
+def test_a_verifier_that_falls_behind_in_the_last_round_puts_off_a_planned_handover():
     sim = running({"count": 80, "reply_tokens": 3000}, max_batch=8, fixed_ms=60)
     old = sim.primary()
-    repair = sim.faults.inject("hang_verifier", old)
+    handover = old.node.cells[0].service.handover
     old.node.drain()
+    sim.run_until(lambda: handover.leaving, 5, "the last round", step_s=0.002)
+    repair = sim.faults.inject("hang_verifier", old)
     sim.run_for(0.5)
     repair()
     sim.run_until(lambda: sim.primary() not in (old, None), 4, "a handover", step_s=0.002)
-    sim.run_for(2)
-    assert longest_gap_s(sim, sim.now_s - 4) < 2
+    last_acks = {row["phone"]: row["t"] for row in events(sim, "ack") if row["tokens"]}
+    assert sim.start_s + sim.now_s - min(last_acks.values()) < 0.9
+    sim.conclude()
