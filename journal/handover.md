@@ -1,5 +1,7 @@
 # Judging a primary by what its phones get
 
+[One rule](one-handover-rule.md) has since replaced the separate tests, the rest and the sweep that are described here.
+
 ## The problem
 
 A primary kept its cell for as long as the standbys heard it. Trials showed three ways in which that is the wrong test:
@@ -89,4 +91,4 @@ successor then took 0.9 s to its first acks. So the primary now looks at the tim
 (4b092c5). One more slowed run gave 1.65 s, and not at a handover. The machine was less loaded then, so the scripted test is the better evidence.
 
 Another way of slowing it failed differently. With eight servers, their shapers and their phones starved on eight cores, every server judged itself to be stalling, and the cells changed
-hands some 80 times in three minutes. Waits reached 56 s. Each successor had looked well while it led nothing. This was not mended.
+hands some 80 times in three minutes. Waits reached 56 s. Each successor had looked well while it led nothing. [The one rule](one-handover-rule.md) came from this.
