@@ -5,6 +5,7 @@ import asyncio
 import psutil
 import pytest
 from real_fleet import RealFleet, real_fleet, refusal, until
+from recorded import write_lines
 
 from draftcell.client import Request, RequestError, load_drafter, load_text
 from draftcell.protocol.phone import Decoding
@@ -43,6 +44,17 @@ async def ride(fleet, number, drafter, events=(), prompt="When is the next train
                 events.pop(0)[1]()
     assert not events
     assert reply.tokens == target(request)
+
+
+def test_an_engine_whose_tokenizer_cannot_encode_gains_from_a_corpus_of_text(tmp_path):
+    from announcer import ANNOUNCEMENTS
+
+    corpus = write_lines(tmp_path / "corpus.jsonl", [{"reply": ANNOUNCEMENTS}])
+    with real_fleet(tmp_path, "ab", model=ModelSettings(name="plugin:announcer", fixed_ms=5), corpus=corpus) as fleet:
+        until(lambda: "guessing from" in fleet.log("a"), 120)
+        asyncio.run(ride(fleet, 1, None))
+        (row,) = [row for row in fleet.http("a", "/metrics")[1].splitlines() if row.startswith("draftcell_guessed")]
+        assert float(row.split()[-1]) > 5
 
 
 def test_replies_are_exact_through_a_kill_of_the_engine_and_then_of_the_primary(tmp_path):

@@ -6,6 +6,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.guess.guesses import Guesses
 from draftcell.protocol.phone import Alive, Draft, Order
 from draftcell.sessions.drafts import HeldDraft
 
@@ -38,6 +39,7 @@ class Controller(Protocol):
     """Decides one cell's orders, shares and turns. It does no I/O, and sees only what phones and batches show."""
 
     drafts: list[HeldDraft]  # by seat; the primary fills them, and the controller weighs them
+    guesses: Guesses
 
     def seat(self, seat: int, phone: str, now: float) -> None:
         """A phone takes a seat. It holds the floor share until `unseat`, even between its sessions."""

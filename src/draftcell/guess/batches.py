@@ -1,7 +1,7 @@
 """The compiled loops over a batch's seats, since a call from Python costs as much as a few guesses.
 
 Numba's cache sees only this file change, though the code that it calls is compiled in. After editing that code,
-delete the `*.nb?` files in `__pycache__`.
+remove the `*.nb?` files in `__pycache__`.
 """
 
 import numpy as np

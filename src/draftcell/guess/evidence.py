@@ -19,10 +19,10 @@ VOTE = 2.5  # a place in the own text counts this much more for each token that 
 SEEN_BITS = 4096
 
 # The features. The first few describe the text, and are the same for all of its candidates.
-ONE, STEPPED, BEST_CLAIM, CONTEXT, CONTEXT_COUNT, BEST_COPY = range(6)
-DRAFTED, CLAIM, LOG_CLAIM = range(6, 9)
-CHANCE, LOG_CHANCE, MATCH, MATCH_COUNT, MATCH_SHARE, LONGEST_MATCH = range(9, 15)
-COPIED, COPY, VOTES, LONGEST_OWN, COPIES_REPLY, IN_PROMPT, IN_REPLY, COPY_AGE, RARITY = range(15, 24)
+ONE, STEPPED, BEST_CLAIM, CONTEXT, CONTEXT_COUNT, BEST_COPY, BEST_CHANCE = range(7)
+DRAFTED, CLAIM, LOG_CLAIM = range(7, 10)
+CHANCE, LOG_CHANCE, MATCH, MATCH_COUNT, MATCH_SHARE, LONGEST_MATCH = range(10, 16)
+COPIED, COPY, VOTES, LONGEST_OWN, COPIES_REPLY, IN_PROMPT, IN_REPLY, COPY_AGE = range(16, 24)
 FEATURES = 24
 PROMPT, REPLY = 1, 2  # the marks in `seen`
 
@@ -138,7 +138,6 @@ def ask_corpus(nodes: Ids, state: int, tokens: Ids, states: Ids, rows: Floats, c
                 part = left / (seen + escapes)
                 chance, left, before = chance + part * nodes[node, COUNT] * found, part * escapes, seen
             if context == 0:
-                rows[row, RARITY] = np.log(np.float32(seen / (nodes[node, COUNT] if found else 1))) / 4 - 1.5
                 break
             context = nodes[context, SUFFIX]
             if found:
@@ -151,10 +150,11 @@ def ask_corpus(nodes: Ids, state: int, tokens: Ids, states: Ids, rows: Floats, c
 
 @scalar_kernel
 def sum_up(seen: NDArray[np.uint8], tokens: Ids, rows: Floats, count: int) -> None:
-    claim, copy = 0.0, 0.0
+    claim, copy, chance = 0.0, 0.0, 0.0
     for row in range(count):
-        claim, copy = max(claim, rows[row, CLAIM]), max(copy, rows[row, COPY])
+        claim, copy, chance = max(claim, rows[row, CLAIM]), max(copy, rows[row, COPY]), max(chance, rows[row, CHANCE])
     for row in range(count):
-        rows[row, ONE], rows[row, STEPPED], rows[row, BEST_CLAIM], rows[row, BEST_COPY] = 1, claim > 0, claim, copy
+        rows[row, ONE], rows[row, STEPPED] = 1, claim > 0
+        rows[row, BEST_CLAIM], rows[row, BEST_COPY], rows[row, BEST_CHANCE] = claim, copy, chance
         marks = seen[tokens[row] % SEEN_BITS]
         rows[row, IN_PROMPT], rows[row, IN_REPLY] = marks & PROMPT > 0, marks & REPLY > 0

@@ -42,6 +42,7 @@ HELP = {
     "differing_copies_total": "Times that this primary found two texts for one reply. Any shows a faulty engine.",
     "connected_phones": "Phones with a link to this server.",
     "floor_tokens_per_second": "The rate floor that is in force.",
+    "guessed_tokens_per_turn": "Tokens that the server's own guesses would add to a turn. 0 while they do not pay.",
     "seats": "Phones that hold a seat.",
     "num_requests_running": "Sessions that are being given turns.",
     "num_requests_waiting": "Sessions that have a seat, and wait for a share or for their prompt's prefill.",
@@ -159,6 +160,7 @@ def _leading(cell: Cell, labels: Labels) -> Iterator[Reading]:
     unstarted = [s for s in seats if not s.running and s.connection and s.session and not s.session.finish]
     yield "seats", labels, len(seats)
     yield "floor_tokens_per_second", labels, service.scheduler.controller.floor_tokens_s()
+    yield "guessed_tokens_per_turn", labels, service.scheduler.controller.guesses.tokens
     yield "num_requests_running", labels, service.scheduler.running
     yield "num_requests_waiting", labels, len(unstarted)
     yield "recovery_prefill_seconds", labels, service.guard.recovery_s
