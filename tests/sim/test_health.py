@@ -79,6 +79,14 @@ def test_standbys_that_have_no_room_for_the_cell_are_told_of():
     assert "no standby has room" in state(sim).note
 
 
+def test_busy_stations_that_do_not_lend_seat_only_what_one_heir_could_carry():
+    sim = running(14, 14, 14, max_batch=2, fixed_ms=120, for_s=8)
+    assert [sim.primary(cell).status(cell).phones for cell in range(3)] == [12, 12, 12]
+    sim.faults.inject("kill")
+    sim.run_for(8)
+    sim.conclude()
+
+
 def test_a_cell_that_no_other_verifier_could_inherit_is_told_of():
     sim = prefilling(50)
     assert "room" not in causes(sim)
