@@ -31,18 +31,17 @@ def wide():
     return sim
 
 
-def test_a_wide_fleet_keeps_nothing_warm_and_moves_text_about_once_for_a_failover_and_the_return(wide):
+def test_a_wide_fleet_keeps_nothing_warm_and_leaves_most_text_where_a_failover_put_it(wide):
     sim, sessions, text_s = wide, live(wide), cached.live_s(wide)
-    guests = [m.node.lender.texts._cells[0] for m in sim.machines.values()]
-    assert not any(guests)
+    assert prefilled_s(sim, sim.now_s - 5, sessions) < 0.1 * text_s
     since_s = sim.now_s
     repair = sim.faults.inject("kill")
-    sim.run_for(2)
+    sim.run_for(4)
     assert len(cached.checkers(sim, 0, since_s + 0.1)) > 8
     repair()
     sim.run_until(sim.at_home, 15, "the return home")
     sim.run_for(4)
-    assert prefilled_s(sim, since_s, sessions) < 1.6 * text_s
+    assert 12 < cached.service(sim).scheduler.placement.away < 20  # of 24, once the home's batches are full
     assert cached.longest_wait_s(sim, since_s) < 2
     sim.conclude()
 
@@ -53,8 +52,8 @@ def test_a_drain_spreads_its_prefill_and_its_verifier_works_meanwhile(wide):
     old.node.drain()
     sim.run_for(3)
     assert sim.primary() is not old and cached.checkers(sim, 0, since_s + 2)[0] > 50
-    assert prefilled_s(sim, since_s, sessions) < text_s / 2
-    sim.run_until(old.node.drained, 17, "the drain")
+    assert prefilled_s(sim, since_s, sessions) < 0.6 * text_s
+    sim.run_until(old.node.drained, 19, "the drain")
     assert not events(sim, "refuse") and cached.longest_wait_s(sim, since_s) < 1.5
 
 

@@ -59,6 +59,9 @@ class GuestTexts:
         if warm.poll < self._polls.get(cell, 0):
             return {}  # from a deposed primary
         self._heard_at[cell], self._polls[cell], self.cold[cell] = now, warm.poll, warm.cold
+        if warm.sessions == 0 and self.sessions.get(cell):
+            for kept in self._cells[cell].values():
+                kept.live_until = 0.0
         self.sessions[cell] = warm.sessions or 0
         for session in warm.forget:
             self.forget(cell, session, now)

@@ -26,7 +26,7 @@ from draftcell.sessions.table import TOKEN_BYTES
 
 MOST_WAITING_BATCHES = 3
 DUE_KEPT_S = 1.0
-LEAVE_WITHIN_S = 12.0  # for a draining server's text to move, of the 25 s that SIGTERM gives it
+LEAVE_WITHIN_S = 18.0  # for a draining server's text to move, of the 25 s that SIGTERM gives it
 TOP_UPS = 2  # a borrower's knowledge of the cache is a little old
 
 

@@ -34,14 +34,15 @@ class Copies:
         self._order(rows, np.flatnonzero(too_long), rank)
         self.some(rows, columns & ~too_long, least[~too_long].sum() + less - tokens.sum(), rank)
 
-    def some(self, rows: Flags, columns: Flags, tokens: float, rank: Rank = Rank.NEEDED) -> None:
+    def some(self, rows: Flags, columns: Flags, tokens: float, rank: Rank = Rank.NEEDED) -> float:
         """Order just over so many tokens, of the gaps that stay closed longest. Small ones waste a slot."""
         if tokens <= 0 or not rows.any():
-            return
+            return 0.0
         gaps = self._holdings.planned[rows].min(axis=0) * columns
         best = np.argsort(-(self._life_s + 1) * gaps / (gaps + 2 * self._placement.prefill.pace.top_up))
         tokens = min(tokens, self._allowance[rows].clip(0).sum())
-        self._order(rows, best[(gaps[best].cumsum() - gaps[best] < tokens) & (gaps[best] > 0)], rank)
+        self._order(rows, chosen := best[(gaps[best].cumsum() - gaps[best] < tokens) & (gaps[best] > 0)], rank)
+        return float(gaps[chosen].sum())
 
     def spare_each(self, holders: Ints, rows: Flags, seconds: float) -> Floats:
         """No verifier may be the only holder of more than the other rows can prefill in that time.

@@ -66,6 +66,7 @@ class RecoveryGuard:
         self._others_s, self._room = 0.0, inf
         self._reviewed_at = self._resuming_until = -inf
         self._recoverable_at = inf
+        self._ahead = 0.0  # tokens by which a drain is ahead of its pace
         self._lengths, self._tokens_s = np.zeros(MAX_SEATS), np.ones(MAX_SEATS)
 
     @property
@@ -107,8 +108,8 @@ class RecoveryGuard:
         text = prefill.cache.open(session, request)
         if new and placement.destination(text) is not None:
             fits = True
-        elif new and self._holdings.leaving[0] and self._movers is not None and not self._ready(now):
-            fits = False  # a drain is waiting for the text that there is
+        elif new and not self._holdings.staying.any() and self._movers is not None and not self._ready(now):
+            fits = False  # a drain is waiting for the text that there is, and no other verifier may check it
         else:
             fits = prefill.budget.admits(text, new, self._room, now)
         prefill.close(text, now)
@@ -189,6 +190,8 @@ class RecoveryGuard:
         most = inf if holdings.leaving[0] else 0 if around.at_home else around.own.sessions - self._full()
         placement.emptiest = []
         for row, helper in enumerate(holdings.helpers, start=1):
+            if helper.sessions and not sessions[row]:
+                helper.poll_at = now  # it may be waiting to stop
             helper.sessions, helper.lendable[:] = sessions[row], False
             slots = helper.offered_slots * (now < helper.offered_at + PROMISED_WAIT_S)
             if rows[row] and slots:
@@ -257,7 +260,8 @@ class RecoveryGuard:
             needed = holdings.planned[staying].min(axis=0)[columns].sum() / max(stocks[row].leaving_s, elapsed_s, 1e-3)
             spare = (holdings.rates * np.where(holdings.idle, 1, UNNOTICED))[staying].sum()
             # These will be checked where they go, so they may displace text that is only kept warm.
-            copies.some(staying, columns, max(needed, spare) * elapsed_s, Rank.NEW)
+            tokens = max(needed, spare) * elapsed_s - self._ahead
+            self._ahead = max(copies.some(staying, columns, tokens, Rank.NEW) - tokens, 0.0)
         for row in np.flatnonzero(holdings.idle & holdings.rows(around.standbys) & ~holdings.leaving).tolist():
             copies.cover(rows == row, holdings.whole > 0, UNNOTICED, rank=Rank.SPARE)
         if staying[0] and (empty := self._full() - around.own.sessions) > 0:
