@@ -145,7 +145,7 @@ def test_a_slow_or_dead_lender_costs_no_wait_over_two_seconds(kind):
 
 
 def test_a_servers_traffic_does_not_grow_with_the_fleet():
-    small, large = measure(10), measure(20)
+    small, large = measure(10, pooled=False), measure(20, pooled=False)
     assert small.held and large.held
     assert small.record_writes_s == large.record_writes_s == 0
     assert large.messages_s == pytest.approx(small.messages_s, rel=0.05)

@@ -32,9 +32,12 @@ class Growth(Struct):
     failures: list[Failure]
 
 
-def measure(cells: int) -> Growth:
-    """One server a cell and no spares. Kills one server, then every tenth at once, and then all of them."""
-    scenario = _scenario(cells)
+def measure(cells: int, pooled: bool = True) -> Growth:
+    """One server a cell and no spares. Kills one server, then every tenth at once, and then all of them.
+
+    `pooled` verifiers have caches and lend, so a server's links grow until the fleet is as large as a pool.
+    """
+    scenario = _scenario(cells, pooled)
     cluster = Cluster(scenario, fleet_for(scenario, ControlSettings()), Hardware(record_s=0.01), scenario.seed)
     faults, backhaul, store = Faults(cluster), cluster.backhaul, cluster.store
     cluster.begin()
@@ -74,7 +77,7 @@ def measure(cells: int) -> Growth:
     return growth
 
 
-def _scenario(cells: int) -> Scenario:
+def _scenario(cells: int, pooled: bool) -> Scenario:
     crowd = (
         Group(
             cell=cell,
@@ -93,7 +96,8 @@ def _scenario(cells: int) -> Scenario:
         duration_s=QUIET_TO_S,
         servers=cells,
         station_round_trip_ms=2,
-        verifier=VerifierSpec(max_batch=64, fixed_ms=30),
+        lend=pooled,
+        verifier=VerifierSpec(max_batch=64, fixed_ms=30, prefill_token_ms=0.1 * pooled),
         uplink=UplinkSpec(capacity_mbit_s=40),
         phones=tuple(crowd),
     )
