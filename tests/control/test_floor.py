@@ -23,7 +23,7 @@ def test_the_floor_rises_as_far_as_is_cheap(rate, loss, least, most):
 def settled(slots_s, loss, **settings):
     floor = RateFloor(ControlSettings(**settings), padded=False)
     for _ in range(40):
-        floor.review(np.ones(100), np.full(100, 2.0), np.full(100, loss), slots_s, 1.0)
+        floor.review(np.ones(100), np.full(100, 2.0), np.full(100, loss), slots_s, 1.0, 0.5)
     return floor
 
 

@@ -3,9 +3,9 @@
 import pytest
 from simulated import Probe, flowing, running, target
 
-from draftcell.engine.seating.account import TOO_OFTEN
 from draftcell.lab.sim.verifier import Accelerator
 from draftcell.protocol import phone as wire
+from draftcell.protocol.limits import TOO_OFTEN
 
 SLOW = wire.Request("slow", 1, 5)
 

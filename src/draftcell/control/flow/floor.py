@@ -12,7 +12,7 @@ FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
 FLOOR_MATCHES = 0.7  # the most of the matched tokens that it may count on
 STARVED_TOKENS = 1.5  # that each turn would have to yield for the floor
 SMOOTHING = 0.3
-MOST_RISE = 0.12  # tokens a second at each review, since a new cell's prices start low and make any floor look cheap
+MOST_RISE = 0.45  # tokens a second in a second, since a new cell's prices start low and make any floor look cheap
 FLOORS = np.linspace(LEAST_FLOOR_TOKENS_S, READING_TOKENS_S, 7)
 TRUSTED = np.linspace(0.2, 1.0, len(FLOORS))  # where even a small rise is dear, it costs several times the estimate
 
@@ -38,7 +38,9 @@ class RateFloor:
         self._limits_seats = settings.admit_to_floor
         self._padded = padded
 
-    def review(self, rates: Floats, tokens: Floats, losses: Floats, slots_s: float, matched: float) -> None:
+    def review(
+        self, rates: Floats, tokens: Floats, losses: Floats, slots_s: float, matched: float, elapsed_s: float
+    ) -> None:
         """The floor is lowered evenly if the slots cannot pay for it. A turn has lately matched so many tokens."""
         wanted = READING_TOKENS_S if self._named is None else self._named
         affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / tokens))
@@ -51,6 +53,6 @@ class RateFloor:
         elif self._named is None:
             wanted = cheap_floor(rates, tokens, losses, MOST_COST * slots_s * (1 + matched))
         step = SMOOTHING * (min(wanted, affordable) - self.tokens_s)
-        self.tokens_s += min(step, MOST_RISE) if self._named is None and not self._limits_seats else step
+        self.tokens_s += min(step, MOST_RISE * elapsed_s) if self._named is None and not self._limits_seats else step
         self.tokens_s = min(self.tokens_s, affordable) if self._padded else self.tokens_s
         self.starved = not self._padded and STARVED_TOKENS * slots_s < wanted * len(tokens)

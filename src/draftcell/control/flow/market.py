@@ -50,7 +50,7 @@ class Market:
         self._prefilling = 0.0  # the part of the verifier's time
         self._hurry = 0.0  # the tokens a second that phones lose by sitting in batches
         self._last_at = self._settled_at = -np.inf
-        self._cutoffs = 0.0
+        self._cutoffs = self._elapsed_s = 0.0
         self._batches = self._home_batches = self._slots = self._home_slots = 0
         self._derive()
 
@@ -110,7 +110,7 @@ class Market:
         cost, elapsed_s = self._cost, self._last_at - self._settled_at
         if not self._batches or elapsed_s <= 0:
             return
-        self._settled_at = self._last_at
+        self._settled_at, self._elapsed_s = self._last_at, min(elapsed_s, LONGEST_WAIT_S)
         step = min(elapsed_s / PRICE_MEMORY_S, 0.7) * (self._cutoffs / self._batches - self.slot_price)
         self.slot_price = min(self.slot_price + step, DEAREST_SLOT)
         weight = min(elapsed_s / SUPPLY_MEMORY_S, 0.5)
@@ -161,7 +161,7 @@ class Market:
         rates = tokens / choice.cycle_s * (choice.profit > 0)  # the others have just the floor
         losses = (self.slot_price + self.token_price * choice.lengths - choice.tokens).clip(0)
         losses = np.where(choice.profit > 0, max(self.slot_price - 1, 0) * choice.tokens, losses)  # by bare turns
-        self.floor.review(rates, tokens, losses, slots_s, self._matched)
+        self.floor.review(rates, tokens, losses, slots_s, self._matched, self._elapsed_s)
         self._derive()
 
     def _derive(self) -> None:
