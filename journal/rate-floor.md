@@ -51,5 +51,8 @@ The estimate was low just where the floor was dear, and I blamed the slot price,
 for a turn with a plan's tokens at every deadline, about 2.1 a second, so the first part of the rise looked free. The floor also rises slowly now. A new primary's prices start low, and
 made 5 look cheap after every failover.
 
+An old test then caught the estimate trusting the plans, which are hopeful on purpose. With that hope raised to one standard error, the floor went to 4.5 on `ranked-token-cost`
+and cost 6 to 9%. The plans' matches are now scaled to those that turns have really given. On three seeds it then cost 0.3 to 0.9%, and `rush-hour` kept 4.6 to 4.8.
+
 With `admit_to_floor`, the first version counted seats from the plans. In a test's small cell it seated 99 in a burst, of whom 70 could have had the floor, and they got 3.7 tokens/s.
 A seat cannot be taken back. It now starts from bare turns and counts only the tokens that turns have given, which seated 67 at 4.9.

@@ -157,12 +157,19 @@ class Market:
         if not self._padded:
             round_s = int(active.sum()) / slots_s * (1 - self._prefilling)  # or prefill would ease its own limit
             self.pace_s = min(max(PACE_ROUNDS * round_s, QUICKEST_PACE_S), LONGEST_WAIT_S)
-        tokens = choice.tokens + self.guessed
-        rates = tokens / choice.cycle_s * (choice.profit > 0)  # the others have just the floor
-        losses = (self.slot_price + self.token_price * choice.lengths - choice.tokens).clip(0)
-        losses = np.where(choice.profit > 0, max(self.slot_price - 1, 0) * choice.tokens, losses)  # by bare turns
-        self.floor.review(rates, tokens, losses, slots_s, self._matched, self._elapsed_s)
+        self._review_floor(choice, slots_s)
         self._derive()
+
+    def _review_floor(self, choice: Choice, slots_s: float) -> None:
+        """Plans are hopeful on purpose, so the floor's cost follows the matches that turns have really given."""
+        paying, tokens = choice.profit > 0, choice.tokens + self.guessed
+        turns_s = np.where(paying, 1 / choice.cycle_s, self.floor.tokens_s / tokens) + 1e-9
+        real = min(self._matched / max(float(np.average(tokens, weights=turns_s)) - 1, 1e-9), 1.0)
+        drafted = 1 + real * (choice.tokens - 1)
+        losses = (self.slot_price + self.token_price * choice.lengths - drafted).clip(0)
+        losses = np.where(paying, np.maximum(max(self.slot_price - 1, 0) * drafted, losses), losses)  # by bare turns
+        rates = (drafted + self.guessed) / choice.cycle_s * paying  # the others have just the floor
+        self.floor.review(rates, tokens, losses, slots_s, self._matched, self._elapsed_s)
 
     def _derive(self) -> None:
         self.patience_s = self.pace_s - self.turn_s - 1.5 * self.beat_s  # from one turn's end to the next pick
