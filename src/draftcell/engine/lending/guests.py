@@ -34,7 +34,7 @@ class GuestTexts:
         texts = self._cells[cell]
         text = texts.get(excerpt.session)
         if text is None:
-            if excerpt.request is None or len(texts) >= MOST_TEXTS:
+            if excerpt.request is None or not self._make_room(cell, now):
                 return None
             text = self._prefill.cache.open(excerpt.session, excerpt.request)
             texts[excerpt.session] = text
@@ -45,6 +45,13 @@ class GuestTexts:
             self.forget(cell, excerpt.session, now)
             return None
         return text
+
+    def _make_room(self, cell: int, now: float) -> bool:
+        """A lender is not told of a reply that ends elsewhere, so the oldest text that was only lent gives way."""
+        if len(texts := self._cells[cell]) >= MOST_TEXTS:
+            lent = (session for session, text in texts.items() if text.rank == Rank.NONE and text.live_until < now)
+            self.forget(cell, next(lent, b""), now)
+        return len(texts) < MOST_TEXTS
 
     def checked(self, cell: int, text: Text, position: int, verdict: Verdict, now: float) -> None:
         """A verdict joins only the text that it was computed from, which may have been forgotten during its batch."""

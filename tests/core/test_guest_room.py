@@ -1,0 +1,24 @@
+"""A lender that has seen more short replies than it keeps goes on lending."""
+
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.lending.guests import MOST_TEXTS, GuestTexts
+from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.prefill.text import Rank
+from draftcell.lab.sim.world import World
+from draftcell.models.standin.hashed import HashVerifier
+from draftcell.protocol.peer import Excerpt
+from draftcell.protocol.phone import Request
+from draftcell.settings import ModelSettings
+
+
+def test_the_oldest_lent_text_gives_way_and_warm_or_hosted_ones_stay():
+    guests = GuestTexts(Prefill(HashVerifier(ModelSettings(), World(1)), VerifierCost(64)))
+
+    def extend(number, request=None):
+        return guests.extend(0, Excerpt(b"%d" % number, request, 0, b""), 10.0)
+
+    request = Request("Next train?", 1, 10)
+    extend(0, request).rank = Rank.NEEDED
+    extend(1, request).live_until = 11.0
+    assert all(extend(number, request) for number in range(2, MOST_TEXTS + 2))
+    assert [number for number in range(MOST_TEXTS + 2) if extend(number) is None] == [2, 3]
