@@ -109,3 +109,15 @@ def test_a_calm_primary_polls_no_more_in_a_larger_fleet(monkeypatch):
         polls.clear()
         sim.run_for(4)
         assert len(polls) == helpers and polls.total() <= 4 * 20
+
+
+@pytest.mark.parametrize("cells", [(0,), (0, 2)], ids=["one", "two"])
+def test_drains_among_full_and_slow_verifiers_keep_every_wait(cells):
+    group = {"join_s": [0, 3], "prompt_bytes": [20, 400], "reply_tokens": [2, 60], "draft_tokens_s": [3, 10]}
+    costs = {"max_batch": 4, "fixed_ms": 100, "per_sequence_ms": 0, "per_token_ms": 0, "prefill_token_ms": 0.4}
+    sim = cached.running(40, 30, 10, 5, 5, 5, servers=6, lend=True, for_s=10, group=group, prefix=1200, **costs)
+    repairs = [sim.faults.inject("drain", cell=cell) for cell in cells]
+    for repair in repairs:
+        repair()
+    sim.run_for(25)
+    sim.conclude()

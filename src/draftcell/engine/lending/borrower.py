@@ -6,13 +6,14 @@ reserve at most, or twice that if no other verifier could have given it.
 """
 
 from dataclasses import dataclass
+from math import inf
 
 import numpy as np
 
 from draftcell.control.base import Room
 from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.engine.lending.helpers import QUICK_POLL_S, Helper, Helpers
-from draftcell.engine.lending.overflow import Overflow
+from draftcell.engine.lending.overflow import ROUND_S, Overflow
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.recovery.bounds import hosting
 from draftcell.engine.scheduler import CellScheduler, Turn
@@ -101,10 +102,17 @@ class Borrower:
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""
         placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
-        after_s, _ = hosting(placement.prefill.pace.batch_s, placement.prefill.pace.chunk_s)
-        due = placement.hosted & (waits_s >= np.where(placement.unserved, 0.0, after_s))
-        for helper in filter(None, map(self._helpers.numbered, set(placement.host[due].tolist()))):
-            seats = placement.hosted_on(helper) & (due | (waits_s > after_s / 2))
+        after_s, _ = hosting(batch_s := placement.prefill.pace.batch_s, placement.prefill.pace.chunk_s)
+        waits_s = np.where(placement.unserved & (waits_s >= 0), inf, waits_s)
+        for helper in filter(
+            None, map(self._helpers.numbered, set(placement.host[placement.hosted & (waits_s > after_s)].tolist()))
+        ):
+            # A full helper has no time for a quicker pace than that of its own riders.
+            round_s = (helper.stock.sessions + helper.sessions) / max(helper.stock.turns_s, 1)
+            pace_s, hosted = max(after_s, min(round_s, ROUND_S) - 2 * batch_s), placement.hosted_on(helper)
+            if waits_s[hosted].max() <= pace_s:
+                continue
+            seats = hosted & (waits_s > pace_s - after_s / 2)
             room = Room(most, helper.number, 0 if helper.stock.urgent_tokens else NO_LIMIT, seats, due=True)
             for _ in range(0, int(np.count_nonzero(seats)) * helper.up, most):
                 self._lend(helper, room, now, 2 * RESERVE_S, None)

@@ -81,6 +81,9 @@ class Copies:
         for column in columns.tolist():
             gaps, seat = holdings.planned[:, column], int(holdings.seats[column])
             roomy = rows & (holdings.room >= holdings.whole[column] if rank == Rank.NEW else holdings.free >= gaps)
+            if rank == Rank.NEW:  # it will be checked there
+                overload_s = holdings.overload_s()
+                roomy &= overload_s <= overload_s[roomy].min(initial=np.inf)
             row = int(np.where(roomy, gaps, np.inf).argmin())
             if gaps[row] == holdings.whole[column]:
                 row = int(np.where(roomy & (self._allowance > 0), held / holdings.rates, np.inf).argmin())
@@ -90,7 +93,9 @@ class Copies:
                 holdings.helpers[row - 1].order(seat, holdings.reply[column], rank, self._deadline)
             else:
                 placement.prefill.queue.add(placement.texts[seat], rank, self._deadline)
-            holdings.room[row] -= holdings.whole[column] * (rank == Rank.NEW)
+            if rank == Rank.NEW:
+                holdings.room[row] -= holdings.whole[column]
+                holdings.sessions[row] += 1
             for tokens in self._allowance, holdings.free:
                 tokens[row] -= gaps[row]
             held[row] += gaps[row]

@@ -178,7 +178,7 @@ class RecoveryGuard:
             parts = copies.spare_each(holders, staying, AIM * exposed_s)
         self._keep_warm(copies, around, exposed_s)
         self._spend_spare_time(copies, around, elapsed_s)
-        self._invite(staying & (parts < 1), around, now)
+        self._invite(staying & (parts < 1) & (holdings.overload_s() == 0), around, now)
 
     def _invite(self, rows: Flags, around: Surroundings, now: float) -> None:
         """These helpers may take on more sessions, through slots that they offer or as new ones start.

@@ -6,6 +6,7 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.helpers import Helper
+from draftcell.engine.lending.overflow import ROUND_S
 from draftcell.engine.prefill.text import Entry, Rank
 from draftcell.engine.recovery.bounds import prefill_s
 from draftcell.engine.recovery.placement import HOME, NOWHERE, Placement
@@ -48,6 +49,10 @@ class Holdings:
         rows[[HOME, *(helper.number for helper in helpers)]] = np.arange(len(stocks))
         self.host: Ints = rows[placement.host[seats]]
 
+        self.turns_s: Floats = np.array([stock.turns_s for stock in stocks]).clip(1)
+        self.sessions: Ints = np.bincount(self.host[self.host > 0], minlength=len(stocks))
+        self.sessions += [stock.sessions for stock in stocks]  # that each checks, for any cell
+
         self.cold: Ints = np.tile(self.whole, (len(stocks), 1))
         self.rank: Ints = np.full_like(self.cold, Rank.NONE)
         self.cold[0] = 0
@@ -70,6 +75,10 @@ class Holdings:
         # A full cache prefills nothing that can wait, and a busy one nothing spare.
         working = self.rank <= np.where(self.free <= 0, Rank.NEW, np.where(self.idle, Rank.SPARE, Rank.NEEDED))[:, None]
         self.planned: Ints = np.where(working, np.minimum(unsent, self.cold), self.cold)  # once its queue is done
+
+    def overload_s(self) -> Floats:
+        """By how much each one's round of turns would be too long, with one more session."""
+        return np.maximum((self.sessions + 1) / self.turns_s - ROUND_S, 0)
 
     def private(self, shared: list[Entry]) -> int:
         return sum(part.tokens for part in shared if part not in self._common)

@@ -22,18 +22,19 @@ NEVER = 1e6
 
 def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     seats, host, cold, pace = holdings.seats, holdings.host, holdings.cold, placement.prefill.pace
-    copied = (host != 0) & (cold[0] <= np.minimum(pace.top_up, holdings.whole - 1))
+    little = np.minimum(pace.top_up, holdings.whole - 1)  # one that has none of a text may lack its prefix too
+    copied = (host != 0) & (cold[0] <= little)
     for column in np.flatnonzero(copied & ~holdings.leaving[0]).tolist():
         if placement.nearly_home(int(seats[column])):
             placement.assign(int(seats[column]), None)
             host[column] = 0
     columns = np.arange(len(seats))
-    waiting = (host != NOWHERE) & (cold[host, columns] > pace.top_up)
+    waiting = np.where(host > 0, ~placement.hosted[seats], (host == 0) & (cold[0] > pace.top_up))
     ordered = (host == 0) | (holdings.rank[host, columns] <= Rank.NEW)
     staying = holdings.staying
     nearest = cold[staying].min(axis=0, initial=NEVER)
     drawn = holdings.leaving[host] & (nearest <= NEARLY_WHOLE * pace.top_up) & (nearest < holdings.whole)
-    loose = (host == NOWHERE) | (waiting & (~ordered | ((nearest <= pace.top_up) & holdings.admitted))) | drawn
+    loose = (host == NOWHERE) | (waiting & (~ordered | ((nearest <= little) & holdings.admitted))) | drawn
     if not (loose.any() or waiting.any()):
         return
     waiting &= ~loose
@@ -43,7 +44,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     queued = np.maximum(others, np.bincount(host[waiting], cold[host, columns][waiting], len(cold))) + holdings.prefixes
     loose |= _overflow(holdings, waiting & holdings.admitted, deadlines, queued, pace.chunk_s)
 
-    cached = (cold <= pace.top_up) & ~(holdings.leaving[:, None] & drawn)
+    cached = (cold <= little) & ~(holdings.leaving[:, None] & drawn)
     favour = np.where(cached, -NEVER * (2 - holdings.leaving[:, None]), NEVER * holdings.leaving[:, None])
     favour[~holdings.checkers] = np.inf
     favour[0, ~holdings.admitted & ~holdings.leaving[0]] = -3 * NEVER  # nothing says that its copies would suffice
@@ -54,15 +55,16 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     order = np.lexsort((-holdings.whole[chosen], (nearest > holdings.whole // 2)[chosen], deadlines[chosen]))
     for column in chosen[order].tolist():
         whole, lacks = holdings.whole[column], cold[:, column]
-        done_s = (queued + WORK_WEIGHT * lacks) / holdings.rates + NEVER / 2 * (room < whole)
+        done_s = (queued + WORK_WEIGHT * lacks) / holdings.rates + NEVER / 2 * ((room < whole) + holdings.overload_s())
         row = int((done_s + favour[:, column]).argmin())
         placement.texts[seat := int(seats[column])].deadline = float(deadlines[column])
-        placement.assign(seat, holdings.helpers[row - 1] if row else None, int(lacks[row]))
+        placement.assign(seat, holdings.helpers[row - 1] if row else None, cached[row, column])
         if waiting[column] and row != host[column]:
             holdings.planned[host[column], column] = whole
         host[column], holdings.planned[row, column] = row, 0
         queued[row] += lacks[row] + TURNS * pace.slot_tokens
         room[row] -= whole
+        holdings.sessions[row] += 1
 
 
 def _overflow(holdings: Holdings, waiting: Flags, deadlines: Floats, queued: Floats, slack_s: float) -> Flags:

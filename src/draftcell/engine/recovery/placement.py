@@ -93,7 +93,7 @@ class Placement:
         roomy = (helper for helper in self.emptiest if helper.stock.room >= text.prompt_tokens + text.longest)
         return min(roomy, key=lambda helper: helper.stock.sessions + helper.sessions, default=None)
 
-    def assign(self, seat: int, helper: Helper | None, lacks: int = NO_LIMIT) -> None:
+    def assign(self, seat: int, helper: Helper | None, cached: bool = False) -> None:
         """Make that verifier the seat's host, and have it prefill what it lacks."""
         text = self.texts[seat]
         last = self._helpers.numbered(int(self.host[seat]))
@@ -105,8 +105,8 @@ class Placement:
         self._send_away(seat, helper.number)
         helper.sessions += 1
         self._helpers.changed |= not helper.up
-        self.hosted[seat] = lacks <= self.prefill.pace.top_up
-        if not self.hosted[seat]:
+        self.hosted[seat] = cached
+        if not cached:
             helper.order(seat, len(text.tokens), self._rank(seat), text.deadline)
 
     def deadlines(self, seats: Ints, now: float) -> Floats:
@@ -214,7 +214,8 @@ class Placement:
         """The helper has said what it holds, so some of its sessions may now have turns."""
         top_up = self.prefill.pace.top_up
         for seat in np.flatnonzero((self.host == helper.number) & ~self.hosted).tolist():
-            self.hosted[seat] = len(self.texts[seat].tokens) - helper.warm[seat] <= top_up
+            lacks = len(self.texts[seat].tokens) - helper.warm[seat]
+            self.hosted[seat] = lacks <= (top_up if helper.rank[seat] == Rank.NONE else 0)
 
     def lacking(self, helper: Helper, seat: int) -> None:
         """The helper could not check a turn."""
