@@ -206,3 +206,9 @@ both read only the rolled-back record, can still claim with short copies.
 
 **31004429, at 7c6e92c.** It was reported as a missing share, but the share was only the sign. After a power cut, a rider who had moved in mid-reply was refused for 6 s, because a cache of 4,000 tokens was
 promised to others, and four phones of that cell were admitted meanwhile. New requests were already refused while a resume waited, but those that had a seat kept it. A resume now takes the room of requests that are not yet admitted, the latest first.
+
+## A fault that no design survives
+
+Seed 54000223 (f975111) told a phone that only 10 of its 12 tokens were saved. `one_good_disk` had rolled back three whole folders and spared a fourth, for one cell. A second cell
+had just dropped that fourth server, so all three disks with its tokens 11 and 12 were rolled back. The fault now leaves a cell's data alone if it would otherwise have no good disk. No check changed,
+and the seed passes at that commit with this one change.

@@ -45,3 +45,14 @@ The count also depends on Python's version, so replay such a seed on the same on
 ## A wrong guess
 
 `moving_train` first took 20 s a run, and I suspected a loop in the core. It was the harness, which had scheduled each rider's moves for a million seconds.
+
+## Fresh seeds since
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 9831c61 | 300 from 40,000,000 | 9: five `full_heirs`, three `mixed_prompts` and one `slow_disks`. None failed in an older kind of fleet. |
+| 007b6aa | 189 from 41,000,000 | 1, in `slow_disks`: two equally slow standbys unlisted each other in turn |
+| 3f37912 | 762 from 42,000,000, and 168 fleets under pressure alone | 0 |
+| 941861f | 210 fleets under pressure alone | 0 |
+
+A seed now takes about 5 s of a busy core.

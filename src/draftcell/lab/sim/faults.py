@@ -13,7 +13,7 @@ from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.lab.scenario.spec import Fault
 from draftcell.lab.sim.cluster import Cluster
-from draftcell.lab.sim.disk import Contents
+from draftcell.lab.sim.disk import CellContents, Contents
 from draftcell.lab.sim.machine import Machine
 from draftcell.server.stopping import Stopping
 from draftcell.settings import Fleet, ServerSettings
@@ -309,11 +309,18 @@ class Faults:
         return _together([partial(self._recover, cell) for cell in store.versions if cell not in store.values])
 
     def one_good_disk(self, cell: int) -> Repair:
-        """A power cut that rolls back every disk of the cell but one, whose server is the last to start."""
-        members = self._cluster.members(cell)
+        """A power cut that rolls back every disk of the cell but one, whose server is the last to start.
+
+        Another cell that this would leave with no good disk at all keeps its data.
+        """
+        cluster, members = self._cluster, self._cluster.members(cell)
         good = self._world.rng.choice(members)
-        start_good = self.kill(good)
+        start_good, folders = self.kill(good), {each: each.folder.contents for each in members if each != good}
         others = [(self.rollback if each in members else self.kill)(each) for each in self._servers() if each != good]
+        for other in cluster.stations:
+            if set(holders := cluster.members(other)) <= folders.keys():
+                for each in holders:
+                    each.folder.contents[other] = folders[each].get(other, CellContents())
         return _together([*others, partial(self._world.after, self._world.rng.uniform(0, LATE_DISK_S), start_good)])
 
     def _recover(self, cell: int) -> None:
