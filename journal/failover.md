@@ -54,6 +54,6 @@ worst seen was 4.85 s, with TLS. We narrowed the promise there to 5 s, because n
    that once completed a catch-up. The record names the disks that remain.
 5. Each server may claim only its own epoch numbers, so no two share an epoch even if the store forgets a claim. A claim builds on the
    newest record that any answering server has seen.
-6. A new primary asks every [candidate](../docs/architecture.md#the-fleet) for its copy. It calls a session missing only when no disk remains to be merged
+6. A new primary asks every [candidate](../docs/fleet.md) for its copy. It calls a session missing only when no disk remains to be merged
    and all candidates but one have just answered. That is enough, since every token is on two disks.
 7. A missing record is written again only by a primary whose standbys all confirm it, or at an operator's command.

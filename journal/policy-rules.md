@@ -1,6 +1,6 @@
 # The policies' rules in detail
 
-[Policies](../docs/policies.md) is the summary. [The ranking](flow.md), [trees](trees.md) and [the rivals](rivals.md) say how these rules were chosen.
+[Policies](../docs/scheduling.md) is the summary. [The ranking](flow.md), [trees](trees.md) and [the rivals](rivals.md) say how these rules were chosen.
 
 ## What the controller knows
 

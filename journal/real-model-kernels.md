@@ -110,7 +110,7 @@ AVX-512 machine. It is turned off in the published figures. Each of its slots is
 
 ## Further measurements
 
-The model and the prompts are those of [the manual's figures](../docs/models.md#measurements).
+The model and the prompts are those of [the manual's figures](figures-0.2.0.md#the-real-model).
 
 ### Drafts and trees
 

@@ -70,12 +70,12 @@ resumed, and each wait was cut to the 5 s that a phone may claim.
 all its standbys, since [the promises](../docs/promises.md) cover one such loss at a time. The other seeds have two faults, one after the other.
 
 58% of seeds then run a second fleet, nearly always with two faults in turn. One in seven of those has 250 to 800 phones in one cell. A quarter of
-seeds run a third fleet, whose verifiers have [a cache](../docs/prefill.md). So about 67% of seeds judge every wait during faults, and 8% seat
+seeds run a third fleet, whose verifiers have [a cache](../docs/fleet.md#warm-text). So about 67% of seeds judge every wait during faults, and 8% seat
 200 phones or more. `draftcell chaos` prints both shares.
 
 ## Planted bugs, counted
 
-`python tests/planted.py 200` edits the real core in memory, and counts the seeds in which one of [the checks](../docs/simulator.md#random-faults) fails. A crash does not count.
+`python tests/planted.py 200` edits the real core in memory, and counts the seeds in which one of [the checks](../docs/bench.md#the-simulator) fails. A crash does not count.
 
 | Bug | Caught, of 200 seeds | Seeds until the first |
 | --- | --- | --- |
@@ -147,7 +147,7 @@ A seed draws a fleet of 2 to 6 servers and 1 to 3 cells, its settings, the speed
 | Changes | A rider moves, often during a split; the fleet file is edited, and reaches one server before the others |
 
 Each seed runs up to three fleets, with a storm of overlapping faults or with two faults in turn. About two thirds of seeds judge every wait, a quarter
-have [a cache](../docs/prefill.md), and 8% seat 200 phones or more. State is lost only while every cell has all its standbys, since
+have [a cache](../docs/fleet.md#warm-text), and 8% seat 200 phones or more. State is lost only while every cell has all its standbys, since
 [the promises](../docs/promises.md) cover one such loss at a time.
 
 **Checked at every step,** from what servers send, what disks hold and what the store records:

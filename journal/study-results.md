@@ -1,6 +1,24 @@
 # The study's full results
 
-[The study](../docs/study.md) has the commands and a summary, and [its design](study.md) says what was swept and why.
+These runs and plots were made at 5968981, before 0.2.0, and so before the deadline scheduler, the rising rate floor and the mending of [`fifo`'s fillers](starved-fillers.md).
+[The design](study.md) says what was swept and why.
+
+## In short
+
+| Question | Answer |
+| --- | --- |
+| `lengths`: one length, or one for each phone? | In rounds it matters greatly: `loose` gives 1.7 times what `lockstep` does. Without rounds it matters less: `flow` is 3% above `fifo` at its best length, and 18% if each token costs 0.1 ms. |
+| `stragglers`: what do slow phones cost `naive` rounds? | About 69%. Own lengths or a deadline win it back, and so do shares if the uplink is the cause. Dropping the rounds gains more than all three. |
+| `modes`: which to pick? | `flow` is first, or within 0.5% of first, in all 28 cells. `fifo` with filled slots is 0.4% to 16% behind, but can starve phones. `cohorts` gets three quarters of the way from `lockstep` to `flow`. |
+| `verifiers`: do ranked guesses or prefill change that? | No. `flow` leads the best rival by 6% to 9%. |
+| `shares`: do the paper's findings hold? | Yes. With one length, shares favour weak phones. With own lengths, they favour phones that agree more. Choosing shares is worth 1% to 6% to `flow`. |
+| `floor`: what does the rate floor cost? | The default of 2 costs 1.2% at most. Reading speed, 5, costs under 1% on `rush-hour`, and 10% to 14% where tokens cost time or uplink. |
+
+Drafting gains under 5% in three cases:
+
+- Every phone fits in one batch, so the verifier alone is as fast as a phone drafts.
+- The uplink cannot carry the drafts, as with 16 kB a token.
+- The verifier's time goes mostly on tokens, as at 0.8 ms each.
 
 ## How to read it
 
@@ -13,7 +31,7 @@
 - The ceiling is the most that any schedule could give, worked out from the phones' true parameters.
 - A star or a hollow dot means that some run broke the promise of [fairness](../docs/promises.md) or refused a phone. Only baselines broke it,
   and no run gave a wrong token or lost one.
-- The simulator charges nothing for CPU time, so it is [an optimist](../docs/simulator.md#error-against-real-runs): by up to about 2% for
+- The simulator charges nothing for CPU time, so it is [an optimist](simulator.md#error-against-real-runs): by up to about 2% for
   `flow` on such cells, and more for rounds. That is why no verifier here is faster than 15 ms. [Performance](../docs/performance.md) has
   real runs. Times are from a 32-core Intel Xeon virtual machine; the other figures do not depend on the machine.
 
@@ -21,7 +39,7 @@
 
 `draftcell study lengths`
 
-![Goodput of each policy as phones, payload, uplink, verifier cost and round trip vary](../docs/study/lengths.png)
+![Goodput of each policy as phones, payload, uplink, verifier cost and round trip vary](study-plots/lengths.png)
 
 | | `lockstep` | `loose` | `cohorts` | `fifo` | `flow` | `verifier-only` | ceiling |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -69,7 +87,7 @@ Here 95% of the phones are alike. The slowest 1% draft ten times more slowly, or
 and the other 4% are between. `naive` orders four tokens from everyone, on equal shares, and waits for all. A row that starts with +
 adds that one cure alone.
 
-![Goodput as the slowest phones get slower, and with each cure](../docs/study/stragglers.png)
+![Goodput as the slowest phones get slower, and with each cure](study-plots/stragglers.png)
 
 | | Slow drafters | Slow uplinks | `rush-hour` |
 | --- | --- | --- | --- |
@@ -107,7 +125,7 @@ together, since it also stops the verifier from idling while phones draft. That 
 
 `draftcell study modes`
 
-![Each policy's part of the ceiling, and its slowest phones' rate, in eight cells](../docs/study/modes.png)
+![Each policy's part of the ceiling, and its slowest phones' rate, in eight cells](study-plots/modes.png)
 
 Here the rivals have every aid. In the second figure of a pair, phones draft ahead while the others are verified. `fifo` may fill empty slots
 with phones whose drafts are not in, and at its best it does so in every cell.
@@ -140,7 +158,7 @@ it by 0.4% to 16%. With heavy drafts, `fifo` leaves some phones waiting over 30 
 
 `draftcell study verifiers`
 
-![Each policy's part of the ceiling with ranked guesses and with prefill](../docs/study/verifiers.png)
+![Each policy's part of the ceiling with ranked guesses and with prefill](study-plots/verifiers.png)
 
 Ranked phones give four guesses a step. Every policy but `cohorts` may order trees of the size that suits it; `6x16` is six steps and 16 tokens.
 Prefill costs 0.1 ms a token. The pairs are without and with drafting ahead, and the ceiling is for plain chains.
@@ -162,7 +180,7 @@ Choosing tokens across the batch, as `tetris` does, matters only where each one 
 Each dot is one phone's mean share, as the shaper applied it, against a true parameter that the controller can only estimate. The first
 cell is the nearest to the paper's: 20 phones, 4 kB a token, and a verifier slow enough (200 ms) for drafting to pay.
 
-![Each phone's share against its channel, speed and agreement](../docs/study/shares.png)
+![Each phone's share against its channel, speed and agreement](study-plots/shares.png)
 
 | | Mode | Channel | Drafting speed | Agreement | Goodput | Gain over equal shares |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -194,7 +212,7 @@ Choosing shares is worth most when everyone must wait for the weakest phone. It 
 
 `draftcell study floor`
 
-![Goodput lost, and the slowest phones' rate, at each floor](../docs/study/floor.png)
+![Goodput lost, and the slowest phones' rate, at each floor](study-plots/floor.png)
 
 Each entry is the goodput that `flow` loses against no floor, and then the rate of its slowest 5% of phones.
 
