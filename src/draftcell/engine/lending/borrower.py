@@ -6,6 +6,7 @@ reserve at most, or twice that if no other verifier could have given it.
 """
 
 from dataclasses import dataclass
+from heapq import nlargest
 from math import inf
 
 import numpy as np
@@ -24,6 +25,9 @@ from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
 
 ASK_EVERY_S = 0.2
+MOST_ASKED = (
+    2  # hosts besides the neighbours, since each one's offers cost the primary as much as a verifier of its own
+)
 LACKING = Verdict([], Finish.NOT_YET)
 
 
@@ -73,8 +77,9 @@ class Borrower:
                 lender.poll_at = min(lender.poll_at, max(out.sent_at, lender.polled_at) + 2 * QUICK_POLL_S)
         if now >= self._ask_at:
             self._ask_at = now + ASK_EVERY_S
-            hosts = [h.name for h in self._helpers.up() if h.sessions and h.stock.sessions < max_batch]
-            self._asked = list(dict.fromkeys(neighbours + hosts))
+            hosts = (helper for helper in self._helpers.up() if helper.sessions and helper.stock.sessions < max_batch)
+            fullest = nlargest(MOST_ASKED, hosts, key=lambda helper: helper.sessions)
+            self._asked = list(dict.fromkeys(neighbours + [helper.name for helper in fullest]))
             for name in self._asked:
                 self._context.send(name, Need(self._context.cell))
         placement, most = self._scheduler.placement, max(max_batch // 2, 1)

@@ -1,0 +1,74 @@
+# One pool of verifiers
+
+## The problem
+
+At 7c6e92c a cell recovered on its eight nearest neighbours. To keep a recovery to 1 s of their prefill, it kept about half of its text warm
+on them all day. On `network` that cost 6 points of the ceilings, and two lost neighbours still needed 4.2 s. A failover then prefilled the text a
+second time on the way home, and a drain prefilled nearly all of it at once. Lending, recovery, drains and moves each had rules of their own.
+[The earlier design](recovery.md) is why warm text exists at all.
+
+## The design
+
+Two rules, applied at one review four times a second to a table with a row for each verifier and a column for each text:
+
+1. **Who checks** (`recovery/hosts.py`). A session stays where it is cached. Otherwise it goes where it would be cached soonest.
+2. **What is copied** (`recovery/copies.py`). For some texts and some verifiers, order prefill until those lack no more than a bound. Losing the
+   primary, losing a helper, a planned move, a drain and an idle verifier are five calls of it with different sets.
+
+The pool is the 32 servers nearest to the cell's home. Helpers with nothing to do share 16 polls a second, so a wide pool costs half the messages of the
+old narrow one. A helper's sessions are sent their turns together, in one loan for each helper and turn, not one for each tick.
+
+## Measured
+
+`network` in the simulator, one seed. The middle row is the commit before this work, which already had the deadline scheduler and the quicker election.
+
+| | Before a fault, of the ceilings | Whole run, tokens/s | One server | Two neighbours | Refused |
+| --- | --- | --- | --- | --- | --- |
+| 7c6e92c | 0.869 | 19,108 | | 4.04 s | 6 |
+| 32e80eb | 0.858 | 18,917 | 2.17 s | 3.76 s | 37 |
+| **The pool** (dc3a7bf) | 0.927 | 21,378 | 1.72 s | 2.74 s | 0 |
+| The pool on real processes, 32 AMD EPYC cores (170f070) | 0.926 | 21,312 | 1.79 s | 2.89 s | 0 |
+
+DESIGNS
+
+## What a small fleet pays
+
+A helper's loss earns no time, so no helper may be the only holder of more than the others can prefill in about half a second. After a failover the
+helpers hold what they had warm, so the rule must hold before the first fault too. With four servers that means two copies of nearly everything.
+
+| `helper-lost`, simulated | Before the fault, tokens/s | Seats | Longest wait of a hosted session | The helper's own cell resumes in |
+| --- | --- | --- | --- | --- |
+| 7c6e92c | 6,184 | 1,179 | 4.71 s | 5.12 s |
+| Second copies, at most 1.5 batches of warming in a batch (3614f9e) | 5,746 | 1,186 | 4.13 s | 5.23 s |
+| No such cap | 5,064 | 1,193 | 1.81 s, and 2.27 s after an unrelated change | 3.03 s |
+| That, and new sessions wait for the copies (not kept) | 5,137 | 1,031 | 1.89 s | 3.49 s |
+| **Bounds from the measured batch time, aimed at 60%** (4c76144) | 4,492 | 1,165 | 1.63 s | 2.53 s |
+
+So it costs 27% there, in a run that is all ramp: the crowd arrives in 8 s, and the fault comes 14 s later. Holding new sessions back lost an eighth of
+the seats and gained no time. With eight servers the rule barely binds.
+
+## What went wrong
+
+1. **Servers that shared out turns by each other's loads oscillated.** In `full-heirs` each reacted to the others' spills, and within 6 s all swung between
+   giving away every turn and none. The spill now depends only on the sessions that each server leads (37ad311).
+2. **Two loans of 17 did not fit in half a batch of 64,** so they queued, and the heir's waits reached 1.96 s. Taking loans whole gave 1.49 s (170f070).
+3. **A constant for a hosted session's pace was wrong for slow verifiers.** With batches of 0.3 s, the 2 s were gone before any prefill began.
+4. **I took the warm text away, and lending with it.** A lender with a cache can check only what it holds. A packed cell now starts new sessions where slots are offered.
+5. **"Lacks little" is not "has it".** A prompt of 60 tokens counted as cached everywhere. So it was drawn home from wherever it had just been prefilled,
+   and was sent to helpers that lacked its prefix.
+6. **A paced drain ran ahead.** Each review ordered at least one whole text, which was twice the pace in a small cell.
+7. **Prefill is not a helper's only limit.** A drain among slow verifiers gave helpers more guests than they had turns for. The independent check found it.
+8. **Guarding against a third loss** kept a fleet of eight at half its goodput for 15 s after a failover. Two losses in all are now allowed for.
+
+## Verdicts from the last release
+
+A verdict with no hash is never believed, so a new primary cannot use an old server's verifier. That alone broke a rolling upgrade, with waits of 5.0 s: an
+old primary hands over once its helpers together hold the text. Believing such verdicts gave 0.87 s, but kept the path to a wrong token open. Asking the old
+lender to reproduce known tokens would prove nothing for a real model. So a new successor has the old primary send it everything first
+(`lending/upgrade.py`). `benchmarks/upgrade.py` then keeps every promise, with a longest wait of 1.34 s.
+
+## What is left
+
+- `engine/recovery/` has half the timers that it had, but not fewer lines. It now also places new sessions and riders who move.
+- A recovery is bound by prefill, at about three quarters of the verifiers' rate. Two neighbours of `network` need 1.6 s of all 22 others.
+- A new primary waits 0.1 s for helpers that are silent, and its own predecessor always is.
