@@ -16,6 +16,11 @@ export class Rest {
     return performance.now() < this.#until;
   }
 
+  /** A turn that is slow to come ends the rest too, since the cell may be waiting for the draft. */
+  waited(ms) {
+    if (ms > this.#wakingTurnMs) this.#until = -Infinity;
+  }
+
   /** A turn for which a draft was wanted has ended, and `won` of its tokens were drafted. */
   turned(turnMs, won) {
     this.#turnMs += TURN_WEIGHT * (turnMs - this.#turnMs);

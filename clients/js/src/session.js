@@ -83,6 +83,9 @@ export class Session extends EventTarget {
     this.#links.pacer.release();
     if (this.#askAt !== null && now >= this.#askAt) this.ask(this.#repeats);
     else if (this.#admitted && now - this.#links.pacer.sentAt >= ALIVE_MS) this.#sendAlive();
+    if (this.#orderedAt === null) return;
+    this.#drafting.rest.waited(now - this.#orderedAt);
+    this.#drafting.wake();
   }
 
   receive(message, fromPrimary) {

@@ -231,6 +231,18 @@ test("a drafter that wins nothing rests, until the turns slow down", async (t) =
   await script.run({ check: "drafter stopped" }, ...turns(2, 200), { do: "draft", tokens: [11] });
 });
 
+for (const [turnMs, waitMs] of [
+  [20, 100],
+  [6000, 10_050],
+]) {
+  test(`after turns of ${turnMs} ms, a resting drafter wakes with no ack within ${waitMs} ms`, async (t) => {
+    const script = new Script(t);
+    const turn = (position) => [wait(position < 26 ? 1 : turnMs), ack(A, position, [10], 4)];
+    await script.run(...admitted(), ...Array.from({ length: 33 }, (_, position) => turn(position)).flat());
+    await script.run({ check: "drafter stopped" }, wait(waitMs), { do: "draft", tokens: [11] });
+  });
+}
+
 test("a drafter that wins a token in every fifth turn does not rest", async (t) => {
   const script = new Script(t);
   await script.run(...admitted(), ack(A, 0, [], 1));
