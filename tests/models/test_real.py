@@ -92,7 +92,7 @@ def test_an_architecture_with_other_memory_than_attention_is_refused(runner, tmp
 
 
 def test_a_folder_with_no_model_gets_one_line(tmp_path):
-    with pytest.raises(UserError, match=r"^model .* cannot be loaded: .*$"):
+    with pytest.raises(UserError, match=rf"^{tmp_path}/tokenizer\.json: cannot read the file: .*$"):
         load_text(str(tmp_path))
 
 

@@ -137,7 +137,7 @@ def test_certificates_and_their_authority_are_replaced_with_no_outage(tmp_path):
             install(trustme.CA().issue_cert("127.0.0.1"))
             assert "callers would refuse it" in refusal(fleet)
             Path(tls.key).write_text("half written")
-            assert "cannot load" in refusal(fleet)
+            assert f"{tls.key}: there is no private key in it" in refusal(fleet)
             assert set(served()) == old
 
             new = install(authority.issue_cert("127.0.0.1", key_type=trustme.KeyType.RSA))

@@ -27,5 +27,5 @@ def test_a_server_that_finds_damage_while_running_starts_again_and_catches_up(tm
         until(lambda: "fails its checksum" in fleet.log("c"), within_s=60)
         until(lambda: "caught up" in fleet.log("c").partition("fails its checksum")[2], within_s=60)
         fleet.settled("a")
+        until(lambda: "listening for phones" in fleet.log("c").partition("fails its checksum")[2])  # it opens last
         assert fleet.servers["c"].running
-        assert fleet.log("c").count("listening for phones") >= 2
