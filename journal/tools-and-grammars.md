@@ -109,7 +109,15 @@ CPU time, unlike the wall's, does not refuse a good grammar on a busy server. A 
 A good one is then compiled on the same thread, and handed to its reply, so the primary's batches never compile. A standby does so in a batch, within the same 0.2 s.
 A session that a primary of the last release admitted has had no trial.
 
-The last row came from looking for siblings. It passes any trial, and its tokens grow dearer until a limit that counts items strikes, after 4.7 s in all.
+Three servers ran SmolLM2-135M with one other rider, on a machine with a load of 45:
+
+| Grammar | Before: the other's longest wait | After | The answer, after |
+| --- | --- | --- | --- |
+| 400 `patternProperties` | 7.77 s, and the epoch rose by 6 | 0.07 s | Refused in 0.36 s |
+| The regex | 2.39 s, and by 6 again | 0.06 s | Refused in 0.35 s |
+| The ambiguous one | 0.90 s | 0.11 s | Ended after 1.0 s |
+
+The ambiguous one came from looking for siblings. It passes any trial, and its tokens grow dearer until a limit that counts items strikes, after 4.7 s in all.
 Lower limits would have moved the place at which other replies are cut, and two releases in one fleet would have disagreed. So each reply has an allowance of CPU.
 Time differs between servers, so running out yields no token, and the reply ends in an error. Only a limit that counts may write a token.
 
