@@ -176,6 +176,9 @@ def main(
             os.sched_setaffinity(0, allowed[cores * len(fleet.servers) :] or allowed)
             async with cluster.admin:
                 await cluster.start()
+                async with asyncio.timeout(HOME_WITHIN_S):  # a server serves before its corpus is indexed
+                    while corpus and not all("guessing from" in s.log.read_text() for s in cluster.servers.values()):
+                        await asyncio.sleep(0.5)
                 return all([await measure(cluster, *run) for run in itertools.product(phones, drafts)])
 
     with tempfile.TemporaryDirectory() as folder:

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import sys
 from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
@@ -71,6 +72,9 @@ def plan(
     settings = load_fleet(fleet).model if fleet else ModelSettings()
     settings, scenario = replace(settings, name=model or settings.name), load_scenario(crowd)
     system = read_text(system_file).strip() if system_file else ""
+
+    if (load := os.getloadavg()[0]) > (os.cpu_count() or 1) / 2:
+        print(f"draftcell: this machine has a load of {load:.0f}, so the engine may seem slow", file=sys.stderr)
 
     async def measure(folder: Path) -> tuple[Scenario, int]:
         verifier = await load_tried_verifier(settings, RealClock())
