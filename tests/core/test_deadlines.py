@@ -50,16 +50,16 @@ def cell(*seats):
 @pytest.mark.parametrize(("own_left_s", "own_turns"), [(1.0, 0), (0.15, 2)])
 def test_sessions_that_resume_go_first_unless_that_would_break_a_promise(own_left_s, own_turns):
     own, resuming = cell(*[(0.1, 0.1, own_left_s)] * 2), cell(*[(-1.0, 1.8, 2.4)] * 10)
-    assert [len(seats) for seats in Line([own, resuming], 0.0, 0, 0).due(4, 0.1, 0, 0)] == [own_turns, 4 - own_turns]
+    assert [len(seats) for seats in Line([own, resuming], 0.0, 0).due(4, 0.1, 0, 0)] == [own_turns, 4 - own_turns]
 
 
 @pytest.mark.parametrize(("overdue", "expected_s"), [(4, 0.07), (5, -0.7)])
 def test_overdue_sessions_that_fit_in_the_batch_do_not_starve_a_recovery(overdue, expected_s):
-    line = Line([cell(*[(-0.5, -0.5, -0.5)] * overdue)], 0.0, 0, 0)
+    line = Line([cell(*[(-0.5, -0.5, -0.5)] * overdue)], 0.0, 0)
     assert line.spare_s(4, 0.1, paced=True, late_s=0.07) == pytest.approx(expected_s)
 
 
-def test_guests_and_the_running_batch_take_from_the_spare_time():
+def test_a_delay_and_the_running_batch_take_from_the_spare_time():
     waiting = [cell(*[(0.5, 0.5, 1.0)] * 4)]
-    spares_s = [Line(waiting, *rest).spare_s(4, 0.1, paced=True) for rest in [(0, 0, 0), (0, 1, 0), (0.1, 0, 4)]]
+    spares_s = [Line(waiting, *rest).spare_s(4, 0.1, paced=True) for rest in [(0, 0), (0, 1), (0.1, 4)]]
     assert spares_s == pytest.approx([0.4, 0.3, 0.2])

@@ -62,17 +62,17 @@ class Deadlines:
 
 
 class Line:
-    """The sessions of all cells that wait for one verifier's next batch, which starts after `delay_s`.
+    """The sessions of all cells, and the guests, that wait for one verifier's next batch.
 
-    So many guests go ahead of them, and the sessions of a batch that is running come after.
+    That starts after `delay_s`. The sessions of a batch that is running come after them all.
     """
 
-    def __init__(self, cells: Sequence[tuple[Ints, Floats]], delay_s: float, guests: int, running: int) -> None:
+    def __init__(self, cells: Sequence[tuple[Ints, Floats]], delay_s: float, running: int) -> None:
         self._cells = np.repeat(np.arange(len(cells)), [len(seats) for seats, _ in cells])
         self._seats = np.concatenate([np.zeros(0, np.int64), *(seats for seats, _ in cells)])
         left_s = np.concatenate([np.zeros((3, 0)), *(left_s for _, left_s in cells)], axis=1) - delay_s
         self._wanted_s, self._paced_s, self._promised_s = left_s
-        self._count, self._guests, self._running = len(cells), guests, running
+        self._count, self._running = len(cells), running
 
     def due(self, slots: int, checks_s: float, chunk_s: float, backlog_s: float) -> list[Ints]:
         """Each cell's seats. If there are too few slots for all that want them, the promise comes before the pace."""
@@ -89,5 +89,5 @@ class Line:
         """Within the pace, or else within the longest wait. The sessions of this batch leave it `late_s` at least."""
         left_s = np.sort(self._paced_s if paced else self._promised_s)
         left_s[:slots] = np.maximum(left_s[:slots], checks_s + late_s)
-        left_s = np.concatenate([left_s[:1].repeat(self._guests), left_s, left_s[-1:].repeat(self._running)])
+        left_s = np.concatenate([left_s, left_s[-1:].repeat(self._running)])
         return spare_s(left_s, slots, checks_s)

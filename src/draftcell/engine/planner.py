@@ -32,6 +32,10 @@ class Batch:
     reserved: int  # of the cache
 
 
+def _jobs_of(guests: list[Guests]) -> list[Job]:
+    return [loan[1] for group in guests for loan in group.loans if loan is not None]
+
+
 class BatchPlanner:
     """Owns the division of the verifier's time between this server's cells, its guests and prefill."""
 
@@ -54,48 +58,63 @@ class BatchPlanner:
         space = Space(now, cost.max_batch, self._verifier.max_batch_tokens)
         texts, backlog_s = prefill.backlog()
         left_s = [cell.deadlines.left_s(now, cell.placement.ready_at_home(), backlog_s) for cell in cells]
-        line = Line(left_s, starts_at - now, lender.due, cost.max_batch * queued)
+        line = Line([*left_s, lender.left_s(now)] if lender.due else left_s, starts_at - now, cost.max_batch * queued)
         checks_s = cost.batch_s(0 if recovering else self._drafted)
-        least_s = (1 - TURNS_PART) * cost.batch_s()  # for prefill, and again for drafts, however many are due
         top_ups = sum(cell.placement.with_checks for cell in cells)
-        top_ups_s = top_ups * cost.prefill_token_s
 
-        prefill_slots = min(max(int(PREFILL_SLOTS * space.slots), space.slots - wanted, 1), 2 * texts)
-        slots, late_s = max(space.slots - prefill_slots, 1), MARGIN_S * recovering  # those phones are no less late
-        spare_s = line.spare_s(slots, checks_s, paced=True, late_s=late_s) if prefill.needed else 0.0
-        if spare_s < least_s:
-            prefill_slots, spare_s = min(prefill_slots, 1), least_s
-        due = line.due(max(space.slots - prefill_slots, 1), checks_s, pace.chunk_s, backlog_s + top_ups_s)
-        guests = lender.take_due(max(space.slots // 2, space.slots - sum(map(len, due))), space)
+        slots, spare_s = self._for_prefill(line, texts, wanted, checks_s)
+        backlog_s += top_ups * cost.prefill_token_s
+        due = line.due(max(space.slots - slots, 1), checks_s, pace.chunk_s, backlog_s)[: len(cells)]
+        owed = sum(map(len, due))
+        guests = lender.take_due(space.slots - slots - owed, space)  # the first come first, as many as fit
+        top_ups += sum(job.prefill for job in _jobs_of(guests))
 
-        spare_s = min(spare_s, pace.chunk_s) - top_ups_s
-        kept = min(sum(map(len, due)) if recovering else wanted, space.tokens // 2) + prefill_slots
-        tokens = min(pace.tokens(spare_s), space.tokens - kept - min(top_ups, (space.tokens - kept) // 2))
-        jobs = self._prefills(tokens, prefill_slots, space) if texts else []
-        pace.spare_s = spare_s - sum(job.prefill for job in jobs) * cost.prefill_token_s
-        prefills, prefill_s = len(jobs), (top_ups + sum(job.prefill for job in jobs)) * cost.prefill_token_s
+        kept = top_ups + slots + (owed if recovering else wanted)  # of the batch's tokens
+        jobs = self._prefills(spare_s - top_ups * cost.prefill_token_s, min(slots, space.slots - owed), kept, space)
+        prefills, prefilled = len(jobs), top_ups + sum(job.prefill for job in jobs)
 
-        drafts_s = max(line.spare_s(cost.max_batch, cost.batch_s(), paced=False) - prefill_s, least_s)
-        drafted = max(int(min(drafts_s / cost.per_token_s, NO_LIMIT)), 1) if cost.per_token_s else NO_LIMIT
-        taken = self._turns(cells, due, 0 if recovering else drafted, space)
+        taken = self._turns(cells, due, 0 if recovering else self._for_drafts(line, prefilled), space)
         jobs += [job for _, turns in taken for _, job in turns]
         if len(jobs) > prefills and not recovering:
             self._drafted += DRAFTED_SMOOTHING * (sum([len(job.draft) for job in jobs]) - self._drafted)
         guests += lender.take_offered(space)
-        jobs += [loan[1] for group in guests for loan in group.loans if loan is not None]
+        jobs += _jobs_of(guests)
         if not jobs and not queued and prefill.needed:
             jobs = prefill.queue.take(Rank.SPARE, pace.tokens(pace.chunk_s), space.slots, space)
             prefills = len(jobs)
         return Batch(jobs, prefills, taken, guests, space.reserved) if jobs else None
 
-    def _prefills(self, tokens: int, slots: int, space: Space) -> list[Job]:
-        queue = self._prefill.queue
+    @property
+    def _least_s(self) -> float:
+        """For prefill, and again for drafts, however many are due."""
+        return (1 - TURNS_PART) * self._cost.batch_s()
+
+    def _for_prefill(self, line: Line, texts: int, wanted: int, checks_s: float) -> tuple[int, float]:
+        """The slots and the time that the pace leaves. A phone that waits for its prefill is as late as any turn."""
+        prefill, size = self._prefill, self._cost.max_batch
+        if not prefill.needed:
+            return 0, 0.0
+        slots = min(max(int(PREFILL_SLOTS * size), size - wanted, 1), 2 * texts)
+        late_s = MARGIN_S if prefill.queue.waiting[Rank.URGENT] else 0.0
+        spare_s = min(line.spare_s(max(size - slots, 1), checks_s, paced=True, late_s=late_s), prefill.pace.chunk_s)
+        return (slots, spare_s) if spare_s >= self._least_s else (min(slots, 1), self._least_s)
+
+    def _for_drafts(self, line: Line, prefilled: int) -> int:
+        """The tokens that can be checked without pushing a turn past the longest wait."""
+        cost = self._cost
+        spare_s = line.spare_s(cost.max_batch, cost.batch_s(), paced=False) - prefilled * cost.prefill_token_s
+        return ceil(min(max(spare_s, self._least_s) / cost.per_token_s, NO_LIMIT)) if cost.per_token_s else NO_LIMIT
+
+    def _prefills(self, spare_s: float, slots: int, kept: int, space: Space) -> list[Job]:
+        """So many of the batch's tokens are `kept` for its turns, up to three quarters."""
+        queue, pace = self._prefill.queue, self._prefill.pace
+        spare_s = max(spare_s, self._least_s if queue.waiting[Rank.URGENT] else 0.0)
+        tokens = min(pace.tokens(spare_s), max(space.tokens - kept, space.tokens // 4))
         jobs: list[Job] = []
-        for rank in PRESSING:
+        for rank in PRESSING if slots > 0 else ():
             if queue.waiting[rank]:
-                more = queue.take(rank, tokens, slots - len(jobs), space)
-                tokens -= sum(job.prefill for job in more)
-                jobs += more
+                jobs += queue.take(rank, tokens - sum(job.prefill for job in jobs), slots - len(jobs), space)
+        pace.spare_s = spare_s - sum(job.prefill for job in jobs) * self._cost.prefill_token_s
         return jobs
 
     def _turns(

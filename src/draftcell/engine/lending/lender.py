@@ -8,9 +8,11 @@ from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass
 from math import inf
 
+import numpy as np
 from msgspec.structs import replace
 
-from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cost import RESERVE_S, VerifierCost
+from draftcell.control.estimates.crowd import Floats, Ints
 from draftcell.engine.lending.guests import LIVE_S, GuestTexts
 from draftcell.engine.lending.offers import Offers
 from draftcell.engine.lending.upgrade import OldPrimaries
@@ -67,6 +69,11 @@ class Lender:
     @property
     def due(self) -> int:
         return sum(len(group.loans) for group in self._due)
+
+    def left_s(self, now: float) -> tuple[Ints, Floats]:
+        """Like `Deadlines.left_s`. A guest wants its turn at once, and was sent with the reserve still in hand."""
+        waits_s = np.repeat([now - group.until + DUE_KEPT_S for group in self._due], [len(g.loans) for g in self._due])
+        return np.arange(len(waits_s)), np.array([0.0, RESERVE_S, RESERVE_S])[:, None] - waits_s
 
     @property
     def has_guests(self) -> bool:
