@@ -46,6 +46,18 @@ def test_riders_who_move_into_a_full_cell_resume_at_once(riders):
     sim.conclude()
 
 
+def test_seats_that_are_kept_for_finished_replies_keep_no_resume_out():
+    once = {"cell": 0, "count": 60, "reply_tokens": 2, "join_s": [1, 8], "think_s": 900}
+    sim = running(once, {"cell": 1, "count": 1, "reply_tokens": 3000}, servers=4, max_batch=2, fixed_ms=120, for_s=10)
+    sim.faults.inject("kill", sim.primary(0))
+    sim.run_for(0.5)
+    assert sim.primary(0).status(0).phones > 30
+    sim.move(60, 0)
+    sim.run_for(1)
+    assert 60 in flowing(sim, 1)
+    sim.conclude()
+
+
 @pytest.mark.parametrize(("fixed_ms", "seats"), [(800, 64), (900, 64), (1300, 64), (1650, 32)])
 def test_a_slow_verifier_seats_a_whole_batch_and_keeps_every_wait(fixed_ms, seats):
     sim = running({"count": 80, "reply_tokens": [5, 30], "join_s": [0, 5]}, max_batch=64, fixed_ms=fixed_ms, for_s=20)

@@ -72,7 +72,7 @@ class Resources:
 
     def sessions(self) -> int:
         """The seats whose turns this server's own verifier gives."""
-        return self.seats() - sum(scheduler.placement.away for scheduler in self.loop.schedulers)
+        return self.seats() - sum(each.placement.away + each.seats.ended for each in self.loop.schedulers)
 
     def checked(self) -> int:
         """Of those, the ones with a session."""

@@ -312,6 +312,7 @@ class Borrow(Message):
     serial: int
     offered_at: float | None  # None for turns that are due, and need no offer
     loans: list[Loan]
+    waited_s: float = 0.0  # the longest of their waits
 
 
 class Lent(Message):

@@ -11,7 +11,7 @@ from math import inf
 import numpy as np
 from msgspec.structs import replace
 
-from draftcell.control.estimates.cost import RESERVE_S, VerifierCost
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, VerifierCost
 from draftcell.control.estimates.crowd import Floats, Ints
 from draftcell.engine.lending.guests import LIVE_S, GuestTexts
 from draftcell.engine.lending.offers import Offers
@@ -41,6 +41,7 @@ class Guests:
     serial: int
     loans: list[tuple[Text, Job] | None]
     until: float
+    due_at: float = inf
 
 
 class Lender:
@@ -71,9 +72,9 @@ class Lender:
         return sum(len(group.loans) for group in self._due)
 
     def left_s(self, now: float) -> tuple[Ints, Floats]:
-        """Like `Deadlines.left_s`. A guest wants its turn at once, and was sent with the reserve still in hand."""
-        waits_s = np.repeat([now - group.until + DUE_KEPT_S for group in self._due], [len(g.loans) for g in self._due])
-        return np.arange(len(waits_s)), np.array([0.0, RESERVE_S, RESERVE_S])[:, None] - waits_s
+        """Like `Deadlines.left_s`, for the guests that are due. They want their turns at once."""
+        left_s = np.repeat([group.due_at - now for group in self._due], [len(group.loans) for group in self._due])
+        return np.arange(len(left_s)), np.array([left_s - RESERVE_S, left_s, left_s])
 
     @property
     def has_guests(self) -> bool:
@@ -120,7 +121,8 @@ class Lender:
             text.lent_at, position = now, excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
             loans.append((text, Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)))
         if borrow.offered_at is None:
-            self._due.append(Guests(server, borrow.cell, borrow.serial, loans, now + DUE_KEPT_S))
+            due_at = now + min(LONGEST_WAIT_S - borrow.waited_s, RESERVE_S)  # or this server's loss would break the 2 s
+            self._due.append(Guests(server, borrow.cell, borrow.serial, loans, now + DUE_KEPT_S, due_at))
             while now > self._due[0].until:
                 self._give_back(self._due.popleft())
             return

@@ -40,6 +40,7 @@ class Seat:
         "_next",
         "connection",
         "gather_until",
+        "inherited_end",
         "inherited_reply",
         "job",
         "lost_at",
@@ -65,6 +66,7 @@ class Seat:
         self.lost_at: float | None = None  # since when its phone is expected back
         self.retaken_at = -inf  # when a link last took it over, with a reply unfinished
         self.inherited_reply = False  # the last primary had begun a reply to its phone, and not ended it
+        self.inherited_end = False  # or had ended it, so that it is owed its last ack at most
         self.ticket = 0
         self.sent = 0  # the position up to which acks have been written for this ticket
         self.gather_until = 0.0  # before this, an ack with no order waits for more tokens

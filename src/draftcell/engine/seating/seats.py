@@ -24,6 +24,7 @@ class Seats:
         self.by_phone: dict[str, Seat] = {}
         self.by_number: dict[int, Seat] = {}
         self.served_s = 0.0  # the serving clock: it stands still while the primary cannot serve
+        self.ended = 0  # as of the last review, the seats whose replies need no more turns
         self.table = table
         self._controller = controller
         self._free = list(reversed(range(MAX_SEATS)))
@@ -81,6 +82,7 @@ class Seats:
     def review(self, now: float) -> list[Seat]:
         """Move the spare uplink to the phones that are not back yet. Returns the seats whose time is up."""
         served_s = self.served_s
+        self.ended = sum([bool(s.session.finish) if s.session else s.inherited_end for s in self.by_phone.values()])
         seats = [seat for seat in self.by_phone.values() if seat.until <= served_s or seat.lost_at is not None]
         lost, self._lost = self._lost, {seat: seat.lost_at for seat in seats if seat.lost_at is not None}
         if sum(seat.lost_at is None for seat in lost) > CROWD:

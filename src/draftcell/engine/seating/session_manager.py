@@ -209,6 +209,7 @@ class SessionManager:
                 seat = seats.reserve(session.head.phone, now)
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
                 seat.inherited_reply = bool(session.tokens) and not session.finish
+                seat.inherited_end = bool(session.finish)
                 if not session.finish:  # one with no tokens may never have been admitted
                     self._scheduler.expect(seat, session, now, new=not session.tokens)
                     self._scheduler.placement.await_phone(seat.number, now)
