@@ -56,6 +56,21 @@ That was not enough for the return home in `assistant`, which waited 2.42 s in o
 The first three seeds misled me. In the bad trials each session came out of the queue already late, so its batch had no spare time, and prefilled one token. The others in the
 queue then became later still. The last two changes landed together, and were not measured apart.
 
+## Guests
+
+At first guests had no deadlines. They went ahead of the helper's own sessions, and I took that for enough. The independent check then saw waits of 2 to 3 s during drains, in a
+full pool of six slow verifiers. Nothing but a helper's own sessions limited its prefill, so on a quiet helper a crowd of guests queued behind whole chunks. These are simulated runs
+of that pool, with drains, kills and pauses:
+
+| | Longest wait outside faults |
+| --- | --- |
+| Guests go first, in half of a batch | 1.55 to 2.06 s, in six runs |
+| A guest is due 0.7 s after it comes | 1.58 to 2.63 s, in six |
+| Guests' top-ups are counted, and a waiting phone's prefill always gets a tenth of a batch | 1.40 to 1.87 s, in nine |
+| **A loan says how long its sessions have waited** | **1.40 to 1.53 s, in three** |
+
+The third row also has other changes to placement in it. It broke the overflow of a full heir, with waits of 2.7 s, since those guests come when they are already late.
+
 ## The primary's own CPU
 
 `crowd-asks` has 700 seats waiting for prefill. Each tick and each batch went through all of them. Now the queue says when a text is done, and a few others are looked at in
