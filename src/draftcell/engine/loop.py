@@ -63,11 +63,12 @@ class BatchLoop:
         if self.runner.idle:
             self._lender.offer(now, self.running())
 
-    def lent(self, scheduler: CellScheduler, turns: list[Turn], verdicts: list[Verdict]) -> None:
-        """A neighbour's verifier has checked these turns."""
+    def lent(self, scheduler: CellScheduler, turns: list[Turn], verdicts: list[Verdict], due: bool) -> None:
+        """Another verifier has checked these turns. Due ones come from many, so they share the next write."""
         self._borrowing_until = self._clock.time() + LONGEST_WAIT_S  # a turn may now be given at any moment
         self._commit([(scheduler, turns)], verdicts)
-        scheduler.save(self._clock.time())
+        if not due:
+            scheduler.save(self._clock.time())
 
     def _step(self) -> None:
         """Plan, and verify."""

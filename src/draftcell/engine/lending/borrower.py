@@ -123,13 +123,15 @@ class Borrower:
                 self._lend(helper, room, now, 2 * RESERVE_S, None)
 
     def _lend(self, helper: Helper, room: Room, now: float, within_s: float, offered_at: float | None) -> None:
+        waits_s = self._scheduler.controller.waits_s(now) if room.due else None
         if turns := self._scheduler.take(now, room):
+            waited_s = 0.0 if waits_s is None else float(waits_s[[seat.number for seat, _ in turns]].max())
             self._serial += 1
             hosted = (self._scheduler.placement.host == helper.number).item
             loans = [helper.loan(seat.number, job, hosted(seat.number)) for seat, job in turns]
             hashes = [loan.excerpt.whole for loan in loans]
             self._out[self._serial] = Out(helper, turns, hashes, now, now + within_s, room.due)
-            self._context.send(helper.name, Borrow(self._context.cell, self._serial, offered_at, loans))
+            self._context.send(helper.name, Borrow(self._context.cell, self._serial, offered_at, loans, waited_s))
 
     def _settle(self, serial: int, verdicts: list[Verdict]) -> None:
         """An empty verdict means that the lender lacks the text. One that is left out means that it had no room."""
@@ -141,6 +143,6 @@ class Borrower:
                 checked.append(seat.number)
             elif seat.job is job:
                 self._scheduler.placement.lacking(helper, seat.number)
-        self._loop.lent(self._scheduler, out.turns, verdicts)
+        self._loop.lent(self._scheduler, out.turns, verdicts, out.due)
         if self._scheduler.placement.texts:
             self._scheduler.placement.checked_on(helper, checked)

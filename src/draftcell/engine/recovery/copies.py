@@ -20,7 +20,7 @@ class Copies:
         self._deadline = now + PREFILL_S  # so that new prompts go first
         self._placement = placement
         self._holdings = holdings
-        self._life_s = life_s
+        self.life_s = life_s
         self._allowance = MOVE_S * holdings.rates - (holdings.cold - holdings.planned).sum(axis=1)
 
     def cover(self, rows: Flags, columns: Flags, seconds: float, less: float = 0.0, rank: Rank = Rank.NEEDED) -> None:
@@ -39,7 +39,7 @@ class Copies:
         if tokens <= 0 or not rows.any():
             return 0.0
         gaps = self._holdings.planned[rows].min(axis=0) * columns
-        best = np.argsort(-(self._life_s + 1) * gaps / (gaps + 2 * self._placement.prefill.pace.top_up))
+        best = np.argsort(-(self.life_s + 1) * gaps / (gaps + 2 * self._placement.prefill.pace.top_up))
         tokens = min(tokens, self._allowance[rows].clip(0).sum())
         self._order(rows, chosen := best[(gaps[best].cumsum() - gaps[best] < tokens) & (gaps[best] > 0)], rank)
         return float(gaps[chosen].sum())

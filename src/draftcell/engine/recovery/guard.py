@@ -63,6 +63,7 @@ class RecoveryGuard:
         self._heirs = Heirs(self._holdings, self._holdings.rows([]))
         self._movers: Heirs | None = None  # those that would be left with the text by the move that is wanted
         self._successor, self._wanted_at, self._ready_at = "", -inf, -inf
+        self._nearest = inf, inf  # the least prefill that the move has needed, and when
         self._others_s, self._room = 0.0, inf
         self._reviewed_at = self._resuming_until = -inf
         self._recoverable_at = inf
@@ -130,11 +131,11 @@ class RecoveryGuard:
         text = placement.texts[seat]
         warm = [part for part in text.shared[:1] if part.key in self._heirs.prefixes]
         cold = text.entry.tokens + holdings.private(text.shared) - holdings.private(warm)
-        # A move that has just been ready may be under way, so it must still fit with each new session.
-        moving = self._movers is not None and now < self._ready_at + MOVE_S
-        if (moving and self._movers and not self._movers.admit(seat, cold, MOVE_S)) or not self._heirs.admit(
-            seat, cold, MOST_COLD_S - self._others_s
-        ):
+        # A move that has just been ready may be under way, and one that has stopped getting nearer is being outrun.
+        moving = now < self._ready_at + MOVE_S or now > self._nearest[1] + PREFILL_S
+        if (
+            moving and placement.ready[seat] and self._movers and not self._movers.admit(seat, cold, MOVE_S)
+        ) or not self._heirs.admit(seat, cold, MOST_COLD_S - self._others_s):
             return False
         placement.recovery_s, placement.unadmitted[seat] = self._heirs.seconds(), False
         return True
@@ -227,13 +228,19 @@ class RecoveryGuard:
         successor = holdings.rows([self._successor] if now < self._wanted_at + MOVE_S else [])
         movers = successor | (heirs & holdings.checkers) if around.lenders else successor
         self._movers = Heirs(holdings, movers) if successor.any() else None
+        if self._movers is None or self._movers.seconds() < self._nearest[0] - MOVE_S / 2:
+            self._nearest = self._movers.seconds() if self._movers else inf, now
 
     def _keep_warm(self, copies: Copies, around: Surroundings, exposed_s: float) -> None:
         """For the loss of this server, for a planned move, and for the loss of an heir just after either."""
         holdings, heirs = self._holdings, self._heirs.rows
         every = np.ones(len(holdings.seats), dtype=bool)
         if self._movers is not None and not (holdings.leaving[0] and around.lenders and holdings.checkers[1:].any()):
-            copies.cover(self._movers.rows, every, AIM * MOVE_S)
+            copies.cover(
+                self._movers.rows,
+                holdings.admitted | (self._movers.seconds() <= MOVE_S),
+                AIM * MOVE_S * bool(around.lenders),
+            )
         if not heirs.any():
             return
         rates = holdings.rates[heirs]
@@ -256,9 +263,11 @@ class RecoveryGuard:
         staying = holdings.staying
         stocks = [around.own, *(helper.stock for helper in holdings.helpers)]
         for row in np.flatnonzero(holdings.leaving).tolist() if staying.any() else ():
-            columns = holdings.host == row
-            needed = holdings.planned[staying].min(axis=0)[columns].sum() / max(stocks[row].leaving_s, elapsed_s, 1e-3)
-            spare = (holdings.rates * np.where(holdings.idle, 1, UNNOTICED))[staying].sum()
+            columns, left_s = holdings.host == row, max(stocks[row].leaving_s, REFRESH_EVERY_S)
+            lacking = holdings.planned[staying].min(axis=0) * columns
+            # A helper's short sessions end where they are. A primary must first be rid of enough to hand over.
+            needed = (lacking[copies.life_s > AIM * left_s].sum() if row else lacking.sum() / AIM) / left_s
+            spare = (holdings.rates * np.where(holdings.idle, 1, UNNOTICED))[staying].sum() / holdings.leaving.sum()
             # These will be checked where they go, so they may displace text that is only kept warm.
             tokens = max(needed, spare) * elapsed_s - self._ahead
             self._ahead = max(copies.some(staying, columns, tokens, Rank.NEW) - tokens, 0.0)
