@@ -1,6 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
 export PATH := $(PATH):$(CURDIR)/.venv/tools
+# Tests start hundreds of processes. Each would compile the source again, and spin a BLAS thread on every core.
+unexport PYTHONDONTWRITEBYTECODE
+test-virtual test-real: export OPENBLAS_NUM_THREADS = 1
 CORES = $(shell $(PYTHON) -c "import os; print(len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)))")
 # Tests that run in real time get a core for each of their processes.
 WORKERS = $(shell $(PYTHON) -c "print(max(1, $(CORES) // 6))")
