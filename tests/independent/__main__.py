@@ -36,6 +36,8 @@ LAYOUTS = {
     "full": Layout(servers=4, phones=(150, 150, 60, 20), etcd=True, slow=True, may_refuse=True),
     "full-pool": Layout(servers=6, phones=(160, 120, 40, 20, 20, 20), slow=True, may_refuse=True, **POOL),
     "secure-pool": Layout(servers=5, phones=(60, 10, 10), secure=True, long_texts=True, **POOL),
+    "wavering": Layout(servers=3, phones=(120,), etcd=False, cache_tokens=400_000, wavers=True),
+    "wavering-network": Layout(servers=5, phones=(150, 40, 25), wavers=True, **POOL),
     "pool": Layout(servers=10, phones=(220, 60, *[12] * 8), long_texts=True, **POOL),
 }
 app = cyclopts.App(name="python -m tests.independent")

@@ -22,7 +22,7 @@ from .record import (
     is_relayed,
 )
 from .shares import Shares
-from .target import END, reply
+from .target import END, follow, reply
 from .waits import PROGRESS_S, RESUME_S, Allowance, Wait, judge_waits, outage, primary_fault
 
 # New sessions may be refused, but no cell in these runs is full, so one that is kept out this long is stuck.
@@ -47,6 +47,7 @@ def own(phone):
 @dataclass
 class Session:
     phone: int
+    request: list
     answer: list
     id: str | None = None
     held: int = 0
@@ -238,7 +239,9 @@ class RecordCheck:
         key = (phone, *event["request"])
         if not event["expect"]:
             if key not in self._sessions:
-                self._sessions[key] = Session(phone, reply(self._model_seed, *event["request"]), kind=event.get("kind"))
+                self._sessions[key] = Session(
+                    phone, event["request"], reply(self._model_seed, *event["request"]), kind=event.get("kind")
+                )
                 self._sessions[key].own_tokens = (len(event["request"][0].encode()) - event.get("named_bytes", 0)) // 4
             self._tickets[phone, event["ticket"]] = self._sessions[key]
         is_new = why in ("ask", "probe") or (why == "read_back" and self._prefill_s)
@@ -345,7 +348,10 @@ class RecordCheck:
 
     def _ack(self, who, link, ticket, session, position, tokens, finish):
         self.counts["acks"] += 1
-        end, answer = position + len(tokens), session.answer
+        end = position + len(tokens)
+        answer = follow(self._model_seed, session.request, session.answer, session.held, position, tokens)
+        self.counts["wavers"] += answer is not session.answer
+        session.answer = answer
         if tokens != answer[position:end] or end > len(answer):
             self._broken("exact", f"{who} got {tokens[:8]} at {position}, not {answer[position : position + 8]}")
         if finish != (0 if end < len(answer) else 1 if answer[-1] == END else 2):

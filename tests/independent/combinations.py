@@ -9,7 +9,7 @@ from functools import partial
 
 import psutil
 
-from .faults import REWRITE_S, Faults
+from .faults import REWRITE_S, SETTLE_S, Faults
 from .phone import NEAR
 from .visitors import Visitor
 
@@ -49,6 +49,10 @@ class Combinations(Faults):
         return (await self.fleet.members()).get(self.cell, [None])[0]
 
     async def command(self, *words):
+        """It waits for a server that is still starting, as an operator would."""
+        deadline = time.monotonic() + SETTLE_S
+        while not all(await self.fleet.statuses()) and time.monotonic() < deadline:
+            await asyncio.sleep(0.1)
         code, output = await self.fleet.command(*words)
         if code:
             self.record("trouble", what=f"draftcell {words[0]} exited with {code}: {output}")

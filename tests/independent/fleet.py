@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 
 import aiohttp
 import msgspec
@@ -34,7 +35,8 @@ class Process:
         self._child = None
 
     def start(self):
-        env = os.environ | ({"PYTHONPATH": str(self.source)} if self.source else {})
+        paths = self.source or os.environ.get("PYTHONPATH"), self.folder / "site", Path(__file__).parents[1]
+        env = os.environ | {"PYTHONPATH": os.pathsep.join(map(str, filter(None, paths)))}
         with (self.folder / f"{self.name}.log").open("ab") as log:
             self._child = subprocess.Popen(self.command, cwd=self.folder, env=env, stdout=log, stderr=log)
 
@@ -114,6 +116,11 @@ class Fleet:
         }
         if self.layout.cache_tokens:
             settings["model"] |= CACHED_MODEL | {"cache_tokens": self.layout.cache_tokens}
+        if self.layout.wavers:
+            settings["model"]["name"] = "plugin:wavering"
+            (package := self.folder / "site" / "wavering-1.dist-info").mkdir(parents=True)
+            (package / "METADATA").write_text("Name: wavering\nVersion: 1\n")
+            (package / "entry_points.txt").write_text("[draftcell.engines]\nwavering = independent.wavering:Wavering\n")
         if self.layout.slow:
             settings["model"] |= {"max_batch": 16, "fixed_ms": 100.0}
         if self.layout.etcd:
@@ -230,10 +237,13 @@ class Fleet:
         (self.folder / "new-names").write_text("\n".join(self.names))
         (self.folder / "new-names").replace(self.folder / "names")
 
+    async def statuses(self):
+        urls = [f"http{self._s}://{self.host}:{ports[2]}/status" for ports in self._ports]
+        return await asyncio.gather(*(self._json(url, headers=self._headers) for url in urls))
+
     async def members(self):
         """Each served cell's servers, the primary first. Used to aim faults, never to judge them."""
-        urls = [f"http{self._s}://{self.host}:{ports[2]}/status" for ports in self._ports]
-        statuses = await asyncio.gather(*(self._json(url, headers=self._headers) for url in urls))
+        statuses = await self.statuses()
         serving = [cell for status in statuses for cell in status.get("cells", []) if cell["serving"]]
         return {
             cell["cell"]: [int(name[1:]) for name in (cell["primary"], *cell["standbys"])]

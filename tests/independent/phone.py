@@ -11,7 +11,7 @@ from msgspec import msgpack
 from .drafts import drafts, packed, tree_drafts
 from .radio import DOWN, UP
 from .record import ACK, ADMIT, ALIVE, DRAFT, ERROR, HELLO, LEAVE, LOST, PREFIXES, REFUSE, RESUME, STATUS, is_relayed
-from .target import text_hash
+from .target import follow, text_hash
 from .texts import Text
 
 DEAD_S = 2.5
@@ -330,6 +330,7 @@ class Phone:
         if position > session.held:
             self.request()
             return
+        session.answer = follow(self.crowd.model_seed, session.request, session.answer, session.held, position, tokens)
         if link.just_admitted and link is self.primary:
             # It claimed less than it held, like an app that restarted, and must not claim more again.
             session.held = min(session.held, position + len(tokens))

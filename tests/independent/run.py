@@ -30,6 +30,7 @@ class Layout:
     shaped: bool = True
     cache_tokens: int = 0
     slow: bool = False  # each verifier gives about 160 turns a second
+    wavers: bool = False  # the engine is not deterministic
     corpus: bool = False
     long_texts: bool = False  # so that no verifier could prefill a cell's text in time
     may_refuse: bool = False  # the cell cannot hold its crowd

@@ -3,7 +3,7 @@
 import pytest
 from independent.check_record import RecordCheck
 from independent.record import ACK, ADMIT, ASK, ERROR, PREFIXES, RESUME, STATUS
-from independent.target import reply
+from independent.target import follow, other, reply
 
 REQUEST = ["Next train to Harrow?", 2, 5]
 TOKENS = [1102, 31688, 21140, 31551, 12641]
@@ -164,3 +164,14 @@ def test_only_the_corpus_may_be_guessed_from(stock, private, checks):
         for at in range(0, 100 * gain, gain):
             events[kind, at] = recv(t, 1, ACK, ticket, at, tokens[at : at + gain], 0, 0, [])
     assert found(events) == checks
+
+
+@pytest.mark.parametrize(
+    ("held", "joined", "holds"), [(2, False, True), (3, False, False), (2, True, False)], ids=["new", "shown", "joined"]
+)
+def test_a_wavering_engine_may_change_only_what_has_not_been_shown(held, joined, holds):
+    request = ["Next train?~", 2, 5]
+    usual = reply(1, *request)
+    rare = reply(1, *request, [*usual[:2], other(usual[2])])
+    tokens = rare[:3] + usual[3:] if joined else rare
+    assert (follow(1, request, usual, held, 0, tokens) == tokens) == holds
