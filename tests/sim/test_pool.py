@@ -92,7 +92,8 @@ def test_a_move_that_may_be_under_way_admits_no_long_cold_text(lend):
     (seat,) = placement.unadmitted.nonzero()[0]
     placement.ready[seat] = True
     assert guard.ready_for("s1", now := old.process.time()) and not guard.admit(seat, now)
-    assert guard.admit(seat, now + 1)
+    placement.bring_home(seat)
+    probe.wait_for(wire.Admit, within_s=5)
 
 
 def test_a_calm_primary_polls_no_more_in_a_larger_fleet(monkeypatch):

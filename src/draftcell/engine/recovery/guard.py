@@ -131,11 +131,11 @@ class RecoveryGuard:
         text = placement.texts[seat]
         warm = [part for part in text.shared[:1] if part.key in self._heirs.prefixes]
         cold = text.entry.tokens + holdings.private(text.shared) - holdings.private(warm)
-        # A move that has just been ready may be under way, and one that has stopped getting nearer is being outrun.
-        moving = now < self._ready_at + MOVE_S or now > self._nearest[1] + PREFILL_S
-        if (
-            moving and placement.ready[seat] and self._movers and not self._movers.admit(seat, cold, MOVE_S)
-        ) or not self._heirs.admit(seat, cold, MOST_COLD_S - self._others_s):
+        # A move that is ready, or has just been, may be under way. One that has stopped getting nearer is being outrun.
+        moving = self._ready(now) or now < self._ready_at + MOVE_S or self._outrun(now)
+        if moving and placement.ready[seat] and self._movers and not self._movers.admit(seat, cold, MOVE_S):
+            return False
+        if not self._heirs.admit(seat, cold, MOST_COLD_S - self._others_s):
             return False
         placement.recovery_s, placement.unadmitted[seat] = self._heirs.seconds(), False
         return True
@@ -151,6 +151,9 @@ class RecoveryGuard:
         if ready := self._movers is not None and self._movers.seconds() <= MOVE_S:
             self._ready_at = now
         return ready
+
+    def _outrun(self, now: float) -> bool:
+        return now > self._nearest[1] + PREFILL_S
 
     def _review(self, now: float) -> None:
         placement, helpers, around = self._placement, self._helpers, self._surroundings()
@@ -228,7 +231,7 @@ class RecoveryGuard:
         successor = holdings.rows([self._successor] if now < self._wanted_at + MOVE_S else [])
         movers = successor | (heirs & holdings.checkers) if around.lenders else successor
         self._movers = Heirs(holdings, movers) if successor.any() else None
-        if self._movers is None or self._movers.seconds() < self._nearest[0] - MOVE_S / 2:
+        if self._movers is None or (self._movers.seconds() < self._nearest[0] - MOVE_S and not self._outrun(now)):
             self._nearest = self._movers.seconds() if self._movers else inf, now
 
     def _keep_warm(self, copies: Copies, around: Surroundings, exposed_s: float) -> None:
