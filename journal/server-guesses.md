@@ -19,8 +19,8 @@ At each node the phone, the corpus and the session's text each name a few candid
 down to the going price of a checked token. So the corpus carries on from a word that only the phone knew, and a chain is just a phone that names one
 candidate. The result replaces the held draft for one turn, and the rest of the engine sees an ordinary tree.
 
-The merge runs when a seat is picked, and not when a draft arrives. Top-ups would repeat it, and the price is known only then. The cost is about 3 ms in
-the planning of each batch of 64.
+The merge runs when a seat is picked, and not when a draft arrives. Top-ups would repeat it, and the price is known only then. The cost falls on
+the planning of each batch: 6 ms for 64 turns, on a machine with a load of 43.
 
 | Weighing the sources, offline | Net | Kept |
 | --- | --- | --- |
@@ -41,7 +41,7 @@ A turn weighs about 20 texts with 8 candidates each. I reckoned 120 µs in plain
 batch's trees, which one rider would pay in full. I built neither. Numba was already used for real models, installs with no compiler, and allows the richer judge.
 It costs 170 MB in a server that has a corpus, and about 7 s of compiling once. A server with no corpus never imports it.
 
-A turn takes 40 to 60 µs with its lesson. It was 60 to 85 until I saw that LLVM unrolled the judge's loops of constant length and left them scalar: 166 ns a candidate, against 25.
+Offline, a turn takes 40 to 60 µs with its lesson. It was 60 to 85 until I saw that LLVM unrolled the judge's loops of constant length and left them scalar: 166 ns a candidate, against 25.
 
 ## The index
 
@@ -85,6 +85,33 @@ An order carried the server's likeliest run of tokens, and the phone drafted bey
 
 I had expected 3% or 4%. Offline it gained under 2%, because a phone's steps are worth most where the server is unsure, and that is usually near the root already. In the cell it lost. My reading is that
 a phone's own confidence had been deciding which trees deserve more time, and suggested tokens blur that. It would also have cost a second tree for each turn, and a change to both clients.
+
+## Results
+
+`benchmarks/guesses.py`, simulated for 60 s at 447cfa9. Every promise held. Seeds 7301 and 7302 were not used in tuning.
+
+| Tokens/s, and the slowest 5% | Capped | Costly |
+| --- | --- | --- |
+| Phones alone | 7,702; 5.0 | 3,788; 3.9 |
+| The server alone | 8,339; 10.8 | 3,871; 5.3 |
+| Both | 10,479; 7.6 | 4,325; 4.5 |
+| Both over phones alone, on seeds 1, 7301 and 7302 | 1.361, 1.363, 1.356 | 1.142, 1.144, 1.144 |
+| Phones that draft chains: alone, and with the server | 5,850 and 9,311 | 3,437 and 3,965 |
+
+| Sample replies (capped, at f1587fd) | 1 | 10 | 100 | 300 | 1,000 | 2,537 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Over phones alone | 1.01 | 1.10 | 1.19 | 1.25 | 1.31 | 1.35 |
+
+Real processes ran on a 32-core AMD EPYC virtual machine with a load of 30 to 90 from other work, so their ratios say little. Every promise held.
+
+| Tokens/s, each run | Capped | Costly |
+| --- | --- | --- |
+| Phones alone | 6,065 to 6,497 in four runs; 7,502 in an earlier, shorter one | 3,710 and 3,741 |
+| The server alone | 8,255 | 3,820 |
+| Both | 9,849, 9,476 and 9,147 at loads of 34 to 62; 8,927 and 7,918 at 77 and 88 | 4,099 and 4,269 |
+
+With both, the capped runs gave the slowest 5% 8.5 to 9.4 tokens/s, and the primary's main process took 54% to 71% of a core. In the two whose reports I read, the verifier idled
+for 4% and 10% of the time, which is most of their gap to the simulator.
 
 ## Two faults that the experiments found
 
