@@ -144,8 +144,9 @@ def test_a_slow_or_dead_lender_costs_no_wait_over_two_seconds(kind):
     assert sim.conclude().waits.longest_s[0] < 2
 
 
-def test_a_servers_traffic_does_not_grow_with_the_fleet():
-    small, large = measure(10, pooled=False), measure(20, pooled=False)
+def test_a_servers_traffic_does_not_grow_with_the_fleet(monkeypatch):
+    monkeypatch.setattr("draftcell.engine.lending.helpers.POOL", 8)
+    small, large = measure(10), measure(20)
     assert small.held and large.held
     assert small.record_writes_s == large.record_writes_s == 0
     assert large.messages_s == pytest.approx(small.messages_s, rel=0.05)

@@ -32,12 +32,12 @@ class Growth(Struct):
     failures: list[Failure]
 
 
-def measure(cells: int, pooled: bool = True) -> Growth:
+def measure(cells: int) -> Growth:
     """One server a cell and no spares. Kills one server, then every tenth at once, and then all of them.
 
-    `pooled` verifiers have caches and lend, so a server's links grow until the fleet is as large as a pool.
+    Verifiers have caches and lend, so a server's links grow until the fleet is as large as a pool.
     """
-    scenario = _scenario(cells, pooled)
+    scenario = _scenario(cells)
     cluster = Cluster(scenario, fleet_for(scenario, ControlSettings()), Hardware(record_s=0.01), scenario.seed)
     faults, backhaul, store = Faults(cluster), cluster.backhaul, cluster.store
     cluster.begin()
@@ -77,7 +77,7 @@ def measure(cells: int, pooled: bool = True) -> Growth:
     return growth
 
 
-def _scenario(cells: int, pooled: bool) -> Scenario:
+def _scenario(cells: int) -> Scenario:
     crowd = (
         Group(
             cell=cell,
@@ -96,8 +96,8 @@ def _scenario(cells: int, pooled: bool) -> Scenario:
         duration_s=QUIET_TO_S,
         servers=cells,
         station_round_trip_ms=2,
-        lend=pooled,
-        verifier=VerifierSpec(max_batch=64, fixed_ms=30, prefill_token_ms=0.1 * pooled),
+        lend=True,
+        verifier=VerifierSpec(max_batch=64, fixed_ms=30, prefill_token_ms=0.1),
         uplink=UplinkSpec(capacity_mbit_s=40),
         phones=tuple(crowd),
     )
