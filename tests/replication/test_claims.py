@@ -102,3 +102,9 @@ def test_a_standby_with_a_cold_cache_waits_a_moment_to_hear_from_the_other():
     answers = {B: replace(LOST, condition=replace(LOST.condition, cold=True)), A2: LOST}
     assert verdict(B, answers) == "c may have the sessions' text cached"
     assert verdict(B, answers, waited_s=0.4).record.primary == B
+
+
+@pytest.mark.parametrize(("stored", "absent"), [(RECORD, ("a",)), (Record(6, 10, B, (A, C)), ())])
+def test_a_successor_never_counts_itself_absent_when_its_last_claim_landed_late(stored, absent):
+    request = Handover(0, 5, 1, "its disk has stalled", unhealthy=True)
+    assert verdict(B, {B: HEARS}, stored, request=request).absent == absent

@@ -16,6 +16,17 @@ def test_a_standby_that_cannot_reach_the_record_store_is_passed_over(kind, cut_o
     sim.conclude()
 
 
+def test_a_drain_prefers_a_standby_that_has_room():
+    sim = running(12, 1, 1, servers=4, max_batch=2, fixed_ms=120)
+    crowded = sim.machines["s1"]
+    crowded.node.resources.cost.fixed_s *= 3
+    crowded.node.resources.cost.observe = lambda *batch: None
+    sim.run_for(3)
+    sim.faults.inject("drain", sim.machines["s0"])
+    sim.run_until(lambda: sim.primary().name != "s0", 10, "a handover")
+    assert sim.primary().name == "s2"
+
+
 def test_a_drain_passes_over_a_standby_that_never_gets_ready():
     sim = running(RIDERS, max_batch=64)
     sim.machines["s1"].node.cells[0]._get_ready = lambda now: "its verifier is slow"

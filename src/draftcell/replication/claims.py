@@ -87,7 +87,8 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
     listed = tuple(member for member in record.members if member != poll.me)
     if poll.request is not None:  # which waits for no answers
         reason = f"{record.primary.name} handed over, as {poll.request.reason}"
-        absent = (record.primary.name,) * poll.request.unhealthy
+        # The primary may be this server, if an earlier claim landed after it had timed out.
+        absent = tuple(member.name for member in listed if member == record.primary and poll.request.unhealthy)
     elif not poll.answers[poll.me].lost:
         return ""
     elif obstacle := _unconfirmed(poll, record, witnesses := _witnesses(poll, record)) or _outranked(poll, record):

@@ -95,7 +95,9 @@ class Handover:
         staying = [each for each in fit if not each.condition.draining]
         if own.draining:
             self.held = "" if staying else "no standby is fit to take the cell"
-            staying.sort(key=lambda each: (each.passed_over_at, not each.linked(own.phones, now)))
+            staying.sort(
+                key=lambda each: (each.passed_over_at, each.lacks(plight.sessions), not each.linked(own.phones, now))
+            )
             reason, wanted = DRAINING, staying
         elif now < self._cool_at:
             return False
@@ -135,7 +137,7 @@ class Handover:
         elif self.unsafe:
             trip = f"with a round trip of {successor.round_trip_s * 1000:.0f} ms to {name}"
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
-        elif not own.draining and (theirs.room or 0) < sessions and theirs.seats + sessions > own.seats:
+        elif not own.draining and successor.lacks(sessions) and theirs.seats + sessions > own.seats:
             self.held = f"{name} has no room for its sessions"
         if own.draining or not self.held:
             self.successors.prepare(successor, self._reach.sample, planned=True)

@@ -35,6 +35,10 @@ class Successor:
     def name(self) -> str:
         return self.follower.name
 
+    def lacks(self, sessions: int) -> bool:
+        """Room for them, by the admission test."""
+        return (self.condition.room or 0) < sessions
+
     def linked(self, phones: int, now: float) -> bool:
         """Phones that have a spare link to it resume in a round trip. The others must dial."""
         patience_s = STRAGGLERS_S if self.condition.phones else FIRST_LINK_S
