@@ -10,6 +10,7 @@ from real_fleet import real_fleet, until
 from recorded import write_lines
 
 from draftcell.client import Request
+from draftcell.guess.load import compile_kernels
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.settings import ModelSettings
 
@@ -36,6 +37,7 @@ def batches_for_a_reply(fleet):
 
 @pytest.mark.cluster
 def test_a_corpus_comes_and_goes_with_reload_and_a_bad_one_changes_nothing(tmp_path):
+    compile_kernels()  # into Numba's cache, or each server would compile them at once
     model = ModelSettings(replies=write_lines(tmp_path / "asked.jsonl", [LINE]), fixed_ms=10)
     good = [{"reply": " ".join(map(str, REPLY))}] * 20
     corpus = write_lines(tmp_path / "corpus.jsonl", [*good * 300, {"answer": "past the first glance"}])

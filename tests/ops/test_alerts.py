@@ -91,6 +91,8 @@ def test_one_restart_in_a_fleet_of_eight_raises_no_alert_and_four_raise_two(tmp_
             fleet.settled("a")
             recording.hold(0.25)
 
+        # Servers that start seconds apart miss each other for a moment, which must not be replayed for minutes.
+        until(lambda: not any(value for name, value in recording.scrape().items() if 'cause="peer"' in name))
         recording.hold(11)
         restart()
         assert fleet.cell("a")["epoch"] > 7

@@ -40,6 +40,7 @@ def test_a_server_does_not_use_its_folder_after_closing_it(tmp_path, name):
         options = "--fleet", fleet.file, "--name", name, "--data", tmp_path / name
         server = fleet.children.start("lingering", sys.executable, "-c", LINGERING, "serve", *options).process
         until(lambda: fleet.cell(name).get("role") == ("primary" if name == "a" else "standby"))
+        until(lambda: "listening for phones" in fleet.log("lingering"))  # its start is over, and it handles signals
         with riders(fleet, "pq"):
             server.send_signal(signal.SIGINT)
             assert server.wait(30) == 0, fleet.log("lingering")
