@@ -3,13 +3,13 @@ BIN := .venv/bin
 export PATH := $(PATH):$(CURDIR)/.venv/tools
 # Tests start hundreds of processes. Each would compile the source again, and spin a BLAS thread on every core.
 unexport PYTHONDONTWRITEBYTECODE
-test-virtual test-real: export OPENBLAS_NUM_THREADS = 1
+test-%: export OPENBLAS_NUM_THREADS = 1
 CORES = $(shell $(PYTHON) -c "import os; print(len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)))")
 # Tests that run in real time get a core for each of their processes.
 WORKERS = $(shell $(PYTHON) -c "print(max(1, $(CORES) // 6))")
-VIRTUAL = tests/sim tests/control
+VIRTUAL = $(addprefix tests/,sim control checker core guess replication study fuzz/test_phone_messages.py fuzz/test_server_messages.py)
 
-.PHONY: demo test test-virtual test-real lint install install-models
+.PHONY: demo test test-virtual test-real test-cluster test-unit test-models lint install install-models
 
 demo: .venv/run
 	$(BIN)/draftcell demo
@@ -23,8 +23,15 @@ test-virtual:
 	nice -n 19 $(BIN)/pytest -q -n $(CORES) --maxprocesses 12 --dist worksteal --timeout 900 -m "not cluster and not models" $(VIRTUAL)
 
 test-real:
+	@$(MAKE) --no-print-directory --keep-going -j1 test-cluster test-unit test-models
+
+test-cluster:
 	$(BIN)/pytest -q -n $(WORKERS) -m "cluster and not models"
+
+test-unit:
 	$(BIN)/pytest -q -n $(CORES) --maxprocesses 12 -m "not cluster and not models" $(addprefix --ignore=,$(VIRTUAL))
+
+test-models:
 	$(BIN)/pytest -q -m models
 
 lint: .venv/dev

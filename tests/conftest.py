@@ -1,8 +1,13 @@
-"""Python's usual thresholds spend an eighth of a large simulation on searching live objects for garbage."""
-
 import gc
 
+from hypothesis import HealthCheck, settings
+
+# Python's usual thresholds spend an eighth of a large simulation on searching live objects for garbage.
 gc.set_threshold(50_000, 10, 5)
+
+# How long an example takes depends on what else the machine is doing.
+settings.register_profile("untimed", settings.default, deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.load_profile("untimed")
 
 
 def pytest_collection_finish():
