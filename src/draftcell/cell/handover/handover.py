@@ -58,7 +58,7 @@ class Handover:
     ) -> None:
         """`relays` names a standby for each reply that goes through one. `stopping` is the last call of a drain."""
         self.held_since = self.held_since if self.held else now
-        self.held, self.reason, self.unsafe, self.closing = "", "", False, False
+        self.held, self.reason, self.unsafe, self.closing = "", "", False, self.closing and own.draining
         self._cleared_at, self.leaving = self._cleared_at if self.leaving else now, False
         self._draining_since = min(self._draining_since, now) if own.draining else inf
         phones, crowd_at = self._crowd
@@ -131,7 +131,7 @@ class Handover:
         """Ask the successor to get ready, and note anything for which the move would not keep every promise."""
         name, theirs = successor.name, successor.condition
         self.unsafe = sessions > 0 and wait_s > PROMISED_WAIT_S
-        self.closing = own.draining and self.unsafe
+        self.closing |= own.draining and self.unsafe  # until the move, or those who were refused would fill it again
         if self._primary.membership.trouble:
             self.held = f"the record store fails: {self._primary.membership.trouble}"
         elif self.unsafe:
