@@ -96,6 +96,7 @@ def test_hanging_up_before_the_tls_handshake_harms_no_process(tmp_path):
         plan = load_scenario("quiet")
         async with cluster_for(plan, ControlSettings(), tmp_path, tmp_path, etcd=False, secure=True) as cluster:
             for server in cluster.fleet.servers:
+                await cluster.servers[server.name].listening((LOOPBACK, server.port))  # it opens last
                 for port in (server.port, server.peer_port, server.admin_port):
                     socket.create_connection((LOOPBACK, port)).close()
             await asyncio.sleep(0.5)

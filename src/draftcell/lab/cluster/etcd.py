@@ -97,11 +97,11 @@ class LocalEtcd:
                 return member
         raise UserError("etcd has no leader")
 
-    async def call(self, call: str, body: object) -> Any:
+    async def call(self, call: str, body: object, within_s: float = READY_WITHIN_S) -> Any:
         """The answer of the first running member that gives one."""
         await self.ready()
         for member in self.processes:
-            if answer := await self._ask(member, call, json.dumps(body)):
+            if answer := await self._ask(member, call, json.dumps(body), within_s):
                 return answer
         raise UserError(f"no etcd member answered {call}")
 
@@ -110,11 +110,11 @@ class LocalEtcd:
             self.kill(member)
         self._ports.close()
 
-    async def _ask(self, member: int, call: str, body: str) -> Any:
+    async def _ask(self, member: int, call: str, body: str, within_s: float = 1) -> Any:
         url, tls = f"{self.settings.etcd[member]}/v3/{call}", client_context(self.settings.tls, identify=True)
         try:
             async with (
-                aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(1), raise_for_status=True) as http,
+                aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(within_s), raise_for_status=True) as http,
                 http.post(url, data=body, ssl=tls or True) as response,
             ):
                 return await response.json()
