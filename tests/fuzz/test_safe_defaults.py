@@ -84,6 +84,14 @@ def test_phones_peers_and_admin_calls_each_need_their_own_token(fleet):
         assert {who for who in everyone if fleet.http("a", path, method, who)[0] != 401} == audiences, call
 
 
+def test_the_peer_port_refuses_a_servers_token_that_never_expires(fleet):
+    key = jwt.Key.load((fleet.folder / "secret").read_bytes(), "HS256")
+    for expiry, status in [({"exp": int(time.time()) + 60}, 101), ({}, 401)]:
+        token = jwt.encode({"aud": "peer", "sub": "b"} | expiry, key, "HS256")
+        with RawLink(fleet.settings.servers[0].peer_port, fleet.tls, {"Authorization": f"Bearer {token}"}) as link:
+            assert link.status == status
+
+
 def test_every_port_speaks_only_tls(fleet):
     server = fleet.settings.servers[0]
     for port in (server.port, server.peer_port, server.admin_port):
