@@ -69,7 +69,7 @@ That is too few to meet a near tie, which comes about once in a thousand.
 | 64 | 27,000 | 4 | 1.4 ms | 1.2 ms |
 | 64 | 50 | 62 | 1.9 ms | 1.7 ms |
 
-## The trial at each start
+## The trial before serving
 
 `conform` was optional, and a plug-in on llama.cpp with Q8_0 weights served replies that depended on the batch. A built-in model's trial compares logits bit by bit, on five
 tokens. A plug-in gives only tokens, so a fault shows only where it changes a choice. I wrote such a plug-in (llama-cpp-python 0.3.38, SmolLM2-135M), and ran twelve
@@ -82,8 +82,38 @@ requests alone, then in mixed batches, then with everything at once. Each entry 
 | 8, the same | 119 | 8 | 0 | 0 |
 
 I had guessed that sampling would bring more near ties. It made no difference here, and is kept so that the sampler is tried too. The short trial is used: no length that a restart
-can afford proves an engine, and 119 batches of 30 ms already add 3.7 s. Remembering a pass by fingerprint would save that, but the fingerprint is the plug-in's own word, and an
-operator who swaps a file for a quantised one is the very case.
+can afford proves an engine, and 119 batches of 30 ms already add 3.7 s.
+
+## Remembering a pass
+
+At first every start paid. I had turned down a record, since the fingerprint is the plug-in's own word, and an operator who swaps a file for a quantised one is the
+very case. That overlooked the promise that sessions resume within 5 s of a power cut: the trial alone took most of it.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter trial | It already misses an fp16 cache, and any length grows with the engine's batch time |
+| Serve at once, and try in the background | A wavering engine's tokens would be saved before it was caught |
+| A record keyed by fingerprint and versions | It misses the swapped file |
+| The same, with a hash of the weights | Reading gigabytes costs more than the trial |
+| The same, with the size and time of each file in sight | Used, and the only one built. Looking at 507 files took 15 ms. |
+
+`engine-trial` in the data folder holds one hash: of the model's settings, the fingerprint and limits, Python's version, the processor's architecture, every installed
+package's record, the engine's module, and the file or folder that its argument names. All packages count, since kernels come from a library and not from the plug-in.
+Anything else in the file means a whole trial, so it needs no checksum. It is written only after a pass, once the folder has opened. An engine that has passed still
+answers one harmless request, so that a dead accelerator is refused and a first batch's compiling is not left to a phone.
+
+Three servers with the example engine at 30 ms a batch were killed and started together, five times each way in turn, at a load of 14 to 18 on 32 cores.
+
+| From the start until the cell serves | Median | Range |
+| --- | --- | --- |
+| A trial at every start | 5.2 s | 5.1 to 5.6 s |
+| With the record | 1.9 s | 1.9 to 2.0 s |
+
+7c6e92c then served from the same folders, and the record still held after it. An engine's own process never ran the trial when it started again after a hang or a crash:
+it must report the same traits and answer the harmless request. A test now counts those batches.
+
+The price is what the hash cannot see: a new accelerator or driver, the environment, or weights that the plug-in finds by itself and leaves out of its fingerprint.
+After such a change the operator must delete the file. The first start after any upgrade pays in full.
 
 ## A limit on sequences
 

@@ -13,7 +13,8 @@ def installed(tmp_path, monkeypatch):
     """The example's entry points and those of the planted engines, as an installer would record them."""
     points = tomllib.loads((EXAMPLE / "pyproject.toml").read_text())["project"]["entry-points"]
     (group,) = points
-    lines = [f"{name} = {target}" for name, target in (points[group] | {"planted": "planted_engines:Planted"}).items()]
+    planted = {"planted": "planted_engines:Planted", "weighted": "planted_engines:Weighted"}
+    lines = [f"{name} = {target}" for name, target in (points[group] | planted).items()]
     (record := tmp_path / "site" / "announcer-0.1.0.dist-info").mkdir(parents=True)
     (record / "METADATA").write_text("Name: announcer\nVersion: 0.1.0\n")
     (record / "entry_points.txt").write_text("\n".join([f"[{group}]", *lines]))

@@ -150,3 +150,35 @@ class RoundsByBatch(Verifier):
     def choose(self, request, recent, state):
         token = super().choose(request, recent, state)
         return token if self.alone or state % 30 else token ^ 1
+
+
+class Counted(RoundsByBatch):
+    """It adds a byte to a file for each batch. Its fingerprint does not tell which weights it has loaded."""
+
+    def __init__(self, engine, settings):
+        super().__init__(engine, settings)
+        self.fingerprint = os.environ.get("PLANTED_FINGERPRINT", self.fingerprint)
+        self.weights = (engine.weights / "layers" if engine.weights.is_dir() else engine.weights).read_text()
+
+    def verify(self, jobs):
+        with Path(os.environ["PLANTED_BATCHES"]).open("a") as batches:
+            batches.write(".")
+        if "PLANTED_DEAD" in os.environ:
+            raise EngineError("the accelerator is gone")
+        if any("hang" in job.request.prompt for job in jobs):
+            time.sleep(1000)
+        return super().verify(jobs)
+
+    def choose(self, request, recent, state):
+        return (RoundsByBatch if self.weights == "quantised" else Verifier).choose(self, request, recent, state)
+
+
+class Weighted(Announcer):
+    """Its argument is a file of weights, or a folder with one."""
+
+    def __init__(self, argument):
+        super().__init__("")
+        self.weights = Path(argument)
+
+    def verifier(self, settings):
+        return Counted(self, settings)

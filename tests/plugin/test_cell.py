@@ -1,9 +1,11 @@
 """Plug-in engines in a cell of real processes."""
 
 import asyncio
+import re
 
 import psutil
 import pytest
+from msgspec.structs import replace
 from real_fleet import RealFleet, real_fleet, refusal, until
 from recorded import write_lines
 
@@ -107,9 +109,27 @@ def test_an_engine_whose_replies_depend_on_the_batch_never_serves(tmp_path):
     servers = tuple(ServerSettings(name=name) for name in "ab")
     model = ModelSettings(name="plugin:planted:RoundsByBatch", fixed_ms=0)
     (fleet := RealFleet(tmp_path, None, None)).write(Fleet(servers=servers, cells=(), model=model))
-    assert "fails its trial for exact replies" in refusal(fleet, "a")
+    for _ in range(2):
+        assert "fails its trial for exact replies" in refusal(fleet, "a")
+    assert not (tmp_path / "a").exists()
     assert "fails its trial for exact replies" in fleet.run("switch-model").stderr
     assert not (tmp_path / "records.sqlite").exists()
+
+
+def test_a_restart_skips_the_trial_and_an_engine_that_has_begun_to_waver_does_not(tmp_path):
+    with real_fleet(tmp_path, "ab", model=ModelSettings(name="plugin:planted", fixed_ms=0)) as fleet:
+        for name in "ab":
+            fleet.kill(name)
+        for name in "ab":
+            fleet.start(name)
+        asyncio.run(ride(fleet, 1, None))
+        assert re.findall("passed its trial (.*)", fleet.log("a")) == ["just now", "at an earlier start"]
+        fleet.kill("a")
+        record = (tmp_path / "a" / "engine-trial").read_bytes()
+        fleet.write(replace(fleet.settings, model=ModelSettings(name="plugin:planted:RoundsByBatch", fixed_ms=0)))
+        for _ in range(2):
+            assert "fails its trial for exact replies" in refusal(fleet, "a")
+        assert (tmp_path / "a" / "engine-trial").read_bytes() == record
 
 
 def test_more_riders_than_the_engine_has_sequences_take_turns(tmp_path):

@@ -45,15 +45,23 @@ async def load_tried_verifier(settings: ModelSettings, clock: Clock, server: str
     """One that may serve. A built-in model has had its trial as it loaded, of every bit of its logits."""
     verifier = load_verifier(settings, clock, server)
     if settings.name.startswith(PLUGIN):
-        from draftcell.models.conformance import NonconformingError, try_briefly
-        from draftcell.models.plugin.interfaces import EngineError
-
-        try:
-            await try_briefly(verifier)
-        except (NonconformingError, EngineError) as error:
-            advice = "Quantised weights are the usual cause, and `draftcell conform` tells more"
-            raise UserError(f"model {settings.name} fails its trial for exact replies: {error}. {advice}") from None
+        await try_engine(verifier, settings.name)
     return verifier
+
+
+async def try_engine(verifier: Verifier, name: str, passed_before: bool = False) -> None:
+    """One that has passed before need only answer, which also warms it up."""
+    from draftcell.models.conformance import ALONE, Examiner, NonconformingError, try_briefly
+    from draftcell.models.plugin.interfaces import EngineError
+    from draftcell.models.plugin.recovery import CANARY
+
+    try:
+        await (Examiner(verifier, ALONE, [CANARY], None, 0).run() if passed_before else try_briefly(verifier))
+    except (NonconformingError, EngineError) as error:
+        if passed_before:
+            raise UserError(f"model {name} fails a harmless request: {error}") from None
+        advice = "Quantised weights are the usual cause, and `draftcell conform` tells more"
+        raise UserError(f"model {name} fails its trial for exact replies: {error}. {advice}") from None
 
 
 def load_text(name: str) -> Text:

@@ -16,7 +16,6 @@ from draftcell.engine.batch_event import batch_event
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.models.base import Job, Verified, Verifier
-from draftcell.models.load import load_tried_verifier
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import is_loopback
 from draftcell.net.process import crash
@@ -34,6 +33,7 @@ from draftcell.server.host import HostChecks
 from draftcell.server.peer_access import PeerAccess
 from draftcell.server.reload import Reloader, most_padding
 from draftcell.server.stopping import Stopping, ask_for_time
+from draftcell.server.trial import TrialRecord
 from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, load_fleet
 from draftcell.storage.binding import Binding
@@ -111,7 +111,8 @@ async def run_server(launch: Launch) -> None:
 async def _build_node(
     launch: Launch, fleet: Fleet, security: Security, clock: RealClock, stack: contextlib.AsyncExitStack
 ) -> tuple[Node, Store, Binding]:
-    verifier = await load_tried_verifier(fleet.model, clock, launch.name)
+    trial = TrialRecord(launch.data)
+    verifier = await trial.load_verifier(fleet.model, clock, launch.name)
     store = open_store(fleet.records)
     binding = Binding(store, fleet, launch.data, verifier.fingerprint)
     records = CellRecords(store, binding)
@@ -119,6 +120,7 @@ async def _build_node(
     await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
     disk = DataFolder(launch.data, fleet.retention_s, _start_again)
     stack.callback(disk.close)
+    trial.save()
     headers = partial(security.credentials.headers, "peer", launch.name)
     detours = {fleet.peer_url(s): fleet.url(launch.via[s.name]) for s in fleet.servers if s.name in launch.via}
     security.networks.append(WebSocketNetwork(security.client_tls, headers, within_s=DIAL_WITHIN_S))

@@ -69,14 +69,17 @@ def read_stamp(folder: Path) -> Stamp | None:
 
 
 def write_stamp(folder: Path, stamp: Stamp) -> None:
-    draft = folder / f"{FILE_NAME}.new"
+    sealed = msgspec.json.encode(_Sealed(stamp.lineage, stamp.place, _crc(stamp)))
+    write_durably(folder / FILE_NAME, msgspec.json.format(sealed) + b"\n")
+
+
+def write_durably(path: Path, content: bytes) -> None:
+    draft = path.with_name(f"{path.name}.new")
     draft.touch(0o600)
-    draft.write_bytes(
-        msgspec.json.format(msgspec.json.encode(_Sealed(stamp.lineage, stamp.place, _crc(stamp)))) + b"\n"
-    )
+    draft.write_bytes(content)
     _sync(draft)
-    draft.replace(folder / FILE_NAME)
-    _sync(folder)
+    draft.replace(path)
+    _sync(path.parent)
 
 
 def erase_sessions(folder: Path) -> None:

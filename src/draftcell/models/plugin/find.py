@@ -26,9 +26,14 @@ def loading(model: str) -> Iterator[None]:
         raise UserError(f"model {model} cannot be loaded: {describe(error)}") from error
 
 
+def name_and_argument(model: str) -> tuple[str, str]:
+    name, _, argument = model.partition(":")[2].partition(":")
+    return name, argument
+
+
 @cache
 def find_engine(model: str) -> Engine:
-    name, _, argument = model.partition(":")[2].partition(":")
+    name, argument = name_and_argument(model)
     installed = entry_points(group=GROUP)
     with loading(model):
         if len(found := {point.value: point for point in installed.select(name=name)}) > 1:
