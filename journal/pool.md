@@ -29,7 +29,39 @@ old narrow one. A helper's sessions are sent their turns together, in one loan f
 | **The pool** (dc3a7bf) | 0.927 | 21,378 | 1.72 s | 2.74 s | 0 |
 | The pool on real processes, 32 AMD EPYC cores (170f070) | 0.926 | 21,312 | 1.79 s | 2.89 s | 0 |
 
-DESIGNS
+`benchmarks/recovery.py` keeps the losers. These are from a half-size copy of `network` that runs for 105 s, with its three pauses and one drain (5652579):
+
+| Design | Before a fault, of the ceilings | Whole run, tokens/s | One server | Two neighbours |
+| --- | --- | --- | --- | --- |
+| `eight`: only eight neighbours | 0.843 | 9,309 | 2.37 s | 4.24 s |
+| `fetch+burst`: text comes home at once, and a drain moves it at once | 0.916 | 10,284 | 1.72 s | 2.31 s |
+| **`pool`** | 0.916 | 10,389 | 1.72 s | 2.27 s |
+
+So width is nearly all of the gain. I had expected more than 1% from leaving text where it is. But a home that has just returned is idle, so its fetch
+costs nobody much. Leaving text matters more for the promises: `train-moves` went from waits of 7.4 s to 1.0 s, with no lending.
+
+With eight servers nothing was gained. `assistant-fleet` in the simulator gave 0.871 of the ceilings before a fault and 25,501 tokens/s in all, against
+0.866 and 25,558 at 32e80eb. Two lost neighbours there already need all of the 5 s, so the warm text cannot shrink.
+
+Five of 40 servers drained at once, in a simulated fleet of `network`'s stations at half size. The aim was 80% of the goodput in the worst 5 s, and **it was missed**:
+
+| Pace of the drain | Worst 5 s |
+| --- | --- |
+| Within 12 s, and at least one text at each review | 74% |
+| Within 18 s, or as fast as 3% of the pool's time allows | 76% |
+| **That 3% shared among the drains, and sessions that will end in time left alone** | 79% |
+
+The five verifiers are 12.5 points of that. They fall idle long before they stop, since their sessions speed up and end, and new ones start elsewhere.
+
+On real processes at ad6afa2, one run each on 32 AMD EPYC cores, with every promise kept and nobody refused:
+
+| | Goodput | Slowest resumes |
+| --- | --- | --- |
+| `network` | 0.924 before a fault, and 21,330 tokens/s in all | 1.86 s, and 2.70 s for two neighbours |
+| `assistant-fleet` | 0.865, and 25,222 | 2.16 s and 2.57 s |
+| `match-day`, `ranked-match-day` | 1.79 and 1.98 times the ceiling, in the packed cell | |
+
+`draftcell scale 40 400` gives 295 messages a second and 65 links for a server at both sizes.
 
 ## What a small fleet pays
 
@@ -58,7 +90,8 @@ the seats and gained no time. With eight servers the rule barely binds.
    and was sent to helpers that lacked its prefix.
 6. **A paced drain ran ahead.** Each review ordered at least one whole text, which was twice the pace in a small cell.
 7. **Prefill is not a helper's only limit.** A drain among slow verifiers gave helpers more guests than they had turns for. The independent check found it.
-8. **Guarding against a third loss** kept a fleet of eight at half its goodput for 15 s after a failover. Two losses in all are now allowed for.
+8. **A session slipped into a planned move,** between the review that found the move ready and the handover, and then waited 2.2 s for its prefill.
+9. **Guarding against a third loss** kept a fleet of eight at half its goodput for 15 s after a failover. Two losses in all are now allowed for.
 
 ## Verdicts from the last release
 
@@ -69,6 +102,10 @@ lender to reproduce known tokens would prove nothing for a real model. So a new 
 
 ## What is left
 
-- `engine/recovery/` has half the timers that it had, but not fewer lines. It now also places new sessions and riders who move.
+- `engine/recovery/` has a third of the timers that it had, but no fewer lines. It now also places new sessions and riders who move.
 - A recovery is bound by prefill, at about three quarters of the verifiers' rate. Two neighbours of `network` need 1.6 s of all 22 others.
+- The packed cell of `ranked-match-day` has a flat profile: commits take 16% of the primary's CPU, sending 10%, reading phones 10% and picking 9%. A review
+  of 800 texts on 32 verifiers takes 3 ms.
+- An heir of full-size cells with 31 helpers (`benchmarks/heir.toml`) has not been measured on a quiet machine. On an overloaded one, where waits broke, a fifth of
+  its CPU went on sending and a tenth on a write for each loan. Due turns now share a write, and only two hosts are asked for slots.
 - A new primary waits 0.1 s for helpers that are silent, and its own predecessor always is.
