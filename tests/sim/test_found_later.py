@@ -2,11 +2,12 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import LONG, MODEL_SEED, Probe, running, scenario, stored
+from simulated import LONG, MODEL_SEED, Probe, running, scenario, stored, target
 
 from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
+from draftcell.lab.sim.watch import lengths_on_disk
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
 
@@ -86,3 +87,18 @@ def test_a_rider_who_moves_in_takes_the_cache_from_requests_that_are_not_yet_adm
     sim.run_until(lambda: moved.tokens() or moved.all(wire.Refuse), 5, "an answer")
     assert not moved.all(wire.Refuse)
     assert sum(bool(newcomer.all(wire.Refuse)) for newcomer in newcomers) == 1
+
+
+def test_tokens_adopted_from_another_copy_are_logged_after_those_that_were_waiting_for_a_write():
+    sim = running(for_s=1)
+    probe, cell = Probe(sim), sim.primary().node.cells[0]
+    session = cell.context.copy.table.get(probe.ask(LONG))
+    probe.send(wire.Leave())
+    sim.run_for(0.5)
+    reply, written = target(LONG), len(session.tokens)
+    session.tokens.append(reply[written])
+    cell.service.scheduler.outbox.add_piece(session.piece(written))
+    session.tokens.extend(reply[written + 1 : written + 5])
+    cell.service.primary.adopted([session.piece(written + 1)])
+    sim.run_for(0.5)
+    assert [lengths_on_disk(machine, 0)[session.id] for machine in sim.members()] == [written + 5] * 3

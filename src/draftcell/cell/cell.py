@@ -305,6 +305,10 @@ class Cell:
         if self.service is not None:
             self.service.session_manager.adopted(pieces, self.context.clock.time())
 
+    def flush(self) -> None:
+        if self.service is not None:
+            self.service.scheduler.outbox.flush()
+
     def expiring(self) -> None:
         if self.service is not None:
             self.service.session_manager.touch_seated()

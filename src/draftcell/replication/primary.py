@@ -41,6 +41,9 @@ class Owner(Protocol):
     def adopted(self, pieces: list[Piece]) -> None:
         """These came from another server's copy, and may have lengthened sessions that are being served."""
 
+    def flush(self) -> None:
+        """Write whatever is waiting."""
+
     def expiring(self) -> None:
         """The mark is about to rise, so touch every session that must stay."""
 
@@ -177,6 +180,7 @@ class Primary:
     # From the streams.
 
     def adopted(self, pieces: list[Piece]) -> None:
+        self._owner.flush()  # they may follow tokens that are not yet written, and a log must have no gap
         self.write(pieces)
         self._owner.adopted(pieces)
 

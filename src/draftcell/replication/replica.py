@@ -28,6 +28,8 @@ class Occupant(Protocol):
 
     def adopted(self, pieces: list[Piece]) -> None: ...
 
+    def flush(self) -> None: ...
+
     def expiring(self) -> None: ...
 
     def erasing(self, erasures: Erasures) -> None: ...
@@ -41,6 +43,7 @@ class Replica:
         self.role: Primary | Standby = Standby(context)
         self.election: Election | None = None
         self.adopted = service.adopted
+        self.flush = service.flush
         self.expiring = service.expiring
         self.erasing = service.erasing
         self._service = service
