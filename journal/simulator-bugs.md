@@ -212,3 +212,16 @@ promised to others, and four phones of that cell were admitted meanwhile. New re
 Seed 54000223 (f975111) told a phone that only 10 of its 12 tokens were saved. `one_good_disk` had rolled back three whole folders and spared a fourth, for one cell. A second cell
 had just dropped that fourth server, so all three disks with its tokens 11 and 12 were rolled back. The fault now leaves a cell's data alone if it would otherwise have no good disk. No check changed,
 and the seed passes at that commit with this one change.
+
+## A gap in the primary's own log
+
+A change of timing made `test_two_busy_neighbours_are_cut_off_together` trip the watch: a token was shown that the primary's disk lacked, though all its writes were synced. I first took it for a fault of
+recovery. The log held tokens 60 to 63 *before* token 59. Token 59 was committed and waiting in the outbox when the old primary came back with a longer copy, and adopted pieces were written at once.
+A standby that meets a gap catches up again, but nothing checks a primary's own log, and a replay drops all that follows a gap. 7c6e92c has the same fault.
+
+| Option | Outcome |
+| --- | --- |
+| Write adopted sessions whole | Not built. The log would still be out of order, and a replay relies on the order to settle texts that differ. |
+| **Flush the outbox first** | Chosen. Erasures and expiry already do so, and adoption was the only other write that went round the outbox. |
+
+The watch saw it only because the reserve was a write behind at that moment. Otherwise it excuses one short disk, as the record does for a skipped standby, even if that disk is the primary's.
