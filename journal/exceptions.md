@@ -52,3 +52,20 @@ The soak itself was not run again for this.
 | The record store and the primary both down | The servers would have to agree among themselves, which is a second consensus to prove |
 | The primary, a standby and the reserve lost | [The price of skipping](skipping-a-standby.md#the-price) |
 | One whole copy after a power cut, or a lost record | The server cannot know that no newer copy exists |
+
+## Tried again for 0.3.0
+
+Each is one simulated run at 45830b2, on the crowd of `rush-hour`, or of `assistant` or `network` where there are caches.
+
+| Case | Result | So |
+| --- | --- | --- |
+| A power cut, with caches | The last resumes after 16.5 s | Kept |
+| The primary is killed three times in 7.5 s, with caches | 0.6 s, 0.6 s and 20 s | Kept |
+| Every phone is away for 15 s, with caches | 15.3 s from the repair | Kept, and listed apart. A text is dropped with its seat even when the cache has room, which a later release could avoid. |
+| Both standbys and the reserve, together | Waits of 1.1 to 1.6 s when killed, and 2.4 to 2.9 s when paused, with little stored | Kept |
+| Both standbys, with a reserve | 1.0 s | No exception |
+| The primary and a standby, with a reserve | Resumed in 0.9 s | No exception |
+| Four of 24 servers fall silent, with caches | Resumed in 3.6 s | No exception at that width, though only two are allowed for |
+| Stations 500 and 700 ms apart, the primary paused | Resumed in 3.7 and 4.6 s | Kept at 450 ms, since caches and power cuts were not tried there |
+| Batches of 1.5 s, a standby paused | 1.6 s | The exception now begins nearer 2 s |
+| 1,000 phones, the weakest on channels of 0.001 to 0.02 | Two resume late, and some lose their seats with no fault | Kept |

@@ -96,7 +96,7 @@ One planner (`engine/planner.py`) serves the stand-in and real models alike. It 
 
 1. Turns that are due for other cells, if only this verifier has their text.
 2. Prefill, in a chunk of 0.12 to 0.4 s. The chunk shrinks so that every session still has a turn every 1.35 s.
-3. The turns that the [policy](../docs/policies.md) picks. A short prompt is prefilled with its first check.
+3. The turns that the [policy](../docs/scheduling.md) picks. A short prompt is prefilled with its first check.
 4. Turns that packed neighbours send for spare slots.
 
 While phones wait for a long prefill, other sessions get only the turns that are due, with no drafts. The server learns the costs of
