@@ -168,7 +168,9 @@ class Phone:
         return {*members, *near} if now > self.primary_heard_at + DEAD_S else members or near[:3]
 
     def _wants_spares(self):
-        return self.keeps_spares or not self.primary or self.primary.relayed
+        if self.keeps_spares or not self.primary or self.primary.relayed:
+            return True
+        return time.monotonic() > self.primary.heard_at + HEARD_S + self.crowd.recent_lag_s
 
     def _ask_for_relay(self, now):
         missed_s = now - self.primary_heard_at
