@@ -91,7 +91,31 @@ after the partition and 4.0 s after the power loss. Only two waits outside failo
 **9.** The same run again, since the sweep before a planned handover had changed. Every promise held. The checker had by then been changed for riders who move (f9ef883).
 One later fix, to relays (147cb8d), was not run here.
 
-## What is left
+## With the pool of verifiers
+
+The targets were every promise twice in a row, 1.10 times the goodput of 7c6e92c on the same machines, resumes of 2.0 s for one server and 3.0 s for two
+neighbours, and 80% of the goodput through five restarts at once. **None of that was measured on separate machines, because none could be had.** I asked five
+times in 55 minutes, for 70, 57, 27, 10 and 61 machines, and no machine started. So no attempt began, and attempt 9 is still the last. For the same reason
+`benchmarks/lossy_hosts.sh` had no run at its full load.
+
+In its place, `benchmarks/quarter_fleet.py` keeps the 40 servers and gives each a quarter of the phones, slots, prefill rate and cache: 5,936 phones in all.
+That keeps the pool's width and each verifier's load. It cannot show an heir's CPU at full size, a real network, or loans of half a large batch, which is what
+broke attempt 6.
+
+**Simulated,** where computing takes no time. Each fault had a run of its own and came at 45 s, and every promise held in all four runs.
+
+| | 7c6e92c | 0d22d4e |
+| --- | --- | --- |
+| Tokens/s from 25 s to the fault | 33,259 | 36,570, or 1.10 times |
+| Five restarts at once: the worst 5 s, of that goodput | 55% | 87% |
+| The same: tokens/s from 25 to 80 s, and refusals | 31,235 and 14 | 34,752 and 0 |
+| Two neighbours cut off: slowest resume | Not run | 1.71 s |
+| Four killed, two of them neighbours: slowest resume | Not run | 2.11 s |
+
+The 5 s are the report's own, which begin at multiples of 5. [Another fleet](pool.md#measured), of `network`'s stations at half size, kept only 79% through five
+restarts. I did not find out why the two differ.
+
+## What was left after attempt 9
 
 - One run passed. The slack under 1.8 s is thin, and attempt 7 reached that figure on a slow machine.
 - A restart of five servers at once halves the whole fleet's goodput for about 5 s, and it takes 20 s to recover. Each drain has eight neighbours prefill.

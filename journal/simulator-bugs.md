@@ -211,7 +211,7 @@ promised to others, and four phones of that cell were admitted meanwhile. New re
 
 Seed 54000223 (f975111) told a phone that only 10 of its 12 tokens were saved. `one_good_disk` had rolled back three whole folders and spared a fourth, for one cell. A second cell
 had just dropped that fourth server, so all three disks with its tokens 11 and 12 were rolled back. The fault now leaves a cell's data alone if it would otherwise have no good disk. No check changed,
-and the seed passes at that commit with this one change.
+and the seed passes at that commit with this one change. It was the only failure in 300 seeds from 54,000,000. At decdbb3, 247 seeds from 54,100,000 had none before their time ran out.
 
 ## A gap in the primary's own log
 
