@@ -147,3 +147,54 @@ kept its goodput, but had waits of up to 1.50 s as the last phones joined. `loos
 84%, `fifo` about 71% and `cohorts` about 65%.
 
 On `match-day`, in two or three runs of 25 to 35 s, `lend = false` gave 7,143 to 7,163 tokens/s, and lending gave 13,747 to 13,969.
+
+## Deadlines, the pool and guesses: 837f352 against 7c6e92c
+
+Real processes ran on a 32-core AMD EPYC virtual machine that ran nothing else, seven scenarios at a time, at full length. The two commits took turns. The three entries in
+a cell are the packaged seed, 9002 and 9003. In the last minute of 837f352's third run the host withheld its cores, for 386 CPU seconds against 8 to 50 in the other runs.
+Entries that ran in that minute have a star. Five of those broke a promise, and they are left in. They were not run again, so the host is the likely cause and not a proven one.
+
+| Tokens/s | 7c6e92c | 837f352 | Longest wait outside faults, before | And now |
+| --- | --- | --- | --- | --- |
+| `rush-hour` | 6,290; 6,268; 6,252 | 6,256; 6,221; 6,211 | 1.34; 1.30; 1.31 | 0.83; 0.83; 0.82 |
+| With `--floor 2` | 6,300; 6,262; 6,253 | 6,289; 6,258; 6,242 | 1.33; 1.30; 1.30 | 0.83; 0.83; 0.82 |
+| `ranked` | 7,814; 7,748; 7,736 | 7,722; 7,678; 7,680 | 1.36; 1.37; 1.35 | 0.91; 0.87; 0.89 |
+| With `--floor 2` | 7,816; 7,772; 7,735 | 7,775; 7,742; 7,699 | 1.33; 1.30; 1.38 | 0.89; 0.84; 0.86 |
+| `token-cost` | 4,062; 4,073; 4,040 | 4,040; 4,045; 4,010 | 1.34; 1.31; 1.33 | 0.85; 0.83; 0.83 |
+| `heavy-drafts` | 2,686; 2,696; 2,674 | 2,663; 2,662; 2,348* | 1.36; 1.35; 1.33 | 1.32; 1.33; 3.05* |
+| `fast-verifier` | 20,809; 20,866; 20,930 | 19,823; 18,984; 13,356* | 0.92; 0.87; 0.86 | 0.87; 0.91; 1.46* |
+| `assistant` | 3,596; 3,637; 3,587 | 3,516; 3,529; 3,330* | 1.39; 1.34; 1.38 | 1.29; 1.38; 2.90* |
+| `faults` | 6,011; 5,940; 5,928 | 5,826; 5,714; 5,623* | 1.57; 1.58; 1.58 | 1.09; 1.14; 1.13* |
+| `train-arrives` | 1,615; 1,613; 1,662 | 1,876; 1,795; 1,826* | 2.45; 2.40; 2.41 | 1.34; 1.34; 1.38* |
+| `crowd-asks` | 410; 419; 370 | 925; 1,086; 919* | 3.67; 3.75; 2.67 | 1.31; 1.32; 1.48* |
+| `slow-verifier` | 135; 134; 138 | 145; 134; 145 | 2.68; 2.84; 2.53 | 1.32; 1.44; 1.29 |
+| `full-heirs` | 8,136; 8,111; 8,202 | 7,067; 6,919; 5,505* | 2.54; 2.58; 2.55 | 1.63; 1.63; 5.20* |
+| `helper-lost` | 4,428; 4,388; 4,112 | 3,960; 3,926; 2,957* | 4.96; 4.58; 2.48 | 1.38; 1.61; 2.22* |
+| `train-moves` | 3,483; 3,367; 3,399 | 3,781; 3,834; 2,694* | 1.56; 1.55; 1.61 | 0.98; 1.04; 3.42* |
+
+7c6e92c broke a promise in every run of the last six. 837f352 made no handover in `train-arrives`, `crowd-asks` or `slow-verifier`.
+
+| | 7c6e92c | 837f352 |
+| --- | --- | --- |
+| `rush-hour`: the slowest 5%, tokens/s | 2.2; 2.4; 2.4 | 4.8; 4.8; 4.7 |
+| `assistant`: slowest resume, s | 1.61; 1.37; 1.44 | 1.19; 1.15; 2.96* |
+| `faults`, for one server's fault: slowest resume | 1.48; 1.40; 1.41 | 1.05; 1.00; 1.01 |
+| And the longest wait from token to token | 2.39; 2.34; 2.37 | 1.46; 1.46; 1.48 |
+| `slow-verifier`: mean seats | | 130; 129; 108 |
+| `full-heirs`: mean seats | | 3,195; 3,195; 2,895* |
+| `assistant`: first token at the 99th percentile, s | 0.96; 1.05; 1.28 | 1.25; 1.24; 2.34* |
+
+| Recorded text at 837f352, tokens/s | Phones alone | With the corpus | Ratio | Slowest 5% |
+| --- | --- | --- | --- | --- |
+| The cell of `ranked` | 7,475; 7,429; 7,397 | 10,367; 10,253; 10,223 | 1.39; 1.38; 1.38 | 8.5; 8.1; 7.9 |
+| The cell of `ranked-token-cost` | 3,759; 3,749; 3,774 | 4,295; 4,299; 4,287 | 1.14; 1.15; 1.14 | 4.5; 4.6; 4.5 |
+
+With the corpus, the first cell's primary used 34 to 36 CPU seconds in 60 s.
+
+What got worse:
+
+- **`fast-verifier` lost 5% and 9%,** and its slowest 5% fell from 10 to 6.5 tokens/s. The primary used 35 CPU seconds against 32. Earlier, with a machine for each commit and older
+  code, both gave 21,750. So the likely cause is the primary's CPU where batches are shortest, but it was not profiled.
+- **`faults` lost 3 to 5%.** That was not traced.
+- **`assistant` still waits 1.3 to 1.4 s outside faults,** where the simulator gives 1.0 s. A single earlier run had its longest wait at the return home.
+- **`full-heirs` has 14% less goodput,** since a lost server is now allowed for, and overflowing turns carry no drafts. I did not measure those two apart.

@@ -39,3 +39,8 @@ Of two neighbours' cells, the first has one standby left, and that one is also t
 the last standby of, and the one with fewest wins. I first counted a cell until another standby had answered for it. Both standbys of one dead server's two cells then looked equally busy, and one took both.
 
 The first cell's witness is its reserve, which counted only after 0.3 s, like a stranger. It hears the primary directly, so it now counts after 0.1 s.
+
+## On separate hosts
+
+One run of `benchmarks/lossy_hosts.sh` lost 3% of the packets that each of three servers sent, and had no change of primary in the seven minutes before it was stopped. It does not
+show the whole case. `nproc` obeys `OMP_NUM_THREADS`, which was 1, so each host had two busy processes on eight cores in place of sixteen. No machines could be had for a second run.
