@@ -51,6 +51,7 @@ class Session:
     answer: list
     id: str | None = None
     held: int = 0
+    held_once: int = 0  # before an old copy made tokens again
     served_at: float = 0
     kind: str | None = None  # if its phone never drafts a right token
     own_tokens: int = 0  # of its prompt, without a named prefix
@@ -285,6 +286,7 @@ class RecordCheck:
         if tag in (ASK, COMPOSE, RESUME) and (session := self._tickets.get((event["phone"], fields[0]))):
             self.counts["resumes"] += tag == RESUME
             position = fields[2] if tag == RESUME else 0
+            session.held = max(session.held, min(position, session.held_once))  # it has not forgotten them after all
             link.least_claim[fields[0]] = min(position, link.least_claim.get(fields[0], position))
             link.unanswered[fields[0]].append(Request(position, session.held, self._newest_epoch[link.cell]))
 
@@ -365,7 +367,7 @@ class RecordCheck:
             self._broken("lost", f"{who} had {request.held} tokens acknowledged, and then only {end} were saved")
         elif request and end < request.held:
             self.counts["made_again"] += request.held - end
-            session.held = end
+            session.held_once, session.held = max(session.held_once, session.held), end
         if not is_answer and tokens and position < link.acked_to.get(ticket, 0):
             self._broken("once", f"{who} had position {position} committed again, after {link.acked_to[ticket]}")
         link.acked_to[ticket] = end
