@@ -331,3 +331,116 @@ A second checker ran the same harness on 147cb8d, without TLS, with most faults 
 | sqlite | 223248 | 5: links stalled for good | 5,973 | 393,581 |
 
 Two more runs were spoilt by the checker's own wrapper. The commit before also held under the last row's faults, so these runs show only that the fix does no harm.
+
+## Deadlines, the pool, hashes and guesses
+
+The check was extended for all that followed 7c6e92c. Its new faults strike the server that hosts most sessions, in a recovery, in a drain and after a return home.
+They kill a drained server that still hosts, lose two servers under a second apart, pause for about the silence limit, move trains of riders through a failover,
+reload the corpus, and add four greedy phones. Its phones send true and false hashes, and it measures every ack's size.
+
+Two checks needed a new idea, since a hash target hides both faults:
+
+- **Where guesses come from.** Phones that never draft a right token ask for three kinds of reply: in the corpus, asked by many riders but not in it, and unique.
+  They got 4.9 to 11.0 tokens an ack for the first, and 1.00 to 1.01 for both of the others. So the corpus works, and riders' replies feed nobody.
+- **Copies that differ.** A plug-in passes its trial, and then gives another token one time in ten, going on from its own cache. Each ack must follow from what that phone was
+  shown before. 7c6e92c fails this at once (run 120), and no later run did.
+
+Two or three runs went at a time on a shared 32-core machine. "Load" is its highest load average, and was never low. Each long wait is now reported with the time
+for which the check itself was held up during it. "(load)" means that this was large, or that servers logged stalls; it does not prove the cause.
+Waits over 2 s in a planned handover are reported for every phone, although one with no spare link is promised only 5 s.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Load | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 98 | 7a4b116 | cache-network | 975240 | 15 | 6,026 | 380,637 | about 50 | 0.5 s | Held, with the check as it was before |
+| 99 | d2bcde6 | pool, chosen | 261482 | 11 | 3,256 | 965,774 | 47 | 0.3 s | Held, when judged again (7) |
+| 100 | d2bcde6 | corpus, chosen | 59597 | 14 | 5,211 | 672,756 | 47 | 0.1 s | Held, when judged again (7) |
+| 101 | bb23b56 | corpus-network, chosen | 976352 | 16 | 5,575 | 735,648 | 48 | 0.5 s | Held |
+| 102 | e6d01d3 | full-pool, chosen | 962845 | 13 | 4,220 | 166,726 | 48 | 0.4 s | **41 waits, up to 5.2 s (U, V)** |
+| 103 | e6d01d3 | cache-network, upgrade, chosen | 69587 | 12 | 6,381 | 406,211 | 48 | 0.7 s | Held |
+| 104 | 6a95c58 | pool, chosen | 786841 | 22 | 5,287 | 1,658,773 | 52 | 1.1 s | 5 waits (load) |
+| 105 | 6a95c58 | full, chosen | 928151 | 25 | 4,429 | 206,235 | 52 | 0.7 s | **78 slow resumes (W, X, and a power cut); 14 waits (V)** |
+| 106 | 8007234 | reserve | 431240 | 15 | 5,509 | 361,531 | 45 | 3.6 s | 361 slow resumes, 147 waits and 8 with no share (load, with TLS) |
+| 107 | decdbb3 | small-cache, chosen | 854754 | 22 | 3,886 | 237,939 | 49 | 0.3 s | Held |
+| 108 | 04d7094 | full-pool, chosen | 169048 | 16 | 3,148 | 117,172 | 93 | 1.3 s | 543 waits, 102 slow resumes and 1 with no share; too loaded to tell |
+| 109 | 04d7094 | secure-pool, chosen | 773312 | 14 | 937 | 303,365 | 93 | 3.0 s | 44 slow resumes and 18 waits after a power cut (load); 1 failed reload (8) |
+| 110 | 84d5891 | wavering, chosen | 40816 | 12 | 1,877 | 103,169 | 77 | 0.1 s | 24 slow resumes (Y); 263 differing copies logged |
+| 111 | 84d5891 | wavering-network, chosen | 927903 | 11 | 4,066 | 219,636 | 77 | 0.5 s | 27 slow resumes (Y) |
+| 112 | 0d22d4e | wavering-network, chosen | 552308 | 24 | 5,182 | 298,572 | 66 | 0.9 s | 114 slow resumes (Y) |
+| 113 | 0d22d4e | full, chosen | 166050 | 21 | 3,608 | 158,710 | 66 | 0.7 s | **23 waits (V); 28 slow resumes after a power cut (X)** |
+| 114 | 1f18a74 | full-pool, chosen | 272620 | 15 | 4,179 | 175,067 | 66 | 0.7 s | **38 waits (V, and load)**; 8 slow resumes after a power cut |
+| 115 | ad6afa2 | corpus-network | 930711 | 24 | 7,266 | 965,639 | 31 | 0.3 s | 3 slow resumes (Z) |
+| 116 | ad6afa2 | cache, upgrade | 765154 | 26 | 4,255 | 207,364 | 29 | 0.1 s | 175 short answers (S); 81 slow resumes and 31 waits with cold caches after power cuts (H), the waits under a stuttering primary |
+| 117 | d3fef88 | unshaped | 980166 | 30 | 11,275 | 719,345 | 57 | 0.2 s | 7 slow resumes (Z) |
+| 118 | ec1781a | pool, chosen | 921977 | 18 | 3,366 | 997,167 | 57 | 1.3 s | 85 waits, 3 slow resumes and 1 with no share (load) |
+| 119 | 7c6e92c | full, chosen | 489845 | 22 | 4,335 | 183,602 | 45 | 0.8 s | 890 waits and 87 slow resumes; no padding, and false hashes taken |
+| 120 | 7c6e92c | wavering, chosen | 685020 | 9 | 1,140 | 60,789 | 59 | 0.3 s | 11,717 acks that fit no text; 16 slow resumes; no padding, and false hashes taken |
+
+These ran on the finished source, on fresh seeds. Sixteen gave a verdict, on 301 faults, 87,503 sessions and 8.9 million tokens.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Load | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 121 | 837f352 | pool, chosen | 243829 | 18 | 3,071 | 906,996 | 75 | 1.3 s | 133 waits and 13 slow resumes (mostly load) |
+| 122 | 837f352 | corpus, chosen | 541473 | 18 | 5,024 | 638,740 | 75 | 0.6 s | Held |
+| 123 | 837f352 | full, chosen | 90347 | 19 | 3,478 | 164,805 | 72 | 0.5 s | **59 slow resumes (X); 27 waits, 4 with a spare (V)** |
+| 124 | 837f352 | full-pool, chosen | 203107 | 15 | 4,393 | 184,474 | 66 | 1.2 s | **18 waits, 9 with no dial (V)**; 9 slow resumes after a power cut (H) |
+| 125 | 837f352 | cache-network, chosen | 150473 | 20 | 10,046 | 660,789 | 61 | 0.5 s | Held |
+| 126 | 837f352 | wavering, chosen | 83919 | 18 | 2,214 | 126,730 | 58 | 0.2 s | 12 slow resumes (Z); 3 after a power cut (H) |
+| 127 | 837f352 | wavering-network, chosen | 682717 | 22 | 4,802 | 280,894 | 69 | 0.6 s | 1 slow resume after a power cut (H) |
+| 128 | 837f352 | secure-pool, chosen | 15080 | | | | | | No verdict (9) |
+| 129 | 837f352 | cache-network, upgrade, chosen | 108644 | 12 | 4,598 | 281,834 | 69 | 0.6 s | 6 waits of phones with no spare; 2 exit codes (10) |
+| 130 | 837f352 | expiry | 938075 | 19 | 9,398 | 607,024 | 67 | 0.3 s | 57 slow answers, all for expired sessions or probes (3) |
+| 131 | 837f352 | corpus-network, chosen | 205705 | | | | | | No verdict (9) |
+| 132 | 837f352 | network | 927444 | 28 | 13,706 | 995,333 | 59 | 0.4 s | Held |
+| 133 | 837f352 | small-cache, chosen | 763511 | 18 | 2,735 | 167,261 | 52 | 0.5 s | Held |
+| 134 | 837f352 | pool, chosen | 870893 | 19 | 3,623 | 1,073,042 | 65 | 0.8 s | 46 waits of phones with no spare; 9 slow resumes after a power cut (H, load) |
+| 135 | 837f352 | secure-pool, chosen | 303994 | 17 | 990 | 303,701 | 65 | 2.7 s | Held |
+| 136 | 837f352 | corpus-network, chosen | 195118 | 13 | 6,707 | 861,298 | 65 | 0.4 s | Held |
+| 137 | 837f352 | expiry | 738708 | 25 | 9,034 | 565,525 | 62 | 0.2 s | 105 gaps and 1 slow resume (11); held when judged again |
+| 138 | 837f352 | pool, chosen | 769077 | 20 | 3,684 | 1,070,654 | 65 | 0.6 s | 52 waits in two drains; 51 of phones with no spare, and 1 with the check late |
+
+None of these showed a wrong token, a real gap, a lost token, a position committed twice, two primaries, another phone's text, an unpadded ack or erased text that came back.
+On time they show less. Six held outright, and a seventh when judged again. `pool` never did on this source: its three runs had 376 phones in one late process, so the 2 s of a drain on ten servers is not shown here.
+
+### What they found
+
+| | What happened | Outcome |
+| --- | --- | --- |
+| U | On full verifiers, a new session was admitted in a drain, and got its first token 2.3 to 5.2 s later. | Helpers had been given guests that they had no turns for. Fixed; not seen in runs 114 and 124. |
+| V | Near the verifiers' limit, a planned handover gives a few phones with spare links 2.0 to 2.6 s, and up to 3.3 s before the last fixes. In two cases the biggest cell went to a server that led two others, while a standby led none. | Rarer, but it remains. The promises page names it. |
+| W | An idle cell refused an existing session as full for 10.2 s. A new primary kept seats for finished replies, and they counted against the verifier. | Fixed; not seen in runs 113 and 123 |
+| X | Without lending, a rider who moves to a cell whose heir is full is refused, for up to 15 s. Two big cells went to one heir, while their other standby admitted new sessions. | **Open**, and a break of Resume. The promises page names it. |
+| Y | After a power cut, a plug-in's load and trial took over 3 s, and waits reached 11 s. | 044f752 remembers a passed trial. The four late resumes since then took under 6 s. |
+| Z | A second fault came when a wait had passed 2 s, and so earned it nothing. Those that were traced ended within 5 s of the second fault or its repair. | That is the rule for judging waits, so the check still reports it. |
+
+S came back once, in run 116. Judged as an old copy is, all 175 answers reached what the phone had claimed.
+
+The check's own errors:
+
+7. It named an event as the shaper does, and crashed while judging. The records were whole.
+8. It reloaded while a wiped server was still starting.
+9. A fault was chosen that five servers do not have, and the driver stopped.
+10. It sent SIGTERM to a server that had been launched a second before, and had logged nothing yet.
+11. An old copy answered on a spare link. The check forgot the phone's tokens and the phone did not, so its own position was called a gap.
+
+It had also let an empty ack before `Admit` end a read-back. That is now a planted violation.
+
+### Changes to tests
+
+Every change to an existing test, to the checker and to the simulator's draws was read, from 7c6e92c to 4605519. The rule for waits matches its specification, and the packaged
+scenarios match theirs. The checker's other changes are stricter (who may check a moved rider), give the same verdicts (59c8116), or serve only the simulator's greedy phones and wavering engines.
+
+| Commit | What was weaker | Now |
+| --- | --- | --- |
+| f32c0a9 | A hung verifier before a handover lost its 0.9 s bound and its full check | Restored in e0dec24 |
+| 4c99ff1 | Any phone's ack stood for every phone's | Restored in e0dec24 |
+| bd8fc89 | A short pause was tried only with the silence limit raised | Restored in e0dec24 |
+| 3614f9e | Admission during a move lost its test | Restored |
+| c38f7d7 | No test had standbys that were full of their own cells | Restored in 9d441b3 |
+| 5652579 | A failover's prefill lost its bound | A measured bound, in ad6afa2 |
+| 9831c61 | A token with no expiry is refused by the credentials alone, not by a real port | Still so |
+| 5652579, bb23b56 | Two drains may take 22 s for 14, and 15 s for 12 | Still so, and declared |
+| ce57899 | The slowest rate with no floor may be 1.7 for 1.5 | Declared; it is only the contrast |
+| 8186f7f, 666623b | Simulated tests may take 900 s for 300, and Hypothesis has no deadline | Those only catch hangs |
+
+I also called 9c00d9c weaker, wrongly: it kept the test's old scenario. Six commits changed a test without saying so in the title, all with good reason: f0a575e, 043041f, ed79570, 32e80eb, e630445 and 8186f7f.
+6e704bf makes a test wait until a server handles signals. So a server can lead a cell a moment before that, and a SIGTERM then counts as a crash.
