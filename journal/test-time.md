@@ -27,3 +27,6 @@ Twelve minutes of two cores is 1,440 s, so no order of the tests could get there
 | Shorter warm-ups, smaller crowds, fewer ticks | Not tried, since each weakens a fault test. |
 
 The same twelve seeds cost 39 s at 7c6e92c and about 50 s at 8186f7f, the second under a sampling profiler. A tick that does less on a quiet server would help most.
+
+One run in four failed when a real model's two threads shared a core, and a test of a few seconds hit its timeout of 300 s. Tests imported torch before the server's spin count was set.
+Forced onto one core, that test had not ended after 45 s. It took 21 s with the server's spin count, which the tests now use, and 4 s with no spinning, which is not how a server runs.

@@ -1,6 +1,12 @@
 import gc
+import os
 
 from hypothesis import HealthCheck, settings
+
+from draftcell.models.load import SPIN_COUNT
+
+# A server sets this before it imports torch, but a test may import torch first.
+os.environ.setdefault("GOMP_SPINCOUNT", SPIN_COUNT)
 
 # Python's usual thresholds spend an eighth of a large simulation on searching live objects for garbage.
 gc.set_threshold(50_000, 10, 5)
