@@ -115,6 +115,30 @@ broke attempt 6.
 The 5 s are the report's own, which begin at multiples of 5. [Another fleet](pool.md#measured), of `network`'s stations at half size, kept only 79% through five
 restarts. I did not find out why the two differ.
 
+**On real processes,** once, at 837f352, with TLS and etcd on one machine of 32 cores: `quarter_fleet.py 215 60=45 115=75 170=105 225=140 265=180 pause`.
+The machine was far too small. Its load rose to 98, and the phones' timers ran 119 ms late at the 99th percentile. There was no time to run 7c6e92c beside it.
+
+| | |
+| --- | --- |
+| Promises | **Resume was broken 3 times and Fair twice.** The others held. |
+| Tokens/s before any fault; in all | 35,586; 31,304, with 756 refusals |
+| Slowest resume: one killed; two neighbours paused; four killed | 1.51 s; 4.28 s; 3.20 s |
+| Two rounds of five restarts: the worst 5 s, of the 10 s before | 81% and 77% |
+| Longest wait outside failovers | 1.84 s |
+
+All five violations were of three riders who moved into cell 20 while its first two servers were paused. They waited 5.9, 6.6 and 7.5 s. That is not the load's
+doing alone. It is the case that I had only worked out by arithmetic, below, and `benchmarks/silent_pair.toml` now shows it with six servers in 26 s:
+
+| | Longest wait | Resume and Fair |
+| --- | --- | --- |
+| 7c6e92c, with TLS | 5.74 s | Each broken 10 times |
+| 837f352, with TLS | 5.73 s | Each broken 10 times |
+| 837f352, without | 4.18 s | Held |
+
+The phone gives the first server 1.5 s, and the second a whole handshake's time: 4 s with TLS and 2.5 s without. **It is not fixed.** Giving each silent server only
+the short time after a move is the first thing to try, and it needs measuring on weak channels. A machine that has lost power accepts no connection and is passed over
+in 0.5 s, which is probably why the runs on separate machines did not show this. I did not trace the rest of the 7.5 s, or the 4.28 s.
+
 ## What was left after attempt 9
 
 - One run passed. The slack under 1.8 s is thin, and attempt 7 reached that figure on a slow machine.
