@@ -198,3 +198,13 @@ What got worse:
 - **`faults` lost 3 to 5%.** That was not traced.
 - **`assistant` still waits 1.3 to 1.4 s outside faults,** where the simulator gives 1.0 s. A single earlier run had its longest wait at the return home.
 - **`full-heirs` has 14% less goodput,** since a lost server is now allowed for, and overflowing turns carry no drafts. I did not measure those two apart.
+
+`network` then had the machine to itself, on the same three seeds. Every promise held in all six runs.
+
+| | 7c6e92c | 837f352 |
+| --- | --- | --- |
+| Tokens/s, over the whole run | 19,003; 18,879; 19,131 | 21,335; 21,318; 21,437 |
+| Of the ceilings, before a fault | 0.866; 0.865; 0.869 | 0.924; 0.921; 0.924 |
+| Slowest resume for one server, s | 2.69; 2.57; 2.63 | 1.87; 1.89; 1.77 |
+| For two neighbours | 4.09; 4.09; 4.21 | 2.94; 2.76; 2.97 |
+| Refusals | 8; 54; 25 | 0; 0; 0 |

@@ -225,3 +225,18 @@ A standby that meets a gap catches up again, but nothing checks a primary's own 
 | **Flush the outbox first** | Chosen. Erasures and expiry already do so, and adoption was the only other write that went round the outbox. |
 
 The watch saw it only because the reserve was a write behind at that moment. Otherwise it excuses one short disk, as the record does for a skipped standby, even if that disk is the primary's.
+
+## Ten thousand seeds at 837f352
+
+Seeds 60000000 to 60009999 made 192,689 faults. None gave a wrong or lost token, and seven failed on time or progress. They are neither traced nor fixed.
+
+| Seed | Fleet | Failure |
+| --- | --- | --- |
+| 60000625 | `wavering` | A wait of 2.35 s |
+| 60001693 | `second` | A wait of 2.001 s |
+| 60001937 | `second` | A wait of 2.13 s, which no fault covered |
+| 60006034, 60006105 | `second` | A cell was not home after 30 s |
+| 60009750 | `third` | No phone of one cell was ever shown a token |
+| 60009924 | `third` | A resume took 15.5 s |
+
+Just before, 801 seeds at 0d22d4e had found one crash: a successor whose first claim landed late counted itself absent (d3fef88). Then 739 at ec1781a found nothing, which was too few to show a rate of seven in 10,000.
