@@ -31,6 +31,7 @@ PRIMARY_PINGS = 10  # an answer may queue behind the longest message, on the slo
 LINKS_PER_PHONE = 2  # on one server; a third closes the oldest
 
 PROMISED_WAIT_S = 2.0  # between a phone's tokens
+PROMISED_RESUME_S = 5.0  # from a fault to a session's next token, after which a change of primary is over
 LONGEST_ROUND_TRIP_S = 0.45  # between servers; beyond it a failover may take over 5 s
 SEAT_KEPT_S = 10.0  # for a silent phone, counted while a primary serves
 ALIVE_EVERY_S = 3.0  # a phone with a session sends something at least this often

@@ -2,11 +2,12 @@
 
 from collections.abc import Callable
 
+from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
 from draftcell.replication.claims import Claim, Poll, decide, newest_of
 from draftcell.replication.context import Context, stored_value
 from draftcell.replication.marks import Marks
-from draftcell.replication.timing import ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S, SETTLE_S
+from draftcell.replication.timing import ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 
 
 class Election:
@@ -76,7 +77,7 @@ class Election:
         if context.me.name not in names and not self.recover:
             self.spare_since = self.spare_since or now
             self.waiting_for = ""
-            self._poll_at = now + SETTLE_S
+            self._poll_at = now + PROMISED_RESUME_S
             return
         if self.spare_since is not None:
             self.spare_since, self._began_at = None, now

@@ -9,6 +9,7 @@ from typing import NamedTuple, Protocol
 from msgspec.structs import replace
 
 from draftcell.protocol import peer
+from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Member, Piece
 from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context
@@ -19,7 +20,7 @@ from draftcell.replication.membership import Membership
 from draftcell.replication.quorum import Quorum
 from draftcell.replication.streams import Streams
 from draftcell.replication.survey import Survey
-from draftcell.replication.timing import ANSWER_S, FRESH_S, HEARTBEAT_S, LATE_S, SETTLE_S
+from draftcell.replication.timing import ANSWER_S, FRESH_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.archive import span_s
 from draftcell.sessions.table import Erasures
 
@@ -71,7 +72,7 @@ class Primary:
         self._copy = copy = context.copy
         self._over = False
         self._ticked_at = now
-        self._new_until = now + SETTLE_S
+        self._new_until = now + PROMISED_RESUME_S
         self._next_second_at = now + 1
         self._wrote_at = self._reviewed_at = -inf
         self._released = self._second_seq = self._relisted_seq = 0

@@ -2,7 +2,8 @@
 
 from math import exp, inf
 
-from draftcell.replication.timing import FRESH_S, HEARTBEAT_S, LATE_S, SETTLE_S
+from draftcell.protocol.limits import PROMISED_RESUME_S
+from draftcell.replication.timing import FRESH_S, HEARTBEAT_S, LATE_S
 
 LEAST_S = LATE_S + HEARTBEAT_S
 MARGIN = 3  # times the longest gap of late
@@ -14,7 +15,7 @@ def limit_s(longest_gap_s: float, followed_s: float) -> float:
 
     A new primary is at its busiest while its phones resume, and nothing is known of it yet, so it gets twice the least.
     """
-    least_s = LEAST_S if followed_s > SETTLE_S else 2 * LEAST_S
+    least_s = LEAST_S if followed_s > PROMISED_RESUME_S else 2 * LEAST_S
     return min(max(least_s, MARGIN * longest_gap_s), FRESH_S)
 
 

@@ -11,12 +11,13 @@ from collections.abc import Iterable
 from typing import Protocol
 
 from draftcell.protocol import peer
+from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.in_sync import InSyncSet
-from draftcell.replication.timing import ABSENT_S, GIVE_UP_S, HEARTBEAT_S, SETTLE_S
+from draftcell.replication.timing import ABSENT_S, GIVE_UP_S, HEARTBEAT_S
 from draftcell.sessions.disputes import Disputes
 from draftcell.sessions.table import Erasures
 
@@ -163,7 +164,7 @@ class Streams:
         else:
             self._context.send(follower.name, step)
         if step is not None and now >= follower.log_at:
-            follower.log_at = now + 2 * SETTLE_S
+            follower.log_at = now + 2 * PROMISED_RESUME_S
             self._context.log(f"{follower.name} is catching up; {catch_up.moved_bytes / 1e6:.1f} MB have moved so far")
         if holdings is not None and catch_up.taken and not was_taken:
             self._listener.merged(member, holdings)

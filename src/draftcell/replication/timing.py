@@ -4,7 +4,7 @@ A timer that waits for another server adds the measured round trip to it. A wron
 failover, but never loses a token.
 """
 
-from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 
 HEARTBEAT_S = 0.1  # between a primary's writes at most, and between tries of anything that phones are waiting for
 LATE_S = 3 * HEARTBEAT_S  # after this, a server goes on without another if it safely can
@@ -12,4 +12,4 @@ ANSWER_S = 5 * HEARTBEAT_S  # a question is answered within this, and its answer
 ABSENT_S = PROMISED_WAIT_S / 2  # a server that says nothing for this long is not counted on
 FRESH_S = PROMISED_WAIT_S - ANSWER_S  # an older confirmation no longer shows who leads the cell
 GIVE_UP_S = PROMISED_WAIT_S  # on a stream or a link, which then starts afresh
-SETTLE_S = 5.0  # the promised time to resume, after which a change of primary is over
+SETTLE_S = PROMISED_RESUME_S

@@ -3,11 +3,10 @@
 import numpy as np
 
 from draftcell.control.estimates.crowd import Floats
-from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 
-RESUME_S = 5.0
 # A resume is given one usual wait to notice the loss, elect a primary and have a turn. The rest is for prefill.
-PREFILL_S = RESUME_S - PROMISED_WAIT_S
+PREFILL_S = PROMISED_RESUME_S - PROMISED_WAIT_S
 MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
 MOST_COLD_S = PREFILL_S - MOVE_S  # no session is admitted past this
 SILENT_S = 0.3  # besides two round trips, after which a helper counts as lost

@@ -18,7 +18,6 @@ from draftcell.engine.recovery.bounds import (
     MOST_COLD_S,
     MOVE_S,
     PREFILL_S,
-    RESUME_S,
     hosting,
     recoverable,
     slow_standbys,
@@ -27,12 +26,12 @@ from draftcell.engine.recovery.copies import Copies
 from draftcell.engine.recovery.holdings import Heirs, Holdings
 from draftcell.engine.recovery.hosts import rehost
 from draftcell.engine.recovery.placement import NOWHERE, Placement
-from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Stock
 from draftcell.protocol.phone import Request
 
 FULL_BATCHES = 2  # of sessions; a verifier with fewer has empty slots, so text is worth bringing to it
-WAITING_S = 2 * RESUME_S  # that new sessions wait for a cell to become recoverable, before they are refused
+WAITING_S = 2 * PROMISED_RESUME_S  # that new sessions wait for a cell to become recoverable, before they are refused
 AIM = 0.6  # of a bound that has no slack of its own, since copies lag behind the text
 UNNOTICED = 0.03  # of a busy verifier's time
 RATE_SMOOTHING = 0.03  # of a session's rate of tokens, at each review

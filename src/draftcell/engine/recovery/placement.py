@@ -16,9 +16,9 @@ from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import Rank, Text
-from draftcell.engine.recovery.bounds import RESUME_S, hosting
+from draftcell.engine.recovery.bounds import hosting
 from draftcell.models.base import NO_LIMIT, Job
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.sessions.table import Session
 
 HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers
@@ -71,7 +71,9 @@ class Placement:
         text = self.texts[seat]
         self.unadmitted[seat] = new
         # Among new ones the short go first.
-        text.deadline = now + (text.missing() / self.prefill.pace.tokens(1) if new else RESUME_S - LONGEST_WAIT_S)
+        text.deadline = now + (
+            text.missing() / self.prefill.pace.tokens(1) if new else PROMISED_RESUME_S - LONGEST_WAIT_S
+        )
         if new:
             text.entry.began_in = self._cell
             helper = self.destination(text) if text.own_missing() else None

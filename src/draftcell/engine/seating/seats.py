@@ -8,10 +8,9 @@ from math import inf
 
 from draftcell.control.base import Controller
 from draftcell.engine.seating.seat import Seat
-from draftcell.protocol.limits import FLOOR_SHARE, MAX_ADMITTED, MAX_SEATS, SEAT_KEPT_S, WHOLE_UPLINK
+from draftcell.protocol.limits import FLOOR_SHARE, MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, WHOLE_UPLINK
 from draftcell.uplink.shares import HEADROOM_SEATS, ShareTable, allot
 
-RETURN_WITHIN_S = 5.0  # a phone that has lost its link gets the spare uplink for this long
 UPLOAD_WITHIN_S = 120.0  # for which a seat is held for a long request
 JOINING_SHARE = WHOLE_UPLINK // 10  # left unshared meanwhile, since phones open their links on idle airtime
 CROWD = 3  # phones that come back between two reviews
@@ -87,7 +86,7 @@ class Seats:
         lost, self._lost = self._lost, {seat: seat.lost_at for seat in seats if seat.lost_at is not None}
         if sum(seat.lost_at is None for seat in lost) > CROWD:
             self._crowd_back_at = now  # the radio is back, so the others' time starts now
-        due_s = now - RETURN_WITHIN_S
+        due_s = now - PROMISED_RESUME_S  # a phone that has lost its link gets the spare uplink for so long
         returning = [seat.phone for seat, lost_at in self._lost.items() if max(lost_at, self._crowd_back_at) > due_s]
         if self._unshared and self._inherited is not self.table.inherited:
             self._return_shares(self.table.inherited)
@@ -116,7 +115,7 @@ class Seats:
         for phone in self._unshared:
             del wishes[phone]
         returning = [phone for phone in self._returning if phone in wishes]
-        if self.served_s < RETURN_WITHIN_S and self._inherited:
+        if self.served_s < PROMISED_RESUME_S and self._inherited:
             wishes |= {phone: self._inherited.get(phone, 0) / WHOLE_UPLINK for phone in returning}
         if self._uploading and 2 * len(self) <= self._controller.most_seats():
             capacity = min(capacity, WHOLE_UPLINK - JOINING_SHARE)

@@ -3,7 +3,6 @@
 from functools import partial
 from math import inf
 
-from draftcell.engine.recovery.bounds import RESUME_S
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.account import prefill_s
@@ -17,7 +16,7 @@ from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
 from draftcell.engine.seating.vetting import Vetting
 from draftcell.models.base import Verifier
-from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, SEAT_KEPT_S, TOO_OFTEN
+from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import (
     MISSING_TEXT,
@@ -378,7 +377,7 @@ class SessionManager:
     def _waited_s(self, resume: Resume, session: Session) -> float:
         if resume.position < len(session.tokens):
             return 0.0  # the saved tokens that it lacks will end its wait
-        return min(resume.waited_ms / 1000, RESUME_S)
+        return min(resume.waited_ms / 1000, PROMISED_RESUME_S)
 
     def _refuse(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> None:
         connection.account.refused(refusal[0], now)
