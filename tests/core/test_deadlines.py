@@ -63,3 +63,9 @@ def test_a_delay_and_the_running_batch_take_from_the_spare_time():
     waiting = [cell(*[(0.5, 0.5, 1.0)] * 4)]
     spares_s = [Line(waiting, *rest).spare_s(4, 0.1, paced=True) for rest in [(0, 0), (0, 1), (0.1, 4)]]
     assert spares_s == pytest.approx([0.4, 0.3, 0.2])
+
+
+@pytest.mark.parametrize(("resuming", "behind"), [(0, False), (4, False), (5, True)])
+def test_a_line_is_behind_once_those_who_want_a_turn_now_need_a_second_batch(resuming, behind):
+    own = cell(*[(0.1, 0.1, 0.6)] * 20)
+    assert Line([own, cell(*[(-1.0, 1.8, 2.4)] * resuming)], 0.0, 0).behind(4) == behind

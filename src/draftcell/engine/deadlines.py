@@ -85,6 +85,10 @@ class Line:
         seats, cells = self._seats[places], self._cells[places]
         return [seats[cells == cell] for cell in range(self._count)]
 
+    def behind(self, slots: int) -> bool:
+        """More want their turns at once than a batch holds, as after a failover. Each then waits for all the others."""
+        return int(np.count_nonzero(self._wanted_s < 0)) > slots
+
     def spare_s(self, slots: int, checks_s: float, paced: bool, late_s: float = 0.0) -> float:
         """Within the pace, or else within the longest wait. The sessions of this batch leave it `late_s` at least."""
         left_s = np.sort(self._paced_s if paced else self._promised_s)

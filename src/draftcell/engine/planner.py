@@ -102,8 +102,10 @@ class BatchPlanner:
     def _for_drafts(self, line: Line, prefilled: int) -> int:
         """The tokens that can be checked without pushing a turn past the longest wait."""
         cost = self._cost
-        spare_s = line.spare_s(cost.max_batch, cost.batch_s(), paced=False) - prefilled * cost.prefill_token_s
-        return ceil(min(max(spare_s, self._least_s) / cost.per_token_s, NO_LIMIT)) if cost.per_token_s else NO_LIMIT
+        if not cost.per_token_s:
+            return NO_LIMIT
+        spare_s = 0.0 if line.behind(cost.max_batch) else line.spare_s(cost.max_batch, cost.batch_s(), paced=False)
+        return ceil(min(max(spare_s - prefilled * cost.prefill_token_s, self._least_s) / cost.per_token_s, NO_LIMIT))
 
     def _prefills(self, spare_s: float, slots: int, kept: int, space: Space) -> list[Job]:
         """So many of the batch's tokens are `kept` for its turns, up to three quarters."""
