@@ -1,18 +1,34 @@
 """The deadline of a server that has had SIGTERM."""
 
+import pytest
+from sim import test_prefill as cached
 from simulated import running
 
 from draftcell.server.stopping import DRAIN_WITHIN_S, LAST_CALL_S, Stopping
 
 
-def test_the_deadline_recedes_only_until_the_last_call(monkeypatch):
-    node, slow = running().primary().node, [True]
+@pytest.mark.parametrize(("used_s", "left_s"), [(0, LAST_CALL_S), (DRAIN_WITHIN_S - 1, 1)])
+def test_replies_that_run_out_stop_the_last_call_and_never_add_to_it(monkeypatch, used_s, left_s):
+    node, slow = running(for_s=0).primary().node, [False]
     monkeypatch.setattr(node, "running_out", lambda: slow[0])
     stopping = Stopping(node, 0)
-    assert not any(stopping.overdue(tenths / 10) for tenths in range(400))
-    slow[0], deadline = False, stopping.deadline
-    assert deadline > DRAIN_WITHIN_S + LAST_CALL_S
-    assert not stopping.overdue(deadline - LAST_CALL_S)
+    assert not stopping.overdue(used_s)
     slow[0] = True
-    assert not stopping.overdue(deadline - 1)
-    assert stopping.overdue(deadline)
+    assert not any(stopping.overdue(now) for now in range(int(used_s), 61))
+    assert not node.resources.stopping
+    slow[0] = False
+    assert not stopping.overdue(60 + left_s - 0.1)
+    assert stopping.overdue(60 + left_s)
+
+
+def test_a_cold_standby_that_turns_up_just_before_the_deadline_is_warmed_first():
+    sim = cached.running(5, standbys=1, group={"reply_tokens": 3000, "prompt_bytes": 2000, "think_s": 100}, for_s=10)
+    old, standby = sim.members()
+    (spare,) = (machine for machine in sim.machines.values() if machine not in (old, standby))
+    sim.faults.inject("kill", spare)
+    sim.call(standby, standby.node.drain)
+    sim.faults.inject("drain")
+    sim.run_for(DRAIN_WITHIN_S - 2)
+    spare.start(sim.fleet)
+    sim.run_until(lambda: sim.primary() is spare, 20, "a handover")
+    assert sim.conclude().waits.longest_s[0] < 1.5

@@ -7,27 +7,26 @@ from contextlib import suppress
 from draftcell.cell.node import Node
 
 DRAIN_WITHIN_S = 25.0
-LAST_CALL_S = 10.0  # before the deadline, when a cell is handed over whatever that costs
-RUN_OUT_WITHIN_S = 900.0  # riders who move in could keep a cell busy for ever
+LAST_CALL_S = 10.0  # before the deadline, which is kept for the handover itself
+RUN_OUT_WITHIN_S = 900.0  # and then a cell moves whatever that costs, as riders who move in could keep it for ever
 SERVICE_MANAGER_S = 45.0
 
 
 class Stopping:
-    """Owns the deadline. It recedes while replies are running out, because a handover would break their 2 s."""
+    """Owns the deadline. The last call's time stands still while a handover would break the 2 s."""
 
     def __init__(self, node: Node, now: float) -> None:
         self._node = node
         self._began_at = now
-        self._last_call = False
+        self._left_s = LAST_CALL_S
         self.deadline = now + DRAIN_WITHIN_S
 
     def overdue(self, now: float) -> bool:
-        node = self._node
-        if not self._last_call and node.running_out() and now < self._began_at + RUN_OUT_WITHIN_S:
-            self.deadline = max(self.deadline, now + LAST_CALL_S + 1)
-        if now >= self.deadline - LAST_CALL_S:
-            self._last_call = True
-            node.drain(stopping=True)
+        if now >= self._began_at + RUN_OUT_WITHIN_S:
+            self._node.drain(stopping=True)
+        elif self._node.running_out():
+            self.deadline = max(self.deadline, now + self._left_s)
+        self._left_s = min(self.deadline - now, LAST_CALL_S)
         return now >= self.deadline
 
 
