@@ -38,7 +38,8 @@ start 'serve|shaper'
 sleep $((START - $(date +%s) - 3))
 start phones
 if [ -n "$(commands serve)" ]; then
-    for _ in $(seq $((2 * $(nproc)))); do sh -c 'while :; do :; done' & done
+    cores=$(env -u OMP_NUM_THREADS nproc)  # which it would print in their place
+    for _ in $(seq $((2 * cores))); do sh -c 'while :; do :; done' & done
 fi
 sleep $((START + $(awk '/^duration_s/ {print int($3)}' "$site/scenario.toml") - $(date +%s)))
 grep 'primary in epoch' "$HISTORIES/log" || true
