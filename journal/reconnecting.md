@@ -79,3 +79,26 @@ row, because it slows the case in which the old primary never returns.
 The simulator found resumes of 5.1 to 10 s when power fails without closing any link. All three members had the long wait for a
 silent server, and a handshake that the cut interrupted blocked its server for 10 s. On one machine a killed process always closes
 its sockets, so no real run had shown it. Since 38a6ba0, news of a newer epoch overrides both.
+
+## Two servers that accept and say nothing
+
+A rider who moved into a cell whose first two servers were paused gave the first 1.5 s and the second a whole TLS handshake's 4 s (`benchmarks/silent_pair.toml`). The JavaScript
+client gave each 4 s. A phone that had no spare link yet when those two paused had the same fault. So the special time for a mover's first dial became a rule for every **guess**,
+which is a dial, with no primary, to a server that no `Status` has named first.
+
+A guess must be short for a strong phone and long for a weak one, whose handshakes would otherwise compete. I added TLS's two flights to the simulator and moved 60 riders, with fading
+of up to a half. Each cell gives the median wait, the longest, and the number over 5 s:
+
+| A guess lasts 1 s at least, or | Channel 0.05 to 0.35, pair paused | 0.05 to 0.4 of 4 Mbit/s, no fault | The same, pair paused |
+| --- | --- | --- | --- |
+| Before | 5.8, 6.4, 60 | 1.1, 3.7, 0 | 6.9, 11.7, 60 |
+| As long as the last handshake | 2.3, 2.5, 0 | 1.1, **7.0, 2** | 3.0, 10.7, 10 |
+| 1.5 times the slowest | 2.3, 3.2, 0 | 1.1, 3.7, 0 | 3.7, 11.7, 17 |
+| **1.5 times the last that had no primary** | 2.3, 2.5, 0 | 1.1, 3.7, 0 | 3.4, 11.7, 16 |
+| Twice that | 2.3, 2.5, 0 | 1.1, 3.7, 0 | 4.2, 11.7, 24 |
+
+The last handshake was my first choice, and on real processes it broke Resume 11 times in a run that the old code held. It is a spare's, made with a share, and a rider who moves has
+none. The chosen row then failed once in the same way, for a phone that had redialled with its share after a cut. So only the first handshake in a cell is measured.
+
+On real processes `silent_pair` now waits 2.4 s. A phone whose handshake takes over about 0.9 s still misses the 5 s when both servers are paused, since three handshakes do not fit.
+Moving on as soon as a server has left the first flight unanswered would need no estimate, but neither a browser nor our WebSocket library reports that.

@@ -27,7 +27,7 @@ def test_a_rider_who_moves_in_does_not_wait_out_a_server_that_accepts_its_dial_a
     sim.run_for(4)
     moved_s = sim.now_s
     sim.move(3, 0)
-    sim.run_for(4.8)
+    sim.run_for(3)
     assert any(row["phone"] == 3 and row["tokens"] for row in events(sim, "ack", moved_s + 0.1))
 
 

@@ -11,6 +11,8 @@ const LOST_MS = 1500;
 const LONGEST_RELAY_GAP_MS = 5000;
 const ABANDONED_DIAL_MS = 10_000;
 const STUCK_MS = 1000;
+// The least time for which a guess has the uplink to itself.
+const GUESS_MS = 1000;
 const TAKEOVER_MS = 1500;
 const SPARE_GAP_MS = 1000;
 const TLS_SPARE_SPREAD_MS = 3000;
@@ -36,6 +38,8 @@ export class Links {
   /** Bytes to add to a draft for each of its tokens. */
   padding = 0;
   packedMs = 0;
+  /** By the first handshake in a cell, which is the slowest since the phone has no share yet. */
+  guessMs = Infinity;
   pacer = new Pacer((bytes) => this.primary.socket.send(bytes));
 
   #options;
@@ -106,11 +110,21 @@ export class Links {
     return Boolean(link.status) && heard.some((other) => other.status?.servers[0] === link.url);
   }
 
+  /**
+   * Whether an opening link still has the uplink to itself. Two servers may be paused, and the third must still be
+   * reached in time. So with no primary, a dial to a server that none has named first is a guess, and is not waited out.
+   */
+  #hasUplink(link, now) {
+    const guess = !this.primary && link.url !== this.#members[0];
+    const over = isHung(link, now) || (guess && now - link.heardAt >= this.guessMs);
+    return !link.status && (this.#crawling || !over);
+  }
+
   /** Dials at most one server, since handshakes share a thin uplink. */
   dial({ spares }) {
     const now = this.#now();
     const due = (url) => !this.#links.has(url) && now >= (this.#redialAt.get(url) ?? 0);
-    const opening = [...this.#links.values()].some((link) => !link.status && (this.#crawling || !isHung(link, now)));
+    const opening = [...this.#links.values()].some((link) => this.#hasUplink(link, now));
     if (!this.primary) {
       const url = this.#candidates(now, opening).find(due);
       if (url) this.#open(url);
@@ -284,6 +298,7 @@ export class Links {
       this.#drop(link, REDIAL_MS.silent);
       return;
     }
+    if (!link.status && !this.#epoch) this.guessMs = Math.max(GUESS_MS, 1.5 * (this.#now() - link.heardAt));
     link.heardAt = this.#now();
     if (message.type === "Status") this.#follow(link, message);
     else this.#options.onMessage(message, link === this.primary);

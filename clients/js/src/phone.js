@@ -70,8 +70,10 @@ export class Phone {
   move({ servers, cell }) {
     checkStation(servers, cell);
     this.#running?.leave();
-    this.#links.close();
+    const last = this.#links;
+    last.close();
     this.#enter(servers, cell);
+    this.#links.guessMs = last.guessMs;
     this.#running?.enter(cell, this.#links);
     this.#tick();
   }

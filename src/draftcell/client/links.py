@@ -25,9 +25,9 @@ LOST_S = 1.5  # without a word from the primary, before a standby is asked for a
 LIVE_S = 1.25  # a link that was heard this lately has missed no heartbeat
 LONGEST_RELAY_GAP_S = 5.0  # between such requests
 STALL_S = 0.25  # a tick this late means that the silence was this process's own
-HANDSHAKE_S = 2.5  # how long an opening link has the uplink to itself
+HANDSHAKE_S = 2.5  # the weakest phone's, for which an opening link has the uplink to itself
 TLS_HANDSHAKE_S = 4.0
-MOVED_HANDSHAKE_S = 1.5  # for the first link after a move, or twice the slowest in the last cell if that is more
+GUESS_S = 1.0  # the least for which a guess has it
 OPEN_WITHIN_S = 12.0
 REACH_WITHIN_S = 0.5  # for a machine to accept the connection; twice as long after each miss
 REACH_WINNER_S = 1.5  # the same for a server that has just won an epoch, while a whole cell's resumes crowd the way
@@ -102,8 +102,7 @@ class Links:
         self.trouble = "no server has answered"  # the latest reason for having no primary
         self.flowing = False  # a reply is under way, so a spare's handshake holds up nothing urgent
         self.newcomer = False  # a rider who has moved in is no part of a crowd, so its first spares need no spread
-        self._slowest_open_s = 0.0
-        self._expected_s = inf  # that a newcomer's first handshake takes at most
+        self._guess_s = inf  # by the first handshake in a cell, which is the slowest since the phone has no share yet
         self._clock = clock
         self._network = network
         self._owner = owner
@@ -132,9 +131,7 @@ class Links:
         return any(line.status for line in self._lines.values())
 
     def follow_move(self, last: "Links") -> None:
-        """The rider has no spare link here, so a server that accepts its dial and falls silent must not hold it up."""
-        self.newcomer = True
-        self._expected_s = max(MOVED_HANDSHAKE_S, 2 * last._slowest_open_s or inf)
+        self.newcomer, self._guess_s = True, last._guess_s
 
     def need(self, needed: bool) -> None:
         """A phone with no session keeps the links that it has, but dials none."""
@@ -220,8 +217,8 @@ class Links:
             self._last_primary = None  # its server may be about to serve, so the link is worth keeping
         if opened and self.primary is None and not (self.any_open or self.epoch == status.epoch):
             self._lost_at = line.heard_at  # the primary has yet to be dialled
-        if opened:
-            self._slowest_open_s = max(self._slowest_open_s, line.heard_at - line.dialled_at)
+        if opened and not self.known_epoch:
+            self._guess_s = max(GUESS_S, 1.5 * (line.heard_at - line.dialled_at))
         line.status = status
         self._unreached.pop(line.url, None)
         if opened and self.primary is None:
@@ -405,10 +402,7 @@ class Links:
         due = {url: self._redial_at.get(url, 0.0) for url in urls if url not in lines}
         if not due:
             return due
-        alone_s = OPEN_WITHIN_S if self._crawling else self._handshake_s
-        if len(lines) == 1 and not self._slowest_open_s:
-            alone_s = min(alone_s, self._expected_s)
-        free_at = max((line.heard_at + alone_s for line in lines.values() if not line.status), default=0.0)
+        free_at = max((line.heard_at + self._alone_s(line) for line in lines.values() if not line.status), default=0.0)
         advised = self.any_open
         # When the radio comes back, the first dial takes the uplink. So guesses follow a failure of the likeliest.
         next_try = due.get(self._members[0], 0.0)
@@ -418,6 +412,17 @@ class Links:
             urgent = searching and (url == self._members[0] or not advised)
             due[url] = max(at, free_at, 0.0 if urgent else min(max(wanted_at, self._unhurried_at), first_spare_at))
         return due
+
+    def _alone_s(self, line: Line) -> float:
+        """How long an opening link has the uplink to itself.
+
+        Two servers may be paused, and the third must still be reached in time. So with no primary, a dial to a server
+        that none has named first is a guess, and is not waited out.
+        """
+        if self._crawling:
+            return OPEN_WITHIN_S
+        guess = self.primary is None and not (self.known_epoch and line.url == self._members[0])
+        return min(self._handshake_s, self._guess_s if guess else inf)
 
     def _hold_off(self, seconds: float, spread_s: float = 0.0) -> None:
         self._unhurried_at = self._clock.time() + self._about(seconds) + self._jitter.uniform(0, spread_s)
