@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import LONG, MODEL_SEED, Probe, running, scenario, stored, target
+from simulated import LONG, MODEL_SEED, Probe, flowing, running, scenario, stored, target
 
 from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.lab.sim.machine import Hardware
@@ -102,3 +102,14 @@ def test_tokens_adopted_from_another_copy_are_logged_after_those_that_were_waiti
     cell.service.primary.adopted([session.piece(written + 1)])
     sim.run_for(0.5)
     assert [lengths_on_disk(machine, 0)[session.id] for machine in sim.members()] == [written + 5] * 3
+
+
+def test_a_round_does_not_wait_for_ever_on_replies_that_a_full_cache_holds_back():
+    """The long replies outgrow the forecast, so only the short one may run ahead. It is in their round."""
+    once = {"join_s": 0, "draft_tokens_s": 100, "think_s": 100}
+    short = once | {"count": 1, "prompt_bytes": 2400, "reply_tokens": 60, "agreement": 0.01}
+    long = once | {"count": 3, "prompt_bytes": 40, "reply_tokens": 200, "agreement": 0.99}
+    verifier = VerifierSpec(max_batch=8, fixed_ms=20, prefill_token_ms=0.1, cache_tokens=1100)
+    sim = Trial(replace(scenario(short, long), verifier=verifier), ControlSettings(policy="naive"), Hardware(), 1)
+    sim.run_until(lambda: sim.primary().node.resources.prefill.budget.may_grow < 200, 10, "the cache to fill")
+    assert len(flowing(sim, for_s=3)) == 4

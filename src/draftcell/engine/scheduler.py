@@ -45,7 +45,7 @@ class CellScheduler:
         self.running = 0  # sessions
         self.meter = meter
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
-        self.deadlines = Deadlines(controller)
+        self.deadlines = Deadlines(controller, placement.prefill.budget)
         self._acks = Acks(outbox)
         self._table = table
         self._verifier = verifier
