@@ -32,11 +32,11 @@ def test_agreement_does_not_depend_on_the_length_checked(estimates, agreement, l
 
 def test_a_channel_is_judged_by_the_shares_in_force_during_the_upload(estimates):
     airtime_s = float(UPLINK.airtime_s(np.array(4020.0 + FRAME_BYTES))) / 0.06
-    estimates.shared(100.0, np.full(MAX_SEATS, 0.001))
-    estimates.shared(102.0, np.full(MAX_SEATS, 0.008))
+    estimates.links.airtime.shared(100.0, np.full(MAX_SEATS, 0.001))
+    estimates.links.airtime.shared(102.0, np.full(MAX_SEATS, 0.008))
     arrives = 102 + (airtime_s - 2 * 0.001) / 0.008 + 0.03
     estimates.heard(0, arrives, Draft(0, [1], False, stamp(100.0), 0, 20_000), 4020)
-    estimates.shared(arrives, np.full(MAX_SEATS, 0.002))
+    estimates.links.airtime.shared(arrives, np.full(MAX_SEATS, 0.002))
     estimates.refresh(arrives + 0.1, ONLY)
     assert estimates.crowd.channel[0] == pytest.approx(0.06, rel=0.1)
 
@@ -48,7 +48,7 @@ def test_a_phone_is_no_faster_than_its_own_message_shows(estimates):
 
 
 def test_signs_of_life_tell_a_long_round_trip_from_a_weak_channel_which_is_followed_as_it_fades(estimates):
-    estimates.shared(100.0, np.full(MAX_SEATS, 0.004))
+    estimates.links.airtime.shared(100.0, np.full(MAX_SEATS, 0.004))
     for second in range(100, 130):
         channel = 0.9 if second < 127 else 0.6
         for at, message, size in (

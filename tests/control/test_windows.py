@@ -9,7 +9,7 @@ from scipy.optimize import brentq
 
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.estimates.crowd import FLOOR, Crowd, Uplink
-from draftcell.control.rivals.rounds import Loose
+from draftcell.control.policies import make_controller
 from draftcell.control.rivals.windows import Round, one_length, own_lengths
 from draftcell.settings import CellSettings, ControlSettings
 
@@ -71,7 +71,7 @@ def test_own_lengths_give_more_to_the_phone_that_agrees_more():
 
 
 def test_loose_drafts_again_straight_after_a_round_that_had_no_time_for_it():
-    loose = Loose(ControlSettings(policy="loose"), CellSettings(id=0, home="s0"), VerifierCost(4))
+    loose = make_controller(ControlSettings(policy="loose"), CellSettings(id=0, home="s0"), VerifierCost(4))
     crowd = Crowd(*(np.full(3, value) for value in (0.8, 0.03, 0.03, 1.0)))
     roomy = Round(crowd, Uplink(5e6, 3, 23, 52), verify_s=0.4, per_token_s=0, longest_s=1.35)
     problems = [roomy, roomy, roomy, replace(roomy, longest_s=0.42), roomy]

@@ -4,7 +4,7 @@ import numpy as np
 
 from draftcell.control.estimates.airtime import Airtime
 from draftcell.control.estimates.crowd import Crowd, Floats, Ints
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
 
 PRIOR_ROUND_TRIP_S, ROUND_TRIP_SPREAD_S = 0.04, 0.05
 LONG_ROUND_TRIP_S = PRIOR_ROUND_TRIP_S + 4 * ROUND_TRIP_SPREAD_S
@@ -85,9 +85,8 @@ class LinkEstimates:
             both - trip_gain * slow_gain * weight,
             slow - slow_gain**2 * weight,
         )
-        self.round_trip_s[seats] = (round_trip_s + trip_gain * weight * error_s).clip(
-            0, np.minimum(transit_s + JITTER_S, 2.0)
-        )
+        longest_s = np.minimum(transit_s + JITTER_S, PROMISED_WAIT_S)
+        self.round_trip_s[seats] = (round_trip_s + trip_gain * weight * error_s).clip(0, longest_s)
         crowd.round_trip_s[:] = self.round_trip_s + self.save_s
         # Whatever else held a message up, such as a handshake on another link, the quickest shows what is possible.
         crowd.channel[seats] = 1 / (slowness + slow_gain * weight * error_s).clip(1, 1 / (BOUND_FADE * least_channel))

@@ -1,14 +1,17 @@
 """Each seat's agreement, drafting pace, round trip and channel, from what the server sees of it."""
 
 from array import array
+from typing import TYPE_CHECKING
 
 import numpy as np
 
-from draftcell.control.base import Outcome
-from draftcell.control.estimates.crowd import FRAME_BYTES, Crowd, Floats, Ints, Uplink
+from draftcell.control.estimates.crowd import FRAME_BYTES, Crowd, Ints, Uplink
 from draftcell.control.estimates.links import LinkEstimates
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import STAMP_MS, Alive, Draft
+
+if TYPE_CHECKING:
+    from draftcell.control.base import Outcome
 
 PRIOR_AGREEMENT = 0.65
 PRIOR_TRIALS = 8.0  # how much the cell's mean counts for in a phone's agreement
@@ -52,9 +55,6 @@ class Estimates:
         self.crowd.pace_s[seat] = PRIOR_PACE_S
         self.links.reset(seat)
 
-    def shared(self, now: float, shares: Floats) -> None:
-        self.links.airtime.shared(now, shares)
-
     def heard(self, seat: int, now: float, message: Draft | Alive, size: int) -> None:
         sample_at = self._sample_at if type(message) is Draft else self._alive_sample_at
         if message.stamp is not None and now >= sample_at[seat]:
@@ -68,7 +68,7 @@ class Estimates:
             self._messages += seat, now, transit_ms, now - self._heard_at[seat], size, pace_us
         self._heard_at[seat] = now
 
-    def checked(self, outcomes: list[Outcome]) -> None:
+    def checked(self, outcomes: "list[Outcome]") -> None:
         """Only matches and the first mismatch are trials. A reply's last turn may be cut short, so it is left out."""
         turns, tree_steps = self._turns, self.tree_steps
         for outcome in outcomes:

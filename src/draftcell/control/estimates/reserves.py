@@ -4,11 +4,11 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import FLOOR, MOST_SHARES, Floats, Ints, Uplink
 from draftcell.control.estimates.phones import Estimates
-from draftcell.protocol.limits import MAX_ADMITTED
+from draftcell.protocol.limits import MAX_ADMITTED, PROMISED_RESUME_S, PROMISED_WAIT_S
 
 # A WebSocket's opening, a hello and a resume; and the same with a TLS handshake and a signed token.
 PLAIN_RECONNECT, TLS_RECONNECT = (200, 3), (640, 5)  # bytes and packets
-RECONNECT_S = 3.0  # the rest of the promised 5 s is for a server to start, and for the turn that follows
+RECONNECT_S = PROMISED_RESUME_S - PROMISED_WAIT_S  # the rest is for a server to start, and for the turn that follows
 LARGEST_SHARE = 0.05
 SLACK = 0.08  # of a thin uplink, kept for phones that turn out weaker than was thought
 CAUTIOUS_CHANNEL = 0.25  # until a phone's first message has been timed
@@ -17,13 +17,9 @@ CAUTIOUS_CHANNEL = 0.25  # until a phone's first message has been timed
 class Reserves:
     """Holds a share above the floor for each phone whose floor share is too thin, and counts it against the seats."""
 
-    def __init__(self, uplink: Uplink, estimates: Estimates) -> None:
-        self._uplink = uplink
+    def __init__(self, uplink: Uplink, estimates: Estimates, tls: bool) -> None:
         self._estimates = estimates
-        self.size_for(tls=False)
-
-    def size_for(self, tls: bool) -> None:
-        uplink, (size, packets) = self._uplink, TLS_RECONNECT if tls else PLAIN_RECONNECT
+        size, packets = TLS_RECONNECT if tls else PLAIN_RECONNECT
         self.reconnect_s = (size + packets * uplink.packet_overhead_bytes) / uplink.bytes_s  # on a perfect channel
         self._perfect_share = self.reconnect_s / RECONNECT_S
         # A weaker phone could not reconnect in time on the largest share, or open its first link on none.

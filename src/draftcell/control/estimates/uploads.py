@@ -8,15 +8,15 @@ import numpy as np
 from draftcell.control.estimates.crowd import FLOOR, MOST_SHARES, Flags, Floats, Ints, Uplink
 from draftcell.control.estimates.phones import Estimates
 from draftcell.control.estimates.reserves import CAUTIOUS_CHANNEL, LARGEST_SHARE, Reserves
-from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_SEATS, SEAT_KEPT_S
+from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
 
 SILENT_S = ALIVE_EVERY_S + 0.2  # a phone that has not been heard for this long is stuck in an upload, or gone
 RESCUE_DOUBLES_S = 0.5
 RESCUES = 0.5  # the part of the spare uplink that silent phones may take together
 MARGIN = 4.0  # a channel may have become this much worse than it was shown to be
+PROBE_S = 0.3  # long enough for a slow phone to draft one token
 REPLANNED_S = 1.1  # by then, what a probe showed is in the plan
 PROBE_AGAIN_S = 20.0  # the phone may have no drafter
-LONGEST_REVIEW_S = 2.0  # a longer gap is a jump of the clock, which gives nobody airtime
 LONGEST_EXCUSE_S = 120.0  # a phone that is really gone must give up its seat in the end
 
 
@@ -101,7 +101,7 @@ class Uploads:
     def review(self, now: float, shares: Floats, seats: Ints, active: Flags) -> Floats:
         """The least share that each of the seats needs. `shares` have been in force since the last review."""
         silent_s = (now - SILENT_S - np.array(self._heard_at)).clip(0) * active
-        had_s = shares * np.minimum(silent_s, min(now - self._reviewed_at, LONGEST_REVIEW_S))
+        had_s = shares * np.minimum(silent_s, min(now - self._reviewed_at, PROMISED_WAIT_S))  # or the clock has jumped
         self._given_s = np.where(silent_s > now - self._reviewed_at, self._given_s, 0.0) + had_s
         self._reviewed_at = now
         least = self._reserves.review(seats)

@@ -1,13 +1,17 @@
 """One seat under `flow`: the order that it is working to, and what it bids for a place in the next batch."""
 
+from dataclasses import dataclass, field
+
 from draftcell.control.estimates.crowd import expected_tokens
+from draftcell.control.estimates.uploads import PROBE_S
 from draftcell.control.flow.auction import Auction
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.plans import Plan
+from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.phone import NO_DRAFT, Order, TreeOrder
 from draftcell.sessions.drafts import HeldDraft
 
-CREDIT_S = DEBT_S = 2.0  # the floor is a mean over about this long
+CREDIT_S = PROMISED_WAIT_S  # or debt, so that the floor is a mean over about this long
 DEEP_DEBT_S = 0.4  # a phone this far behind the floor catches up before it is given another slow upload
 LATE_S = 0.15  # a draft is waited for this long past its time, even by a phone that is due
 SPARE_BATCHES, SPARE_FADE = 1.5, 0.7  # a filler that is passed over about this often goes back to drafting
@@ -16,46 +20,28 @@ TREE_GROWTH = 0.1  # the same for a whole tree, whose further steps earn less an
 TURN_FADE = 0.99
 PLANNED_TURNS = 5  # how many turns a plan counts for, beside those that were measured
 TIE_BREAK = 0.01  # so that phones with no profit take turns
-PROBE_S = 0.3  # long enough for a slow phone to draft one token
 
 
+@dataclass(slots=True)
 class Bidder:
     """Owns one seat's order, and its credit against the rate floor."""
 
-    __slots__ = (
-        "_auction",
-        "_batch",
-        "_draft",
-        "_earned",
-        "_market",
-        "_paid_until",
-        "_remaining",
-        "_seat",
-        "_spare",
-        "_spent_s",
-        "_turns",
-        "filler",
-        "order",
-        "ordered_at",
-        "plan",
-        "wanted",
-    )
-
-    def __init__(self, seat: int, now: float, market: Market, auction: Auction, draft: HeldDraft) -> None:
-        self.plan = Plan()
-        self.order = NO_DRAFT
-        self.ordered_at = now
-        self.wanted = 0  # the length that is waited for
-        self.filler = False  # it takes the slots that are left over, as often as it can
-        self._paid_until = now  # each token pays for a stretch of the floor rate
-        self._seat = seat
-        self._draft = draft
-        self._remaining = 0
-        self._earned = self._turns = self._spent_s = 0.0  # fading sums over its turns with trees
-        self._batch = 0  # the last one picked before its ack
-        self._spare = 0.0  # how often it has lately been passed over
-        self._market = market
-        self._auction = auction
+    _seat: int
+    _market: Market
+    _auction: Auction
+    _draft: HeldDraft
+    _paid_until: float  # each token pays for a stretch of the floor rate
+    ordered_at: float
+    plan: Plan = field(default_factory=Plan)
+    order: Order = NO_DRAFT
+    wanted: int = 0  # the length that is waited for
+    filler: bool = False  # it takes the slots that are left over, as often as it can
+    _remaining: int = 0
+    _earned: float = 0.0  # this and the next two are fading sums over its turns with trees
+    _turns: float = 0.0
+    _spent_s: float = 0.0
+    _batch: int = 0  # the last one picked before its ack
+    _spare: float = 0.0  # how often it has lately been passed over
 
     def started(self, now: float) -> None:
         self._paid_until = max(self._paid_until, now - DEEP_DEBT_S / 2)  # time between replies is not owed
@@ -74,8 +60,8 @@ class Bidder:
             self.filler = self._spare < SPARE_BATCHES and paid_until > now
         elif passed_over <= 0 and not checked and paid_until > now:
             self.filler, self._spare = True, 0.0
-        if paid_until < now - DEBT_S:
-            paid_until = now - DEBT_S
+        if paid_until < now - CREDIT_S:
+            paid_until = now - CREDIT_S
         paid_until += (gained + guessed) * market.floor_token_s
         self._paid_until = paid_until if paid_until < now + CREDIT_S else now + CREDIT_S
 
@@ -95,7 +81,7 @@ class Bidder:
         order = plan.filler_order if self.filler else plan.order
         in_debt = plan.slow and self._paid_until < now - DEEP_DEBT_S
         # Where debts cannot be paid without drafts, an untimed phone is timed while it queues, or it never would be.
-        if not may_draft or (in_debt and not (plan.probe and self._market.starved)):
+        if not may_draft or (in_debt and not (plan.probe and self._market.floor.starved)):
             order = NO_DRAFT
         wanted = plan.length if order.send_at else 0
         if type(order) is TreeOrder:

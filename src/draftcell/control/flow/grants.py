@@ -8,14 +8,13 @@ import numpy as np
 from draftcell.control.estimates.crowd import FLOOR, MOST_SHARES, Crowd, Floats, Ints, Uplink
 from draftcell.control.estimates.links import LinkEstimates
 from draftcell.control.flow.forecast import Forecast
-from draftcell.control.flow.market import PRECIOUS_FILLERS
+from draftcell.control.flow.market import PRECIOUS_FILLERS, PRICE_MEMORY_S
 from draftcell.protocol.limits import MAX_SEATS
+from draftcell.replication.timing import HEARTBEAT_S
 
 HEAVY_S = 0.06  # a weakish phone's upload of one token on an equal share; shorter ones need no steering
 WEAKISH = 25  # a percentile of the channels
 KEPT_ON = 0.75  # of the limits at which grants begin
-TICK_S, LONGEST_TICK_S = 0.02, 0.1  # the first is only a guess
-PRICE_MEMORY_S = 1.0
 
 
 class Grants:
@@ -33,7 +32,7 @@ class Grants:
         self._token_by_token = uplink.piece_tokens == 1
         self._shares = np.full(MAX_SEATS, FLOOR)
         self._granted_at = -np.inf
-        self._tick_s = TICK_S
+        self._tick_s = HEARTBEAT_S / 5  # until it has been measured
 
     def review(self, seats: Ints, slot_price: float) -> None:
         """Where slots are cheap, phones do better to stream their drafts on standing shares."""
@@ -62,7 +61,7 @@ class Grants:
 
     def grant(self, now: float, seated: Ints, least: Floats) -> Floats:
         """Each seat's share until the next tick: first what gets drafts there in time, then speed for the best."""
-        elapsed_s, self._granted_at = min(now - self._granted_at, LONGEST_TICK_S), now
+        elapsed_s, self._granted_at = min(now - self._granted_at, HEARTBEAT_S), now
         self._tick_s += 0.05 * (max(elapsed_s, 1e-3) - self._tick_s)
         seats = seated[self.forecast.tokens[seated] > 0]
         seats = seats[np.argsort(-self.worth[seats], kind="stable")]

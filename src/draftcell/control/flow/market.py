@@ -60,10 +60,6 @@ class Market:
         return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor.tokens_s, self.guessed)
 
     @property
-    def starved(self) -> bool:
-        return self.floor.starved
-
-    @property
     def gap_s(self) -> float:
         """Between this cell's batches, the lent ones too."""
         return self.beat_s * self.home_slots_s / self.slots_s

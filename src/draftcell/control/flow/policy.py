@@ -10,8 +10,8 @@ from itertools import compress
 
 import numpy as np
 
-from draftcell.control.base import OWN_VERIFIER, Outcome, Room
-from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, VerifierCost
+from draftcell.control.base import OWN_VERIFIER, PLAN_EVERY_S, Controller, Outcome, Room
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S
 from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, fill_uplink
 from draftcell.control.flow.auction import SURE, Auction
 from draftcell.control.flow.bidder import Bidder
@@ -21,12 +21,10 @@ from draftcell.control.flow.market import Market
 from draftcell.control.flow.options import Options
 from draftcell.control.flow.plans import make_plans
 from draftcell.control.flow.trees import LEAST_TREE_TOKENS, plan_trees
-from draftcell.control.policy import Policy
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
 from draftcell.protocol.phone import Draft, Order
-from draftcell.settings import CellSettings, ControlSettings
 
-PLAN_EVERY_S, STEADY_PLAN_EVERY_S, STILL_PLAN_EVERY_S = 0.25, 0.7, 1.5
+STEADY_PLAN_EVERY_S, STILL_PLAN_EVERY_S = 0.7, 1.5
 STEADY = 0.04  # the most that the slot price moves between plans, and the most new phones, as fractions
 SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
@@ -37,14 +35,13 @@ SPARE_GUESSES = 0.8  # the server guesses down to this part of the going price, 
 FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
 
 
-class Flow(Policy):
+class Flow(Controller):
     """Owns the market, the auction and a bidder for each seat."""
 
-    def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
-        super().__init__(settings, cell, cost)
-        self.market = Market(cost, RateFloor(settings, self.uplink.padded), self.uplink.padded)
+    def _set_up(self) -> None:
+        self.market = Market(self.cost, RateFloor(self.settings, self.uplink.padded), self.uplink.padded)
         self._auction = Auction()
-        self.bidders = [Bidder(seat, 0.0, self.market, self._auction, draft) for seat, draft in enumerate(self.drafts)]
+        self.bidders: dict[int, Bidder] = {}
         self._grants = Grants(self.uplink, self.estimates.crowd, self.estimates.links)
         self._planned_at = self._ticked_at = -np.inf
         self._steady = False
@@ -58,7 +55,7 @@ class Flow(Policy):
 
     def seat(self, seat: int, phone: str, now: float) -> None:
         super().seat(seat, phone, now)
-        self.bidders[seat] = Bidder(seat, now, self.market, self._auction, self.drafts[seat])
+        self.bidders[seat] = Bidder(seat, self.market, self._auction, self.drafts[seat], now, now)
         self._grants.forecast.ordered(seat, 0, now)
 
     def stop(self, seat: int, now: float) -> None:
@@ -80,7 +77,7 @@ class Flow(Policy):
                 self._auction.win_from(seat, self.served_at[seat])
 
     def ready(self, now: float) -> int:
-        count = int(np.count_nonzero(self.waiting))
+        count = super().ready(now)
         if self.market.fillers_are_few and count < np.count_nonzero(self.active):
             # A batch that is queued early cannot hold the running one's fillers, and would cut drafts short instead.
             return min(count, self.cost.max_batch - 1)
@@ -183,7 +180,7 @@ class Flow(Policy):
             self._grants.forecast.ordered(seat, max(bidder.wanted - held, 0), now)
         return order
 
-    def _tick(self, now: float) -> None:
+    def plan(self, now: float) -> None:
         self._ticked_at = now
         every_s = STEADY_PLAN_EVERY_S if self._steady or self.market.hurried else PLAN_EVERY_S
         if self._steady and self._still():
@@ -237,7 +234,7 @@ class Flow(Policy):
         """Returns the share that each phone can expect while it uploads."""
         market, grants, shares = self.market, self._grants, self.share[seats]
         if self.settings.equal_shares:
-            self._set_shares(now, seats, np.full(len(seats), FLOOR))
+            self._set_shares(now, seats)
             return self.share[seats]
         grants.review(seats, market.slot_price)
         if grants.on:

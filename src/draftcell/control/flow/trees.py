@@ -6,10 +6,10 @@ from draftcell.control.estimates.crowd import Crowd, Floats, Uplink
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.plans import Plan
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
+from draftcell.protocol.packed import SHAPE_BYTES
 from draftcell.protocol.phone import TreeOrder
 
 LEAST_TREE_TOKENS = 3  # in a message that is worth its overhead; heavier tokens go as a chain, piece by piece
-SHAPE_BYTES = 2  # for each token
 TREE_BYTES = 150  # a usual message, with its headers
 UPLOAD_DELAY = 0.6  # the part of a longer upload by which the turn comes later
 SENT_PRICE = 0.8  # a token that is worth this part of the going price is sent, since the price varies

@@ -2,27 +2,26 @@
 
 import numpy as np
 
-from draftcell.control.base import Outcome, Room
-from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
-from draftcell.control.estimates.crowd import FLOOR, Ints
-from draftcell.control.policy import Policy
+from draftcell.control.base import Controller, Outcome, Room
+from draftcell.control.estimates.cost import LONGEST_WAIT_S
+from draftcell.control.estimates.crowd import Ints
+from draftcell.control.estimates.links import JITTER_S
+from draftcell.control.estimates.uploads import PROBE_S
 from draftcell.control.rivals.grouping import Timetabler, groupings
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import NO_DRAFT, Draft, Order
-from draftcell.settings import CellSettings, ControlSettings
 
 PLAN_EVERY_S = 1.0
 REGROUP_EVERY = 2  # plans
 REGROUP_GAIN = 1.03  # new cohorts start out of step, so they must promise more than the old
-PROBE_WINDOW_S = 0.3
-GRACE_S = 0.005
 
 
-class Cohorts(Policy):
+class Cohorts(Controller):
     """A cohort is ready when all its drafts are in or its window has closed. The longest wait goes first."""
 
-    def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
-        super().__init__(settings, cell, cost)
+    waits_for_groups = True
+
+    def _set_up(self) -> None:
         self._cohort = np.zeros(MAX_SEATS, np.int64)
         self._lengths = np.zeros(MAX_SEATS, np.int64)
         self._windows_s = np.zeros(MAX_SEATS)
@@ -38,10 +37,6 @@ class Cohorts(Policy):
         super().seat(seat, phone, now)
         self._cohort[seat] = (sizes < self.cost.max_batch).argmax()
         self._lengths[seat] = self._windows_s[seat] = 0
-
-    def stop(self, seat: int, now: float) -> None:
-        self._forfeit_turn(seat, now)
-        super().stop(seat, now)
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         super().drafted(seat, now, held, draft, size)
@@ -105,7 +100,7 @@ class Cohorts(Policy):
     def _order(self, seat: int, now: float, window_s: float, length: int) -> Order:
         length = min(length, int(self.remaining[seat]) - 1) * self.uploads.may_order(seat, now)
         self._ordered[seat] = length
-        self._ready_at[seat] = now + window_s + GRACE_S if length > self.held[seat] else now
+        self._ready_at[seat] = now + window_s + JITTER_S if length > self.held[seat] else now
         self._rests_until[seat] = now + window_s if length == 0 else now
         if length <= 0:
             return NO_DRAFT
@@ -113,7 +108,7 @@ class Cohorts(Policy):
             self.uploads.ordered(seat, length - int(self.held[seat]), now)
         return Order(length, 0, length, 2 * length + 1)
 
-    def _tick(self, now: float) -> None:
+    def plan(self, now: float) -> None:
         if now < self._planned_at + PLAN_EVERY_S:
             return
         self._planned_at = now
@@ -132,5 +127,5 @@ class Cohorts(Policy):
         timed = self.estimates.timed[seats]
         self._cohort[seats] = best.cohorts
         self._lengths[seats] = np.where(timed, best.lengths, np.minimum(best.lengths, 1))
-        self._windows_s[seats] = np.where(timed, best.windows_s, np.maximum(best.windows_s, PROBE_WINDOW_S))
-        self._set_shares(now, seats, np.full(len(seats), FLOOR) if self.settings.equal_shares else best.shares)
+        self._windows_s[seats] = np.where(timed, best.windows_s, np.maximum(best.windows_s, PROBE_S))
+        self._set_shares(now, seats, best.shares)

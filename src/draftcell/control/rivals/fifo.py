@@ -4,16 +4,13 @@ from itertools import islice
 
 import numpy as np
 
-from draftcell.control.base import Outcome, Room
-from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.base import Controller, Outcome, Room
 from draftcell.control.estimates.crowd import Ints
-from draftcell.control.policy import Policy
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import NO_DRAFT, Draft, Order
-from draftcell.settings import CellSettings, ControlSettings
 
 
-class Fifo(Policy):
+class Fifo(Controller):
     """Owns the queue of drafts that are whole.
 
     A filler is served in batch after batch. Were each ack to order a heavy draft, they would queue on its uplink faster
@@ -22,9 +19,8 @@ class Fifo(Policy):
 
     keeps_promise = False
 
-    def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
-        super().__init__(settings, cell, cost)
-        self._length = length = settings.draft_length
+    def _set_up(self) -> None:
+        self._length = length = self.settings.draft_length
         self._order = Order(length, 0, length, min(2 * length + 1, MAX_DRAFT_TOKENS) if length else 0)
         self._queue: dict[int, None] = {}  # seats whose whole draft is in hand, in order of arrival
         self._fillers: set[int] = set()  # that were asked for no draft
@@ -96,3 +92,10 @@ class Fifo(Policy):
     def _offer(self, seat: int, whole: bool = False) -> None:
         if self.waiting[seat] and (whole or self.held[seat] >= min(self._length, self.remaining[seat] - 1)):
             self._queue[seat] = None
+
+
+class Tetris(Fifo):
+    """The rule of TETRIS and DSpark: check a batch's most valuable tokens, as many as give the most tokens a second."""
+
+    def _count_tokens(self, seats: Ints, lengths: Ints, most: int) -> Ints:
+        return self._share_out(*self._worths(seats, lengths), most)

@@ -1,18 +1,14 @@
 """Cell-wide rounds, as in Multi-SPIN: every phone drafts and uploads, then every phone is verified."""
 
-from abc import abstractmethod
 from math import ceil
 
 import numpy as np
 
-from draftcell.control.base import Outcome, Room
-from draftcell.control.estimates.cost import VerifierCost
-from draftcell.control.estimates.crowd import FLOOR, Floats, Ints
-from draftcell.control.policy import Policy
+from draftcell.control.base import Controller, Outcome, Room
+from draftcell.control.estimates.crowd import Floats, Ints
 from draftcell.control.rivals.windows import LONGEST_DRAFT, Round, RoundPlan, one_length, own_lengths
 from draftcell.protocol.limits import MAX_SEATS, SEAT_KEPT_S
 from draftcell.protocol.phone import NO_DRAFT, Draft, Order
-from draftcell.settings import CellSettings, ControlSettings
 
 LONGEST_ROUND_S = 1.35
 GRACE_S = 0.01  # past the planned window, before the deadline
@@ -24,11 +20,12 @@ ALL_WINDOWS_S = np.geomspace(0.02, LONGEST_ROUND_S, 16)
 NEIGHBOURS = np.array([0.93, 1.0, 1.07])
 
 
-class Rounds(Policy):
+class Naive(Controller):
     """A round drafts until its drafts are in or its deadline passes, and then verifies until all have had a turn."""
 
-    def __init__(self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost) -> None:
-        super().__init__(settings, cell, cost)
+    keeps_promise, waits_for_groups = False, True
+
+    def _set_up(self) -> None:
         self._owed = np.zeros(MAX_SEATS, dtype=bool)  # in this round, and not yet verified
         self._awaited: set[int] = set()
         self._lengths = np.zeros(MAX_SEATS, dtype=np.int64)
@@ -43,7 +40,6 @@ class Rounds(Policy):
         self._lengths[seat] = 0
 
     def stop(self, seat: int, now: float) -> None:
-        self._forfeit_turn(seat, now)
         super().stop(seat, now)
         self._owed[seat] = False
         self._awaited.discard(seat)
@@ -79,8 +75,9 @@ class Rounds(Policy):
         orders = [(seat, self._order(seat, now)) for seat in members.tolist()]
         return [(seat, order) for seat, order in orders if order.send_at]
 
-    @abstractmethod
-    def _plan(self, now: float, seats: Ints, problem: Round) -> RoundPlan: ...
+    def _plan(self, now: float, seats: Ints, problem: Round) -> RoundPlan:
+        """One length, equal shares, and no deadline short of the time for which a silent phone keeps its seat."""
+        return RoundPlan(SEAT_KEPT_S, np.full(len(seats), NAIVE_LENGTH), self.share[seats])
 
     def _drafting(self, now: float) -> bool:
         return bool(self._awaited) and now < self._deadline
@@ -126,7 +123,7 @@ class Rounds(Policy):
         verify_s = self._verify_s(int(np.count_nonzero(self.active))) * self._stretch
         # After a failover the phones have already waited, so the first round is short. A few may only say so.
         waited_s = max(now - float(np.percentile(self.served_at[self.active], 10)) - verify_s, 0.0)
-        longest_s = max(LONGEST_ROUND_S - waited_s, verify_s + 0.02)
+        longest_s = max(LONGEST_ROUND_S - waited_s, verify_s + float(ALL_WINDOWS_S[0]))
         crowd = self.estimates.crowd[seats]
         per_token_s = self.cost.per_token_s * self._stretch
         largest_share = 1 / len(seats) if self.settings.equal_shares else 1.0
@@ -141,25 +138,17 @@ class Rounds(Policy):
         return np.where(self._owed[seats] | ~self.active[seats], 0.0, since_s.clip(0, LONGEST_ROUND_S))
 
 
-class Naive(Rounds):
-    """One fixed length, equal shares, and no deadline short of the time for which a silent phone keeps its seat."""
+class Lockstep(Naive):
+    """Rounds whose shares and one length are planned together, from the estimates."""
 
-    keeps_promise = False
+    keeps_promise = True
 
-    def _plan(self, now: float, seats: Ints, problem: Round) -> RoundPlan:
-        return RoundPlan(SEAT_KEPT_S, np.full(len(seats), NAIVE_LENGTH), self.share[seats])
-
-
-class Planned(Rounds):
-    """Rounds whose lengths and shares are planned together, from the estimates."""
-
-    @abstractmethod
-    def _solve(self, problem: Round) -> RoundPlan: ...
+    def _solve(self, problem: Round) -> RoundPlan:
+        return one_length(problem)
 
     def _plan(self, now: float, seats: Ints, problem: Round) -> RoundPlan:
         plan = self._solve(problem)
-        equal = self.settings.equal_shares
-        self._set_shares(now, seats, np.full(len(seats), FLOOR) if equal else plan.shares)
+        self._set_shares(now, seats, plan.shares)
         # A phone that has not been timed drafts one token, which is the surest to arrive and tell its pace.
         lengths = np.where(self.estimates.timed[seats], plan.lengths, np.minimum(plan.lengths, 1))
         return RoundPlan(plan.window_s, lengths, plan.shares)
@@ -172,19 +161,12 @@ class Planned(Rounds):
             self.uploads.ordered(seat, order.send_at, now)
         return order
 
-    def _tick(self, now: float) -> None:
+    def plan(self, now: float) -> None:
         """Shares change only between rounds."""
 
 
-class Lockstep(Planned):
-    """Rounds in which every phone drafts the same length."""
-
-    def _solve(self, problem: Round) -> RoundPlan:
-        return one_length(problem)
-
-
-class Loose(Planned):
-    """Follows the best window as it drifts, and now and then searches them all."""
+class Loose(Lockstep):
+    """Gives each phone its own length. Follows the best window as it drifts, and now and then searches them all."""
 
     _window_s = 0.0
     _rounds = 0

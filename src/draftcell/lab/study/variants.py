@@ -4,16 +4,16 @@ from dataclasses import replace
 
 import numpy as np
 
+from draftcell.control.base import Controller
 from draftcell.control.estimates.crowd import Ints
-from draftcell.control.policy import Policy
-from draftcell.control.rivals.rounds import LONGEST_ROUND_S, NAIVE_LENGTH, Loose, Naive, Planned
+from draftcell.control.rivals.rounds import LONGEST_ROUND_S, NAIVE_LENGTH, Lockstep, Loose, Naive
 from draftcell.control.rivals.windows import Round, RoundPlan, shortest_window
 from draftcell.protocol.limits import SEAT_KEPT_S
 
 DEADLINES_S = np.geomspace(0.05, SEAT_KEPT_S, 80)
 
 
-class Patient(Planned):
+class Patient(Lockstep):
     """Waits for every draft that it ordered, as naive rounds do."""
 
     def _plan(self, now: float, seats: Ints, problem: Round) -> RoundPlan:
@@ -47,4 +47,4 @@ class WithDeadline(Naive):
         return replace(plan, window_s=max(DEADLINES_S.tolist(), key=goodput))
 
 
-VARIANTS: dict[str, type[Policy]] = {"shares": WithShares, "lengths": WithLengths, "deadline": WithDeadline}
+VARIANTS: dict[str, type[Controller]] = {"shares": WithShares, "lengths": WithLengths, "deadline": WithDeadline}

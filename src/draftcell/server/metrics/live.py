@@ -10,7 +10,6 @@ from msgspec import Struct
 
 from draftcell.cell.cell import Cell
 from draftcell.cell.node import Node
-from draftcell.control.policy import Policy
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.replication.context import logger
@@ -207,12 +206,11 @@ def _phones(cell: Cell, worst: WorstWaits | None) -> list[Phone]:
     if cell.service is None or worst is None:
         return []
     scheduler, shares = cell.service.scheduler, cell.service.shares.shares
-    policy, rows = scheduler.controller, []
-    agreement = policy.estimates.crowd.agreement.round(3).tolist() if isinstance(policy, Policy) else None
+    agreement, rows = scheduler.controller.estimates.crowd.agreement.round(3).tolist(), []
     for name, wait_s in worst.longest(_waits_s(cell)).items():
         row = Phone(name, None, 0.0, shares.get(name, 0) / WHOLE_UPLINK, int(wait_s * 100) / 100, running=False)
         if (seat := scheduler.seats.by_phone.get(name)) is not None and seat.running:
-            row.agreement, row.running = agreement[seat.number] if agreement else None, True
+            row.agreement, row.running = agreement[seat.number], True
             row.length = int(cell.meter.length[seat.number] * 100) / 100
         rows.append(row)
     return rows
