@@ -24,6 +24,8 @@ def due(left_s: Floats, slots: int, checks_s: float, chunk_s: float = 0.0, backl
     `left_s` runs from the batch's start to each deadline, in rising order. Each batch has so many slots and takes
     `checks_s`, and also a chunk of prefill while the backlog lasts.
     """
+    if spare_s(left_s, slots, checks_s + chunk_s) > checks_s + chunk_s:
+        return 0  # all could sit this batch out, as is usual
     batches = np.maximum(left_s / (checks_s + chunk_s), (left_s - backlog_s) / checks_s)
     later = slots * np.maximum(np.floor(batches) - 1, 0)
     return min(int((np.arange(1, len(left_s) + 1) - later).max(initial=0)), slots)
@@ -31,8 +33,8 @@ def due(left_s: Floats, slots: int, checks_s: float, chunk_s: float = 0.0, backl
 
 def spare_s(left_s: Floats, slots: int, checks_s: float) -> float:
     """How much longer than `checks_s` this batch may take, if it and those after it serve the earliest."""
-    firsts_s = left_s[::slots]
-    return float((firsts_s - checks_s * np.arange(1, len(firsts_s) + 1)).min(initial=np.inf))
+    firsts_s: list[float] = left_s[::slots].tolist()
+    return min([first_s - checks_s * batches for batches, first_s in enumerate(firsts_s, 1)], default=np.inf)
 
 
 class Deadlines:
@@ -46,13 +48,16 @@ class Deadlines:
         self.leaving = False  # a planned handover is about to add to every wait, so the pace is the quickest possible
         self._controller = controller
         self._budget = budget
-        self._excused_s = np.zeros(MAX_SEATS)
+        self._excused_s: dict[int, float] = {}
 
     def started(self, seat: int, excused_s: float) -> None:
-        self._excused_s[seat] = excused_s
+        self.served([seat])
+        if excused_s:
+            self._excused_s[seat] = excused_s
 
     def served(self, seats: list[int]) -> None:
-        self._excused_s[seats] = 0.0
+        for seat in seats if self._excused_s else ():
+            self._excused_s.pop(seat, None)
 
     def left_s(self, now: float, among: Flags | None = None, backlog_s: float = 0.0) -> tuple[Ints, Floats]:
         """The seats that wait for a turn, and three rows of the time left: until each wants its turn, until it falls
@@ -60,11 +65,14 @@ class Deadlines:
         waits_s, (pace_s, longest_s) = self._controller.waits_s(now), self._controller.pace_s()
         if self._budget.may_grow < NO_LIMIT:  # some have no turns but those that are due, so even a baseline needs them
             longest_s = LONGEST_WAIT_S
-        seats = np.flatnonzero(waits_s >= 0 if among is None else (waits_s >= 0) & among)
-        waits_s, excused_s, pace_s = waits_s[seats], self._excused_s[seats], min(pace_s + backlog_s, longest_s)
-        pace_s = 0.0 if self.leaving else pace_s
-        wanted_s = np.where(excused_s >= PROMISED_WAIT_S, 0.0, pace_s) - waits_s
-        return seats, np.array([wanted_s, pace_s + excused_s - waits_s, longest_s + excused_s - waits_s])
+        (seats,) = (waits_s >= 0 if among is None else (waits_s >= 0) & among).nonzero()
+        pace_s = 0.0 if self.leaving else min(pace_s + backlog_s, longest_s)
+        allowed_s = np.array([[pace_s], [pace_s], [longest_s]])
+        if self._excused_s:
+            excused_s = np.bincount(list(self._excused_s), list(self._excused_s.values()), MAX_SEATS)[seats]
+            allowed_s = allowed_s + excused_s
+            allowed_s[0] = np.where(excused_s >= PROMISED_WAIT_S, 0.0, pace_s)
+        return seats, allowed_s - waits_s[seats]
 
 
 class Line:
@@ -74,22 +82,21 @@ class Line:
     """
 
     def __init__(self, cells: Sequence[tuple[Ints, Floats]], delay_s: float, running: int) -> None:
-        self._cells = np.repeat(np.arange(len(cells)), [len(seats) for seats, _ in cells])
-        self._seats = np.concatenate([np.zeros(0, np.int64), *(seats for seats, _ in cells)])
-        left_s = np.concatenate([np.zeros((3, 0)), *(left_s for _, left_s in cells)], axis=1) - delay_s
-        self._wanted_s, self._paced_s, self._promised_s = left_s
-        self._count, self._running = len(cells), running
+        self._seats, self._running = [seats for seats, _ in cells], running
+        left_s = cells[0][1] if len(cells) == 1 else np.hstack([np.zeros((3, 0)), *(left_s for _, left_s in cells)])
+        self._wanted_s, self._paced_s, self._promised_s = left_s - delay_s
 
     def due(self, slots: int, checks_s: float, chunk_s: float, backlog_s: float) -> list[Ints]:
         """Each cell's seats. If there are too few slots for all that want them, the promise comes before the pace."""
-        order = self._wanted_s.argsort()
-        places = order[: due(self._wanted_s[order], slots, checks_s, chunk_s, backlog_s)]
-        if len(places) == slots:
+        if not (count := due(np.sort(self._wanted_s), slots, checks_s, chunk_s, backlog_s)):
+            return [seats[:0] for seats in self._seats]
+        places = self._wanted_s.argsort()[:count]
+        if count == slots:
             order = self._promised_s.argsort()
             must = order[: due(self._promised_s[order], slots, checks_s)]
             places = np.concatenate([must, np.setdiff1d(places, must, assume_unique=True)])[:slots]
-        seats, cells = self._seats[places], self._cells[places]
-        return [seats[cells == cell] for cell in range(self._count)]
+        cells = np.repeat(np.arange(len(self._seats)), list(map(len, self._seats)))[places]
+        return [np.concatenate(self._seats)[places[cells == cell]] for cell in range(len(self._seats))]
 
     def behind(self, slots: int) -> bool:
         """More want their turns at once than a batch holds, as after a failover. Each then waits for all the others."""

@@ -56,7 +56,7 @@ class BatchPlanner:
         if queued and (recovering or wanted < cost.max_batch):
             return None
         space = Space(now, cost.max_batch, self._verifier.max_batch_tokens)
-        texts, backlog_s = prefill.backlog()
+        texts, backlog_s = prefill.backlog() if prefill.needed else (0, 0.0)
         left_s = [cell.deadlines.left_s(now, cell.placement.ready_at_home(), backlog_s) for cell in cells]
         line = Line([*left_s, lender.left_s(now)] if lender.due else left_s, starts_at - now, cost.max_batch * queued)
         checks_s = cost.batch_s(0 if recovering else self._drafted)
@@ -70,7 +70,8 @@ class BatchPlanner:
         top_ups += sum(job.prefill for job in _jobs_of(guests))
 
         kept = top_ups + slots + (owed if recovering else wanted)  # of the batch's tokens
-        jobs = self._prefills(spare_s - top_ups * cost.prefill_token_s, min(slots, space.slots - owed), kept, space)
+        spare_s, slots = spare_s - top_ups * cost.prefill_token_s, min(slots, space.slots - owed)
+        jobs = self._prefills(spare_s, slots, kept, space) if prefill.needed else []
         prefills, prefilled = len(jobs), top_ups + sum(job.prefill for job in jobs)
 
         taken = self._turns(cells, due, 0 if recovering else self._for_drafts(line, prefilled), space)

@@ -62,8 +62,13 @@ class Session(Struct, weakref=True):
 
     def piece(self, start: int) -> Piece:
         """What a copy that has `start` tokens is missing."""
-        head, before = (None, self.hash_at(start)) if start else (self.head, None)
-        return Piece(self.id, self.touched, start, self.tokens[start:].tobytes(), self.finish, head, before)
+        tokens, (position, before) = self.tokens[start:].tobytes(), self.hashed
+        if not start:
+            return Piece(self.id, self.touched, 0, tokens, self.finish, self.head, None)
+        if position != start:
+            before = self.hash_at(start)
+        self.hashed = len(self.tokens), hash_of(tokens, before)  # the next piece usually begins there
+        return Piece(self.id, self.touched, start, tokens, self.finish, None, before)
 
     def begins_with(self, length: int, text_hash: int | None) -> bool:
         """Whether that is the start of this reply. A sender that gives no hash is taken at its word."""
