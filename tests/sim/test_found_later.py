@@ -8,6 +8,7 @@ from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.watch import lengths_on_disk
+from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
 
@@ -113,3 +114,11 @@ def test_a_round_does_not_wait_for_ever_on_replies_that_a_full_cache_holds_back(
     sim = Trial(replace(scenario(short, long), verifier=verifier), ControlSettings(policy="naive"), Hardware(), 1)
     sim.run_until(lambda: sim.primary().node.resources.prefill.budget.may_grow < 200, 10, "the cache to fill")
     assert len(flowing(sim, for_s=3)) == 4
+
+
+def test_the_watch_allows_acks_to_skip_a_standby_but_never_the_primary():
+    sim = running(servers=4, for_s=1)
+    sim.faults.inject("slow_disk")
+    sim.primary().node.cells[0].context.copy.synced = 2**60
+    with pytest.raises(ViolationError, match="has not synced itself"):
+        sim.run_for(0.4)

@@ -1,6 +1,6 @@
 """Safety, checked at every step from outside the core: from what servers send, what disks hold and what is recorded.
 
-- When a phone is sent an admission or a token, two disks have synced it.
+- When a phone is sent an admission or a token, two disks have synced it. If a primary sends it, one is its own.
 - Every running process that the cell record lists has on its disk all that any phone was sent. Where the record allows
   skips, each token may be missing from one of them if the reserve has it. So may one on a disk named as unmerged.
 - A cell's clock, by which sessions expire, never gets ahead of the fastest server's.
@@ -91,6 +91,8 @@ class Watch:
         copies = [name for name in names if self._ever_synced[cell, name].get(session, -1) >= length]
         if len(copies) < LEAST_COPIES:
             self._fail(f"{what}, which was synced only on {copies}")
+        if machine.node.cells[cell].service and self._disk(machine, cell).get(session, -1) < length:
+            self._fail(f"{what}, which it has not synced itself")
         if length > self._shown[cell].get(session, (-1, 0))[0]:
             self._shown[cell][session] = length, self._cluster.world.now
         if short := self._short(cell, session, length, partial(self._disk, cell=cell)):
