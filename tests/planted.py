@@ -9,14 +9,13 @@ from functools import partial
 from multiprocessing import Pool
 
 from draftcell.lab.sim.chaos import run_seed
-from draftcell.replication import claims
+from draftcell.replication import claims, quorum
 from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.election import Election
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.membership import Membership
 from draftcell.replication.primary import Primary
-from draftcell.replication.quorum import Quorum
 from draftcell.replication.replica import Replica
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.standby import Standby
@@ -30,13 +29,13 @@ ANY_PRIMARY = [
     (Standby.receive, "attempt < self._following or ", ""),
     (Standby.receive, "attempt > self._following", "attempt != self._following"),
 ]
-ANY_SKIP = (Quorum.confirmed, " and all(record.skips for record in listing)", "")
+ANY_SKIP = (quorum.confirmed, " and all(record.skips for record in listing)", "")
 AS_IF_LISTED = "Record(record.epoch, record.version, record.primary, (*record.standbys, poll.me))"
 
 # Each edit is a function, a piece of its source, and what goes in its place.
 BUGS = {
-    "an ack before the standbys have it": [(Primary._release, "held[0].seq <= confirmed and ", "")],
-    "an ack before the primary has synced": [(Primary._release, " and held[0].written <= self._copy.synced", "")],
+    "an ack before the standbys have it": [(Primary.release, "held[0].seq <= confirmed and ", "")],
+    "an ack before the primary has synced": [(Primary.release, " and held[0].written <= self._copy.synced", "")],
     "a confirmation before the standby has synced": [
         (Standby._send_replies, " and self._replies[0][0] <= self._copy.synced", "")
     ],
@@ -61,7 +60,7 @@ BUGS = {
         (claims.decide, "return _recover(poll, record)", f"return _take_over(poll, {AS_IF_LISTED})")
     ],
     "a standby that is listed before it is awaited": [
-        (Primary._release, "membership.binding, in_sync.joining", "[membership.record], []")
+        (Primary.release, "membership.binding, self.in_sync.joining", "[membership.record], []")
     ],
     "a swap that timed out is taken not to land": [
         (Membership._failed, "self._retry_at =", "self.possible = [self.record]; self._retry_at =")
@@ -70,8 +69,8 @@ BUGS = {
         (CatchUp._next_fill, "their_length > length or their_touched > touched", "False")
     ],
     "a catch-up that ends after one page": [(CatchUp.next_step, "self._next_first is None", "True")],
-    "a skip without the reserve": [(Quorum.confirmed, "(*awaited, *reserves)", "awaited")],
-    "a skip of every late standby": [(Quorum.confirmed, "member.name != name]", "member.name not in late] or awaited")],
+    "a skip without the reserve": [(quorum.confirmed, "(*awaited, *reserves)", "awaited")],
+    "a skip of every late standby": [(quorum.confirmed, "member.name != name]", "member.name not in late] or awaited")],
     "a skip that the record does not allow": [(InSyncSet.choose, "skips=skips", "skips=False"), ANY_SKIP],
     "a takeover that merges nothing": [(Inheritance.__init__, " and not record.skips", "")],
     "a takeover that trusts a restarted disk": [
@@ -81,7 +80,7 @@ BUGS = {
         (claims._take_over, "standbys=listed", "standbys=tuple(m for m in listed if m.name not in absent) or listed")
     ],
     "a restarted server that counts at once": [
-        (Quorum.admit_stand_ins, "self._least(others) >= follower.in_step_seq", "True")
+        (quorum.admit_stand_ins, "_least(followers, others) >= follower.in_step_seq", "True")
     ],
     "a new log that leaves out running sessions": [(SessionLog._compact, "[*rewritten, *pieces]", "[]")],
 }

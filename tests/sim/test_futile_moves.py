@@ -130,4 +130,4 @@ def test_a_store_that_reads_but_refuses_every_swap_is_named_as_what_stops_a_fail
     sim.run_for(4)
     for _ in range(30):
         sim.run_for(0.13)
-        assert all("over its quota" in sim.machines[name].node.problem() for name in ("s1", "s2"))
+        assert all("over its quota" in sim.machines[name].node.status().problem for name in ("s1", "s2"))

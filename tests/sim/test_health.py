@@ -58,7 +58,7 @@ def test_what_would_make_the_next_failover_fail_is_told_while_the_cell_serves(ha
     repair = harm(sim)
     sim.run_until(lambda: cause in causes(sim, on) and words in state(sim).note, 20, "the concern", step_s=0.25)
     assert state(sim).serving
-    assert not sim.primary().node.problem()
+    assert not sim.primary().node.status().problem
     repair()
     sim.run_until(lambda: not any(causes(sim, name) for name in sim.machines), 25, "all to be well", step_s=0.25)
 
@@ -107,7 +107,7 @@ def test_a_frozen_shaper_is_named_as_the_reason_that_nobody_is_served():
         sim.run_for(seconds)
         assert not state(sim).serving
         assert "the shaper of cell 0 has not answered" in state(sim).note
-        assert "no phone gets through" in sim.primary().node.problem()
+        assert "no phone gets through" in sim.primary().node.status().problem
     repair()
     sim.run_for(12)
     assert (state(sim).serving, state(sim).note) == (True, "")

@@ -19,13 +19,12 @@ from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role
 from draftcell.protocol.limits import LINKS_PER_PHONE, PRIMARY_PINGS, SPARE_PINGS, STATUS_EVERY_S
-from draftcell.protocol.peer import Condition, Member, Piece
+from draftcell.protocol.peer import Condition, Member
 from draftcell.protocol.phone import Alive, FromPhone, Status, encode
 from draftcell.replication.context import Context
-from draftcell.replication.primary import Primary
+from draftcell.replication.primary import Occupant, Primary
 from draftcell.replication.replica import Replica
 from draftcell.replication.timing import HEARTBEAT_S
-from draftcell.sessions.table import Erasures
 from draftcell.settings import CellSettings
 from draftcell.uplink.rates import Rates
 
@@ -42,7 +41,7 @@ class Cell:
         self._cells = cells
         self.settings = settings
         self.context = context
-        self.replica = Replica(context, self)
+        self.replica = Replica(context, self._begin, self._end)
         self.service: Service | None = None
         self.meter = CellMeter(context.clock)
         self.connections: dict[str, list[PhoneConnection]] = {}
@@ -92,11 +91,6 @@ class Cell:
     @property
     def serving(self) -> bool:
         return self.service is not None and self.service.session_manager.open
-
-    @property
-    def standing_by(self) -> bool:
-        record = self.replica.record
-        return self.service is None and record is not None and self.context.me in record.standbys
 
     def taking(self, missed: Member | None) -> bool:
         """It leads the cell or soon will: its primary is going silent, and any other standby is `missed`."""
@@ -168,11 +162,8 @@ class Cell:
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         service, now = self.service, self.context.clock.time()
-        if (
-            isinstance(message, peer.Handover)
-            and message.lag_s
-            and not rule.better(message.lag_s, self.condition().lag_s)
-        ):
+        lag_s = message.lag_s if isinstance(message, peer.Handover) else 0.0
+        if lag_s and not rule.better(lag_s, self.condition().lag_s):
             return  # the primary's news of this server was old
         if isinstance(message, peer.Fetch):
             self._answer(sender, message, final=False)
@@ -200,7 +191,7 @@ class Cell:
             self.replica.receive(sender, message)
 
     def peer_lost(self, name: str) -> None:
-        self.replica.peer_lost(name)
+        self.replica.role.peer_lost(name)
         self.relay.peer_lost(name)
         self._relayed.peer_lost(name)
         if self.service is not None:
@@ -283,14 +274,15 @@ class Cell:
 
     # From the replica.
 
-    def begin(self, primary: Primary) -> None:
+    def _begin(self, primary: Primary) -> Occupant:
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
         self.service.session_manager.starts.planned = primary.request is not None and not primary.request.unhealthy
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
         for phone in self.connections:
             self._locate(phone)
+        return self.service.session_manager
 
-    def end(self) -> None:
+    def _end(self) -> None:
         if self.service is not None:
             cut_off = self.service.relayed() if self._relayed else {}
             self.unreached = self.service.handover.reason == UNREACHED
@@ -300,22 +292,6 @@ class Cell:
             self._rates.follow(self.settings, None, 0)
             for link in [link for phone in cut_off for link in self.connections.get(phone, ()) if not link.relayed]:
                 link.close("the phone has given this link up")  # or it would count towards a return of the cell
-
-    def adopted(self, pieces: list[Piece]) -> None:
-        if self.service is not None:
-            self.service.session_manager.adopted(pieces, self.context.clock.time())
-
-    def flush(self) -> None:
-        if self.service is not None:
-            self.service.scheduler.outbox.flush()
-
-    def expiring(self) -> None:
-        if self.service is not None:
-            self.service.session_manager.touch_seated()
-
-    def erasing(self, erasures: Erasures) -> None:
-        if self.service is not None:
-            self.service.session_manager.erasing(erasures, self.context.clock.time())
 
     def links(self) -> list[PhoneConnection]:
         return [connection for links in self.connections.values() for connection in links]
@@ -354,7 +330,7 @@ class Cell:
             self._beat.extend(self.links())
             self._beat_ends_at = now + STATUS_EVERY_S / 2
             self._rates.count(self.connections, now)
-        part = elapsed_s / max(self._beat_ends_at - now, elapsed_s, 1e-6)
+        part = elapsed_s / left_s if (left_s := self._beat_ends_at - now) > elapsed_s else 1
         for _ in range(math.ceil(len(self._beat) * part)):
             connection = self._beat.popleft()
             if now >= connection.probe_at:

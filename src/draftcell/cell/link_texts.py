@@ -14,8 +14,6 @@ KEPT_CHARS = 16 << 20
 ENTRY_CHARS = 200  # what an entry costs besides its text
 SHORT_PROMPT_CHARS = 512  # these are not kept, or every link would fill up with text that saves almost nothing
 
-Carrier = peer.Write | peer.Fill | peer.Filled
-
 
 class LinkTexts:
     """One end's table. Both ends see the same texts in the same order, so they forget the same ones."""
@@ -23,13 +21,11 @@ class LinkTexts:
     def __init__(self) -> None:
         self._texts: OrderedDict[int, str] = OrderedDict()
         self._numbers: dict[str, int] = {}
-        self._count = self._chars = 0
+        self._count = self._chars = self._uses = 0
 
     def encode(self, message: PeerMessage) -> bytes:
-        for request in _requests(message):
-            if request.prefix or len(request.prompt) >= SHORT_PROMPT_CHARS:
-                return PACKED + peer.encode(_map_requests(message, self._pack_request))
-        return peer.encode(message)
+        uses, packed = self._uses, _map_requests(message, self._pack_request)
+        return PACKED + peer.encode(packed) if self._uses > uses else peer.encode(message)
 
     def decode(self, data: bytes) -> PeerMessage:
         if not data.startswith(PACKED):
@@ -43,6 +39,7 @@ class LinkTexts:
         return _map_blocks(request, self._pack)
 
     def _pack(self, text: str) -> str:
+        self._uses += 1
         if (number := self._numbers.get(text)) is None:
             self._add(text)
             return f"+{text}"
@@ -70,17 +67,6 @@ class LinkTexts:
         return text
 
 
-def _requests(message: PeerMessage) -> list[Request]:
-    if isinstance(message, peer.Borrow):
-        return [loan.excerpt.request for loan in message.loans if loan.excerpt.request]
-    if isinstance(message, peer.Warm):
-        return [excerpt.request for excerpt, _, _ in message.orders if excerpt.request]
-    if isinstance(message, peer.Fetched):
-        return [message.piece.head.request] if message.piece and message.piece.head else []
-    pieces = message.pieces if isinstance(message, Carrier) else ()
-    return [piece.head.request for piece in pieces if piece.head is not None]
-
-
 def _map_blocks(request: Request, change: Callable[[str], str]) -> Request:
     *prefix, prompt = map(change, request.blocks)
     return replace(request, prefix=tuple(prefix), prompt=prompt)
@@ -90,17 +76,16 @@ def _map_requests(message: PeerMessage, change: Callable[[Request], Request]) ->
     """A copy, since the message's pieces also go to other links and to the disk."""
 
     def changed(piece: Piece) -> Piece:
-        head = piece.head
-        return piece if head is None else replace(piece, head=replace(head, request=change(head.request)))
+        return replace(piece, head=piece.head and replace(piece.head, request=change(piece.head.request)))
 
     def excerpted(excerpt: Excerpt) -> Excerpt:
         return excerpt if excerpt.request is None else replace(excerpt, request=change(excerpt.request))
 
-    if isinstance(message, Carrier):
-        return replace(message, pieces=[changed(piece) for piece in message.pieces])
+    if isinstance(message, (peer.Write, peer.Fill, peer.Filled)):
+        return replace(message, pieces=[changed(piece) if piece.head else piece for piece in message.pieces])
     if isinstance(message, peer.Fetched) and message.piece is not None:
         return replace(message, piece=changed(message.piece))
-    if isinstance(message, peer.Borrow):
+    if isinstance(message, peer.Borrow) and any(loan.excerpt.request for loan in message.loans):
         return replace(message, loans=[replace(loan, excerpt=excerpted(loan.excerpt)) for loan in message.loans])
     if isinstance(message, peer.Warm):
         return replace(message, orders=[(excerpted(excerpt), rank, s) for excerpt, rank, s in message.orders])

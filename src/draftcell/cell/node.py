@@ -7,7 +7,7 @@ from draftcell.cell.cell import Cell
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.health import concerns
 from draftcell.cell.health.probes import Probes
-from draftcell.cell.peers import Peers
+from draftcell.cell.peers import Inbound, Peers
 from draftcell.cell.service import Resources
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.lending.lender import Lender
@@ -70,10 +70,11 @@ class Node:
         runner = BatchRunner(verifier, prefill, cost, clock, on_batch)
         loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, clock)
         self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, self._listener, Stalls(clock))
-        self._probes = Probes(self.cells, network)
+        self._probes = Probes(network)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
+        self.round_trips_s = self._peers.steady_trips_s
         self.accept_phone = self._listener.accept
-        self.accept_peer = self._peers.accept
+        self.accept_peer = partial(Inbound, self._peers)
         self.reload(fleet)
         self._ticked_at = clock.time()
         clock.call_at(self._ticked_at, self._tick)
@@ -132,10 +133,11 @@ class Node:
         """Delete every session of a drained server."""
         if not (self.resources.draining and self.drained()):
             raise UserError(f"{self.me.name} is not drained, so its sessions were kept")
-        for cell in self.cells.values():
-            if isinstance(role := cell.replica.role, Standby):
+        for number, copy in self.copies.items():
+            if number not in self.cells:
+                copy.discard()
+            elif isinstance(role := self.cells[number].replica.role, Standby):
                 role.discard()
-        self.copies.discard_unheld(self.cells)
 
     def recover(self, cell_id: int) -> None:
         """Rebuild a lost cell record, once every server that may hold the cell has answered."""
@@ -146,7 +148,7 @@ class Node:
         if election is None or election.stored is not None:
             raise UserError(f"cell {cell_id} has a primary or a record, so there is nothing to recover")
         election.recover = True
-        election.hurry()
+        election.poll_by(0.0)
 
     def concerns(self) -> list[Concern]:
         """All that is wrong, worst first."""
@@ -159,18 +161,6 @@ class Node:
             *self.host_concerns(),
         ]
         return sorted(dict.fromkeys(found), key=lambda concern: concern.rank)
-
-    @property
-    def denials(self) -> int:
-        return self._listener.denials.total
-
-    @property
-    def round_trips_s(self) -> dict[str, float]:
-        return self._peers.round_trips.steady()
-
-    def problem(self) -> str:
-        """Why phones are not being served, if this server knows of a reason."""
-        return self.status().problem
 
     def status(self) -> ServerStatus:
         cells, found = [cell.status() for cell in self.cells.values()], self.concerns()
@@ -192,11 +182,11 @@ class Node:
             candidates=fleet.candidates(settings),
             standbys=fleet.standbys,
             retention_s=fleet.retention_s,
-            copy=self.copies.of(settings.id),
+            copy=self.copies[settings.id],
             clock=self._clock,
             records=self._records,
             send=self._send,
-            round_trip_s=self._peers.round_trips.seconds,
+            round_trip_s=self._peers.round_trip_s,
             condition=lambda: cell.condition(),
         )
         cell: Cell = Cell(settings, context, self.resources, self.cells)
@@ -212,7 +202,7 @@ class Node:
         self._clock.call_at(next_at, self._tick)
         self._peers.tick(now, elapsed_s)
         self._listener.tick(now, elapsed_s)
-        self._probes.tick(now, self.resources.fleet)
+        self._probes.tick(now, self.cells, self.resources.fleet)
         for cell in self.cells.values():
             cell.tick(now, elapsed_s)
         self.resources.prefill.tick(now)

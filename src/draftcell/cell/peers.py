@@ -11,8 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from draftcell.cell.link_texts import LinkTexts
-from draftcell.cell.round_trips import RoundTrips
-from draftcell.ports import Clock, Link, Network, Receiver
+from draftcell.ports import Clock, Link, Network
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.context import logger
@@ -25,15 +24,8 @@ HANDSHAKE_TRIPS = 3  # TCP, TLS and WebSocket
 IDLE_S = 30.0
 MOST_UNECHOED = 50_000
 POKE = peer.encode(None)
-SHARED_SETTINGS = (
-    "servers",
-    "cells",
-    "standbys",
-    "lend",
-    "retention_s",
-    "control",
-    "prefixes",
-)  # the rest may be local
+SHARED_SETTINGS = ("servers", "cells", "standbys", "lend", "retention_s", "control", "prefixes")  # others may be local
+KEPT_TRIPS, STEADY_TRIPS = 8, 3
 MOST_DISPLACED = 1000
 OTHER_MODEL = "servers of one fleet must run the same model and protocol"
 OTHER_FLEET = "servers of one fleet must share one record store: etcd, or one SQLite file on one machine"
@@ -67,10 +59,10 @@ class Peers:
         self.refused: set[Member] = set()
         self.newest: dict[str, tuple[Member, int]] = {}  # the last link that each server was greeted on
         self.displaced: deque[Member] = deque(maxlen=MOST_DISPLACED)  # by another process of the same name
-        self.round_trips = RoundTrips()
+        self.trips_s: dict[str, deque[float]] = {}  # the latest round trips, as measured by echoes
         self.failures: dict[str, Failure] = {}  # of the servers that have not answered since
         self.their_settings: dict[str, dict[str, int]] = {}
-        self._network = network
+        self.network = network
         self._dialled_at: dict[str, float] = {}
         self._links = count(1)
         self.reload(fleet)
@@ -78,6 +70,14 @@ class Peers:
     def reload(self, fleet: Fleet) -> None:
         self.fleet = fleet
         self.settings = {key: zlib.crc32(peer.encode(getattr(fleet, key))) for key in SHARED_SETTINGS}
+
+    def round_trip_s(self, name: str) -> float:
+        """The least of late, so a pause, a handshake or a large message stretches no timer. 0 until it has answered."""
+        return min(self.trips_s.get(name, (0.0,)))
+
+    def steady_trips_s(self) -> dict[str, float]:
+        """Those measured often enough to tell an operator."""
+        return {name: min(trips_s) for name, trips_s in self.trips_s.items() if len(trips_s) >= STEADY_TRIPS}
 
     def objection(self, theirs: peer.Greeting) -> tuple[str, str] | None:
         """Why a server is refused, and the two sides."""
@@ -104,9 +104,6 @@ class Peers:
         if outbound is not None:
             outbound.send(outbound.texts.encode(message))
 
-    def accept(self, link: Link) -> Receiver:
-        return Inbound(self, link)
-
     def tick(self, now: float, elapsed_s: float) -> None:
         for inbound in self.inbound.values():
             if now >= inbound.poke_at:
@@ -126,7 +123,7 @@ class Peers:
         if server is None or now - self._dialled_at.get(name, -REDIAL_S) < REDIAL_S:
             return None
         self._dialled_at[name] = now
-        outbound = self.outbound[name] = Outbound(self, name, self._network, self.fleet.peer_url(server))
+        outbound = self.outbound[name] = Outbound(self, name, self.fleet.peer_url(server))
         outbound.send(peer.encode(replace(self.greeting, link=next(self._links))))
         return outbound
 
@@ -134,7 +131,7 @@ class Peers:
 class Outbound:
     """Owns the link on which this server sends to one other."""
 
-    def __init__(self, peers: Peers, name: str, network: Network, url: str) -> None:
+    def __init__(self, peers: Peers, name: str, url: str) -> None:
         self.quiet_s = 0.0  # since the last echo, or since one became due
         self.expecting = True
         self.texts = LinkTexts()
@@ -143,13 +140,13 @@ class Outbound:
         self._name = name
         self._sent_at: deque[float] = deque(maxlen=MOST_UNECHOED)  # of the messages that no echo has covered
         self._echoed = 0
-        self.link = network.dial(url, self)
+        self.link = peers.network.dial(url, self)
 
     def patience_s(self) -> float:
         """After that, a new connection gets through sooner than TCP's backed-off retries."""
         if not self.expecting:
             return IDLE_S
-        round_trip_s = self._peers.round_trips.seconds(self._name)
+        round_trip_s = self._peers.round_trip_s(self._name)
         opening_s = 0.0 if self._echoed else HANDSHAKE_TRIPS * round_trip_s or GIVE_UP_S
         return GIVE_UP_S + round_trip_s + opening_s
 
@@ -171,7 +168,7 @@ class Outbound:
             return
         covered = [self._sent_at.popleft() for _ in range(echo.received - self._echoed)]
         self._echoed, self.start = echo.received, echo.start
-        peers.round_trips.add(self._name, peers.clock.time() - covered[-1])
+        peers.trips_s.setdefault(self._name, deque(maxlen=KEPT_TRIPS)).append(peers.clock.time() - covered[-1])
         if echo.settings is not None:
             peers.their_settings[self._name] = echo.settings
 

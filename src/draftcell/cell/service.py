@@ -11,7 +11,6 @@ from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Plight
 from draftcell.control.estimates.cost import VerifierCost
-from draftcell.control.estimates.crowd import Floats, Ints
 from draftcell.control.policies import make_controller
 from draftcell.engine.lending.borrower import Borrower
 from draftcell.engine.lending.helpers import Helpers, pool
@@ -105,11 +104,8 @@ class Service:
         self.primary = primary
         self._context = context
         self._resources = resources
-        self._home = settings.home
-        self._opened_at: float | None = None
-        self._padded = settings.bytes_per_draft_token > 0
+        self._settings = settings
         self._links = links
-        self._uplink_bytes_s = settings.capacity_mbit_s * 1e6 / 8
         controller = make_controller(
             fleet.control, settings, resources.cost, fleet.tls is not None, lambda: resources.corpus
         )
@@ -117,7 +113,9 @@ class Service:
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch)
-        placement = Placement(context.cell, resources.prefill, self.helpers, self._left_s)
+        placement = Placement(
+            context.cell, resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now)
+        )
         outbox = Outbox(primary, clock, self._next_batch_at)
         self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
         self.scheduler = CellScheduler(primary, table, controller, seats, outbox, resources.verifier, placement, meter)
@@ -137,7 +135,7 @@ class Service:
         self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard.ready_for)
         self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
-        self._counts = deque([(clock.time(), meter.tokens)], maxlen=GOODPUT_WINDOW_S + 1)
+        self._counts = deque([(clock.time(), meter.tokens)])
         resources.loop.schedulers.append(self.scheduler)
 
     def close(self) -> None:
@@ -152,12 +150,11 @@ class Service:
         self.shares.close()
 
     def tick(self, now: float, elapsed_s: float) -> None:
-        resources = self._resources
-        self.session_manager.closing = self.handover.closing
-        self.session_manager.tick(now, elapsed_s, self.primary.serving(now) and resources.loop.runner.measured)
-        if self.session_manager.open:
-            if self._opened_at is None:
-                self._opened_at = now  # the seats that it has inherited now hold what was kept warm here
+        resources, first = self._resources, not self.session_manager.inherited
+        serving = self.primary.serving(now) and resources.loop.runner.measured
+        self.session_manager.tick(now, elapsed_s, serving, self.handover.closing)
+        if serving:
+            if first:  # the seats that it has inherited now hold what was kept warm here
                 resources.lender.texts.forget_cell(self._context.cell, now)
                 resources.prefill.budget.claim(self._context.cell, 0, now)
             self.scheduler.replan(now)
@@ -170,17 +167,13 @@ class Service:
         neighbours = resources.fleet.neighbours(self._context.me.name) if packed else []
         self.borrower.tick(now, elapsed_s, neighbours, resources.verifier.max_batch)
         self.scheduler.tick(now)
-        if now - self._counts[-1][0] >= 1:
-            self._counts.append((now, self.scheduler.meter.tokens))
+        while len(self._counts) > 1 and self._counts[1][0] < now - GOODPUT_WINDOW_S:
+            self._counts.popleft()
+        self._counts.append((now, self.scheduler.meter.tokens))
 
     def goodput_tokens_s(self) -> float:
         (first_at, first), now = self._counts[0], self._context.clock.time()
         return (self.scheduler.meter.tokens - first) / (now - first_at) if now > first_at else 0.0
-
-    def longest_wait_s(self, now: float) -> float:
-        """Among the waits that are still going on."""
-        served_at, seats = self.scheduler.meter.served_at, self.scheduler.seats.by_number.values()
-        return max(now - min((served_at[seat.number] for seat in seats if seat.running), default=now), 0.0)
 
     def relayed(self) -> dict[str, str]:
         """The phones whose replies go through a standby, each with that standby."""
@@ -219,7 +212,7 @@ class Service:
     def _owed(self) -> dict[str, float]:
         """The phones that are owed tokens, each with how long a padded draft may keep it silent."""
         owed = [seat for seat in self.scheduler.seats.by_number.values() if seat.running or seat.interrupted]
-        if not self._padded:
+        if not self._settings.bytes_per_draft_token:
             return {seat.phone: 0.0 for seat in owed}
         on_floor_s, shares = self.scheduler.controller.excused_s, self.shares.shares
         return {s.phone: on_floor_s(s.number) * FLOOR_SHARE / (shares.get(s.phone) or FLOOR_SHARE) for s in owed}
@@ -228,24 +221,22 @@ class Service:
         """How long the median recent prompt takes to upload on a perfect channel. 0 if there is none."""
         table = self._context.copy.table
         sizes = [len(session.head.request.prompt.encode()) for session in table.recent(table.clock - int(SEAT_KEPT_S))]
-        return median(sizes or [0]) / min(self._uplink_bytes_s / max(len(self._links), 1), ASKING_BYTES_S)
+        share_bytes_s = self._settings.capacity_mbit_s * 1e6 / 8 / max(len(self._links), 1)
+        return median(sizes or [0]) / min(share_bytes_s, ASKING_BYTES_S)
 
     def _next_batch_at(self) -> float:
         """When a batch should next be saved, for a cell that is busy enough to be in each."""
         runner = self._resources.loop.runner
         return runner.ends_at if self.scheduler.running > self._resources.verifier.max_batch else 0.0
 
-    def _left_s(self, now: float) -> tuple[Ints, Floats]:
-        return self.scheduler.deadlines.left_s(now)
-
     def _surroundings(self) -> Surroundings:
         fleet, loop, me = self._resources.fleet, self._resources.loop, self._context.me.name
         standbys = [member.name for member in self.primary.membership.record.standbys]
-        nearby = pool([server.name for server in fleet.servers], self._home) if fleet.lend else []
+        nearby = pool([server.name for server in fleet.servers], self._settings.home) if fleet.lend else []
         lenders = [name for name in dict.fromkeys((*nearby, *standbys)) if name != me and fleet.lend]
         others_s = [other.placement.recovery_s for other in loop.schedulers if other is not self.scheduler]
         own = self._resources.lender.summary(self._context.cell, self._resources.checked(), self._resources.draining)
-        return Surroundings(standbys, lenders, me == self._home, others_s, own, self.scheduler.running)
+        return Surroundings(standbys, lenders, me == self._settings.home, others_s, own, self.scheduler.running)
 
     def _seats_elsewhere(self) -> int:
         return self._resources.sessions() - len(self.scheduler.seats)

@@ -15,12 +15,12 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import Compare, Fill, Filled, Holdings, Piece, encode
+from draftcell.replication.timing import LIVE_S
 from draftcell.sessions.disputes import Disputes, Keep
 from draftcell.sessions.table import Session, Table
 
 PAGE_SESSIONS = 4000
 CHUNK_SESSIONS = 500
-LIVE_S = 2  # the sessions being served were nearly all touched this recently
 CHUNK_S = 0.12  # besides the round trip
 FIRST_BYTES, LEAST_BYTES, MOST_BYTES = 64_000, 4_000, 1_000_000
 
@@ -68,7 +68,8 @@ class CatchUp:
     def __init__(self, step: tuple[int, int, int], gives: bool, name: str, disputes: Disputes) -> None:
         """`step` is the cell, the epoch and the attempt's number. Unless it `gives`, it only takes."""
         self.gives = gives
-        self.holdings: Holdings | None = None
+        self.comparing = True
+        self.holdings = Holdings(*step, False, 0, 0, [], {}, False, {})  # the page in hand
         self.taken = False  # the primary has all that the other copy had
         self.asked_seq = 0  # the last write before the Compare or Fill that has yet to be answered
         self.moved_bytes = 0
@@ -77,25 +78,18 @@ class CatchUp:
         self._disputes = disputes
         self._disputed: set[bytes] = set()  # among those to mend
         self._put_off = False  # texts are left to differ, so no later round could find the copies agreed
-        self._their_epoch = 0
-        self._their_hashes: dict[bytes, int] = {}
         self._first = 0  # the second at which this round began
         self._next_first: int | None = None  # and at which the next will, unless this is the last
         self._compared_clock = 0
         self._live: dict[bytes, int] = {}  # when each live session had been touched, at the Compare
         self._adopted: list[bytes] = []  # from other copies, since the Compare
-        self._theirs: Page = {}
         self._to_mend: deque[bytes] = deque()
         self._wanted: list[bytes] = []
         self._chunk_bytes = FIRST_BYTES
         self._sent = (0.0, 0)  # when the last Fill left, and its size
 
-    @property
-    def comparing(self) -> bool:
-        return self.holdings is None
-
     def compare(self, seq: int, table: Table) -> Compare:
-        self.holdings, self.asked_seq = None, seq
+        self.comparing, self.asked_seq = True, seq
         self._compared_clock, self._adopted = table.clock, []
         self._live = {session.id: session.touched for session in table.touched_since(table.clock - LIVE_S)}
         first = max(self._first, table.mark)
@@ -108,15 +102,13 @@ class CatchUp:
             self._adopted += [piece.session for piece in pieces]
 
     def compared(self, holdings: Holdings, table: Table) -> None:
-        self.holdings, self._theirs = holdings, holdings.sessions
-        self._their_hashes, self._their_epoch = holdings.hashes, holdings.in_step_epoch
+        self.comparing, self.holdings, theirs = False, holdings, holdings.sessions
         self._disputes.met(holdings.in_step_epoch)
         seconds, ours = page(table, holdings.seconds, PAGE_SESSIONS) if self.gives else (holdings.seconds, {})
         if holdings.more or seconds != holdings.seconds:
             self._next_first = seconds[-1] + 1
         else:
             self._next_first = 0 if self._first and self.gives and not self._put_off else None
-        theirs = self._theirs
         differing = [each for each in theirs | ours if theirs.get(each) != ours.get(each) or self._differs(each, table)]
         self._to_mend = deque(dict.fromkeys([*differing, *(self._moved(seconds, table) if self.gives else ())]))
 
@@ -131,7 +123,7 @@ class CatchUp:
                 taken.append(piece)
             elif not table.contradicts(piece):
                 joined = False
-            elif not piece.start and self._disputes.keep(self._their_epoch) is Keep.THEIRS:
+            elif not piece.start and self._disputes.keep(self.holdings.in_step_epoch) is Keep.THEIRS:
                 self._disputes.found(piece.session, self._name, Keep.THEIRS)
                 table.merge(replace(piece, overrules=True))
                 taken.append(piece)
@@ -145,7 +137,7 @@ class CatchUp:
         self._to_mend.extendleft([*unanswered, *sorted(self._disputed)])
         self._wanted = []
         for session_id in set(answered) - self._disputed:
-            self._theirs.pop(session_id, None)
+            self.holdings.sessions.pop(session_id, None)
         sent_at, size = self._sent
         size += len(encode(pieces))
         self.moved_bytes += size
@@ -157,8 +149,9 @@ class CatchUp:
     def next_step(self, seq: int, table: Table, now: float) -> Compare | Fill | None:
         """None once the copies agree."""
         fill = self._next_fill(seq, table)
-        if self.holdings is not None and not self.holdings.more and not fill.wanted:
-            self.taken = self.taken or not (self._to_mend and self._to_mend[0] in self._theirs)
+        if not (self.comparing or self.holdings.more or fill.wanted):
+            self.taken = self.taken or not (self._to_mend and self._to_mend[0] in self.holdings.sessions)
+        self._wanted += [session_id for session_id, _ in fill.wanted]
         if fill.pieces or fill.wanted:
             self.asked_seq, self._sent = seq, (now, len(encode(fill)))
             return fill
@@ -183,7 +176,7 @@ class CatchUp:
             if session is not None and self._differs(session_id, table):
                 size += self._settle(session, fill)
                 continue
-            their_length, their_touched = self._theirs.get(session_id, ABSENT)
+            their_length, their_touched = self.holdings.sessions.get(session_id, ABSENT)
             length, touched = (len(session.tokens), session.touched) if session is not None else ABSENT
             start = max(0, min(their_length, length))
             if self.gives and session is not None and (length > their_length or touched > their_touched):
@@ -191,24 +184,22 @@ class CatchUp:
                 size += len(encode(fill.pieces[-1]))
             if (their_length > length or their_touched > touched) and max(their_touched, touched) >= table.mark:
                 fill.wanted.append((session_id, start))
-                self._wanted.append(session_id)
         return fill
 
     def _differs(self, session_id: bytes, table: Table) -> bool:
         """A longer copy's hash cannot be checked here. The piece that is then asked for shows it."""
-        if session_id in self._disputed or session_id not in self._theirs:
+        if session_id in self._disputed or session_id not in self.holdings.sessions:
             return session_id in self._disputed
-        session, (length, _) = table.get(session_id), self._theirs[session_id]
+        session, (length, _) = table.get(session_id), self.holdings.sessions[session_id]
         if session is None or length > len(session.tokens):
             return False
-        return not session.begins_with(length, self._their_hashes.get(session_id))
+        return not session.begins_with(length, self.holdings.hashes.get(session_id))
 
     def _settle(self, session: Session, fill: Fill) -> int:
         """Returns the bytes that this adds to the Fill."""
         self._disputed.discard(session.id)
-        if (kept := self._disputes.keep(self._their_epoch)) is Keep.THEIRS:
+        if (kept := self._disputes.keep(self.holdings.in_step_epoch)) is Keep.THEIRS:
             fill.wanted.append((session.id, 0))
-            self._wanted.append(session.id)
             return 0
         self._disputes.found(session.id, self._name, kept)
         self._put_off |= kept is Keep.BOTH

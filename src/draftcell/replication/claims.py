@@ -9,11 +9,12 @@ There are three ways in, and each ends in a compare-and-swap:
 Waiting times only choose among servers that may all safely claim.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import NO_PROCESS, Handover, Member, Record, Witness
+from draftcell.replication.marks import Marks
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 
 WHOLE_COPIES = 2  # so that one wiped or rolled-back disk loses nothing
@@ -25,6 +26,7 @@ class Claim:
     reason: str
     absent: tuple[str, ...] = ()  # listed servers that did not answer
     request: Handover | None = None
+    marks: Marks = field(default_factory=Marks)  # that are stored with the record
 
 
 @dataclass(frozen=True)

@@ -8,49 +8,36 @@ from draftcell.replication.session_log import SessionLog
 SWEEP_EVERY_S = 5.0
 
 
-class Copies:
+class Copies(dict[int, SessionLog]):
     """Owns the copies in one data folder, and sees that text which no cell expires still leaves it."""
 
     def __init__(self, disk: Disk, clock: Clock, retention_s: int) -> None:
+        super().__init__({cell: SessionLog(cell, disk, clock, log, retention_s) for cell, log in disk.load().items()})
         self._disk = disk
         self._clock = clock
         self._retention_s = retention_s
-        self._copies = {cell: SessionLog(cell, disk, clock, log, retention_s) for cell, log in disk.load().items()}
         self._unheld_s: dict[int, float] = {}
         self._sweep_at = 0.0
         self._sweeping = False
         self._purges_asked = self.purges_done = 0
 
-    def __contains__(self, cell: int) -> bool:
-        return cell in self._copies
-
-    def items(self) -> list[tuple[int, SessionLog]]:
-        return list(self._copies.items())
-
-    def of(self, cell: int) -> SessionLog:
-        if cell not in self._copies:
-            self._copies[cell] = SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s)
-        return self._copies[cell]
+    def __missing__(self, cell: int) -> SessionLog:
+        return self.setdefault(cell, SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s))
 
     def tick(self, now: float, elapsed_s: float, held: Container[int], retention_s: int) -> None:
         self._retention_s = retention_s
-        self._unheld_s = {cell: self._unheld_s.get(cell, 0.0) + elapsed_s for cell in self._copies if cell not in held}
-        for cell, copy in self._copies.items():
+        self._unheld_s = {cell: self._unheld_s.get(cell, 0.0) + elapsed_s for cell in self if cell not in held}
+        for cell, copy in self.items():
             copy.retention_s = retention_s
             if self._unheld_s.get(cell, 0.0) > retention_s and copy.table:
                 copy.discard()
         if self._sweeping:
             return
-        if self._purges_asked > self.purges_done and not any(copy.purging for copy in self._copies.values()):
+        if self._purges_asked > self.purges_done and not any(copy.purging for copy in self.values()):
             self._sweep(0, self._purges_asked)
         elif now >= self._sweep_at:
             self._sweep_at = now + SWEEP_EVERY_S
             self._sweep(retention_s, self.purges_done)
-
-    def discard_unheld(self, held: Container[int]) -> None:
-        for cell, copy in self._copies.items():
-            if cell not in held:
-                copy.discard()
 
     def purge(self) -> int:
         """No file has a trace of what was erased or discarded so far, once `purges_done` reaches the result."""

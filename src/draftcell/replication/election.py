@@ -1,6 +1,7 @@
 """What a server does while it hears no primary: read the record, poll the others, and claim the cell if it may."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
@@ -13,9 +14,7 @@ from draftcell.replication.timing import ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_
 class Election:
     """Lasts until the server hears a primary or becomes one."""
 
-    def __init__(
-        self, context: Context, testify: Callable[[int], Witness], won: Callable[[Claim, Marks], object]
-    ) -> None:
+    def __init__(self, context: Context, testify: Callable[[int], Witness], won: Callable[[Claim], object]) -> None:
         self.stored: Record | None = None
         self.newest: Record | None = None  # that it has read, since the store may be rolled back between two reads
         self.waiting_for = "the cell record has not been read yet"
@@ -49,17 +48,12 @@ class Election:
         current = self._current and not self._busy and now < self._poll_at
         return now - self.spare_since if current and self.spare_since is not None else 0.0
 
-    def hurry(self) -> None:
-        self._poll_at = 0.0
-
-    def polled(self, now: float) -> None:
-        """Another server seeks a primary. If a late swap has listed this spare, that server is waiting for it."""
-        self._poll_at = min(self._poll_at, now + ANSWER_S)
+    def poll_by(self, when: float) -> None:
+        self._poll_at = min(self._poll_at, when)
 
     def witnessed(self, sender: Member, witness: Witness) -> None:
-        asked_at = witness.poll / 1000
-        if asked_at >= self._began_at - 0.001:
-            self._answers[sender.name] = (asked_at, sender, witness)
+        if witness.poll >= int(self._began_at * 1000):
+            self._answers[sender.name] = (witness.poll / 1000, sender, witness)
             self._decide(self._context.clock.time())
 
     def _read(self, record: Record | None, value: bytes | None) -> None:
@@ -107,7 +101,7 @@ class Election:
         poll = Poll(*ours, self.stored, answers, waited_s, self.request, self.recover, emptied)
         verdict = decide(poll)
         if isinstance(verdict, Claim):
-            self._claim(verdict)
+            self._claim(replace(verdict, marks=Marks.read(self._value)))
         else:
             self._wait_for(self._refusal or verdict, now)
 
@@ -116,15 +110,15 @@ class Election:
             self._busy = self._current = self.claiming = False
             self._refusal = ""
             if landed:
-                self._won(claim, marks)
+                self._won(claim)
 
         def refused(reason: str) -> None:
             self._failed(reason)
             self.claiming, self._refusal = False, self.waiting_for
 
         self._busy = self.claiming = True
-        context, marks = self._context, Marks.read(self._value)
-        context.records.swap(context.cell, self._value, stored_value(claim.record, marks), answered, refused)
+        context, value = self._context, stored_value(claim.record, claim.marks)
+        context.records.swap(context.cell, self._value, value, answered, refused)
 
     def _failed(self, reason: str) -> None:
         now = self._context.clock.time()

@@ -24,6 +24,7 @@ class Follower:
     def __init__(self, name: str, now: float) -> None:
         self.name = name
         self.member: Member | None = None  # the process that answered
+        self.stand_in: Member | None = None  # a process that counts in place of any that the record names
         self.condition: Condition | None = None
         self.stage = Stage.CALLING
         self.sync = 0
@@ -63,6 +64,13 @@ class Follower:
     @property
     def owes_since(self) -> float:
         return self._owed[0][1] if self._owed else inf
+
+    def progress(self, named: Member) -> int:
+        """The last write that counts as confirmed by the process that a record names."""
+        return self.confirmed if self.member in (named, self.stand_in or named) else 0
+
+    def restart(self, call_at: float) -> None:
+        self.stage, self.sync, self.call_at, self.catch_up = Stage.CALLING, 0, call_at, None
 
     def owe(self, seq: int, now: float) -> None:
         if not self._owed or (self.stage == Stage.IN_STEP and len(self._owed) < MOST_OWED):

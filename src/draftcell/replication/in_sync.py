@@ -4,7 +4,6 @@ One more server than is listed gets every write. That reserve can replace a stan
 standby, and shows which side is cut off when every listed standby falls silent.
 """
 
-from collections.abc import Iterable
 from math import inf
 
 from msgspec.structs import replace
@@ -26,7 +25,8 @@ class InSyncSet:
         self.late: list[str] = []
         self.preferred: list[str] = []  # as standbys
         self.joining: list[Member] = []  # awaited so that they can be listed
-        self.fed: set[str] = set()  # they are sent sessions; any others are only having their copies merged
+        self.fed: set[str] = set()  # they are sent sessions; any others are followed only if they are to be merged
+        self.to_merge: list[str] = []
         self._context = context
         self._answering: list[Follower] = []
         self._confirming: list[Follower] = []
@@ -40,10 +40,11 @@ class InSyncSet:
         """The server has confirmed a write of this epoch that was sent after that time."""
         return name in self.followers and self.followers[name].fresh_at > since
 
-    def muster(self, now: float, records: list[Record], to_merge: Iterable[str]) -> None:
+    def muster(self, now: float, records: list[Record], to_merge: list[str]) -> None:
         """Follow the first candidates that answer, keep calling those before them, and keep all who are named."""
         context, before = self._context, self.followers
         followers = self.followers = {}
+        self.to_merge = to_merge
 
         def follow(name: str) -> Follower:
             return followers.get(name) or followers.setdefault(name, before.get(name) or Follower(name, now))

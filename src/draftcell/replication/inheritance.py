@@ -2,17 +2,18 @@
 
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.context import Context
+from draftcell.replication.survey import Survey
 from draftcell.replication.timing import LATE_S
 
 
 class Inheritance:
     """Owns the list of copies merged so far. Each of their servers has also refused all earlier epochs."""
 
-    def __init__(self, context: Context, record: Record) -> None:
+    def __init__(self, context: Context, record: Record, survey: Survey) -> None:
         self.complete = not record.quorum and not record.skips
-        self.doubted: list[str] = []  # the servers that it had to do without, although they may have more
         self._context = context
         self._record = record
+        self._survey = survey
         self._began_at = context.clock.time()
         self._whole = {context.me.name: context.copy.whole}
         self._certain = False
@@ -27,14 +28,15 @@ class Inheritance:
             # A process that the record names has forgotten nothing, unlike a disk.
             self._certain |= whole and member in self._record.backers
 
-    def review(self, now: float, merging: bool) -> None:
-        """`merging` says that another copy is on its way."""
+    def review(self, now: float, merging: bool) -> bool:
+        """True if it is now complete. `merging` says that another copy is on its way."""
         context, missing = self._context, self.awaited
         if missing and not self._certain:
             enough = sum(self._whole.values()) >= self._record.quorum and len(self._whole) > 1
             if merging or not enough or now - self._began_at < LATE_S + context.longest_round_trip_s(missing):
-                return
-            self.doubted = missing
+                return False
+            self._survey.doubt(missing)  # it must do without them, although they may have more
         if not self._certain:
             context.log(f"merged the disks of {', '.join(self._whole)}")
         self.complete = True
+        return True

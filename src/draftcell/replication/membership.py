@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Member, Record
+from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context, stored_value
 from draftcell.replication.marks import Marks
 from draftcell.replication.timing import HEARTBEAT_S
@@ -20,15 +21,10 @@ class Membership:
     """
 
     def __init__(
-        self,
-        context: Context,
-        record: Record,
-        marks: Marks,
-        changed: Callable[[], object],
-        deposed: Callable[[str], object],
+        self, context: Context, claim: Claim, changed: Callable[[], object], deposed: Callable[[str], object]
     ) -> None:
-        self.record = record
-        self.marks = marks  # as last seen in the store
+        record = self.record = claim.record
+        marks = self.marks = claim.marks  # as last seen in the store
         self.trouble = ""  # why the record store cannot be used
         self.damaged_at: float | None = None  # when the stored record was found to be missing or old
         self.possible = [record]  # and any swaps that may yet land

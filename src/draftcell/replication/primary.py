@@ -11,13 +11,12 @@ from msgspec.structs import replace
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Member, Piece
+from draftcell.replication import quorum
 from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
-from draftcell.replication.marks import Marks
 from draftcell.replication.membership import Membership
-from draftcell.replication.quorum import Quorum
 from draftcell.replication.streams import Streams
 from draftcell.replication.survey import Survey
 from draftcell.replication.timing import ANSWER_S, FRESH_S, HEARTBEAT_S, LATE_S
@@ -34,61 +33,61 @@ class Held(NamedTuple):
     release: Callable[[], object] | None
 
 
-class Owner(Protocol):
-    """What a primary tells the replica that holds it."""
+class Occupant(Protocol):
+    """What serves the phones during a primary's epoch."""
 
-    def deposed(self, reason: str) -> None: ...
-
-    def adopted(self, pieces: list[Piece]) -> None:
+    def adopted(self, pieces: list[Piece], now: float) -> None:
         """These came from another server's copy, and may have lengthened sessions that are being served."""
 
     def flush(self) -> None:
         """Write whatever is waiting."""
 
-    def expiring(self) -> None:
+    def touch_seated(self) -> None:
         """The mark is about to rise, so touch every session that must stay."""
 
-    def erasing(self, erasures: Erasures) -> None:
+    def erasing(self, erasures: Erasures, now: float) -> None:
         """These are about to apply, so stop serving their sessions, and write whatever is waiting."""
+
+
+Serve = Callable[["Primary"], Occupant]
 
 
 class Primary:
     """Owns the writes that are not yet released, and the cell's clock."""
 
-    def __init__(self, context: Context, claim: Claim, marks: Marks, owner: Owner) -> None:
+    def __init__(self, context: Context, claim: Claim, serve: Serve, deposed: Callable[[str], object]) -> None:
         now, record = context.clock.time(), claim.record
         self.epoch = record.epoch
         self.request = claim.request  # the last primary's, if it handed over
-        self.membership = Membership(context, record, marks, self._relisted, self._depose)
+        self.membership = Membership(context, claim, self._relisted, self._depose)
         self.in_sync = InSyncSet(context)
         self.survey = Survey(context, record)
         self.fresh_at = -inf  # when the newest released write was sent
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
-        self._streams = Streams(context, self.epoch, self.in_sync, self)
-        self._quorum = Quorum(lambda name: self.in_sync.followers.get(name))
-        self._inheritance = Inheritance(context, record)
+        self._streams = Streams(context, self)
+        self._inheritance = Inheritance(context, record, self.survey)
         self._context = context
-        self._owner = owner
+        self._deposed = deposed
         self._copy = copy = context.copy
         self._over = False
-        self._ticked_at = now
-        self._new_until = now + PROMISED_RESUME_S
-        self._next_second_at = now + 1
+        self._began_at = self._ticked_at = now
+        self._second_at = now  # when the cell's clock last moved
         self._wrote_at = self._reviewed_at = -inf
         self._released = self._second_seq = self._relisted_seq = 0
         self._held: deque[Held] = deque()
         self._listed = record.standbys
         self._skipped: list[str] = []
         self._merged_write = 0  # once this is synced, the disk has all that was inherited
-        self.in_sync.muster(now, [record], ())
+        self.in_sync.muster(now, [record], [])
         for name in claim.absent:
             self.in_sync.followers[name].lost_at = self.in_sync.followers[name].absent_at = now
-        marks.advance(copy.table)
-        copy.erase(marks.erasures)
+        claim.marks.advance(copy.table)
+        copy.erase(claim.marks.erasures)
         copy.record = record
         copy.whole = copy.whole or self._inheritance.complete
-        copy.on_synced = self._release
+        copy.on_synced = self.release
         copy.save([])
+        self._occupant = serve(self)
 
     def close(self) -> None:
         """The service may have changed sessions since its last write. A standby's disk must have all that it holds."""
@@ -104,7 +103,7 @@ class Primary:
         """The epoch is not new, the record is settled, and every follower has just confirmed a write."""
         in_sync = self.in_sync
         unsettled = in_sync.late or in_sync.joining or self.survey.to_merge or len(self.membership.binding) > 1
-        if unsettled or now < self._new_until:
+        if unsettled or now < self._began_at + PROMISED_RESUME_S:
             return False
         return all(each.confirming and now < each.fresh_at + HEARTBEAT_S for each in in_sync.followers.values())
 
@@ -130,7 +129,7 @@ class Primary:
         """Apply and write those that are new. Returns how many sessions went."""
         if not (new := self._copy.table.new_erasures(erasures)):
             return 0
-        self._owner.erasing(new)
+        self._occupant.erasing(new, self._context.clock.time())
         gone, self._streams.erasures = self._copy.erase(new), new
         self.write([])
         return len(gone)
@@ -138,7 +137,7 @@ class Primary:
     def tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
         if elapsed_s > ANSWER_S:  # a pause or a jump of the clock, which counts for nothing
-            self._next_second_at = now + 1
+            self._second_at = now
             for follower in self.in_sync.followers.values():
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
         self.survey.tick(now)
@@ -152,18 +151,17 @@ class Primary:
 
     def _review(self, now: float) -> None:
         self._reviewed_at = now
-        to_merge = [*sorted(self.survey.to_merge), *self._inheritance.awaited]
-        self.in_sync.muster(now, self.membership.binding, to_merge)
+        self.in_sync.muster(now, self.membership.binding, [*sorted(self.survey.to_merge), *self._inheritance.awaited])
         awaited = [member.name for member in self.membership.bound if member.name not in self.in_sync.late]
         self.round_trip_s = self._context.longest_round_trip_s(awaited)
-        self._streams.tick(now, self.membership.record, self._deaf(now), to_merge)
+        self._streams.tick(now, self.membership.record, self._deaf(now))
         self.filled()
 
     def peer_lost(self, name: str) -> None:
         follower = self.in_sync.followers.get(name)
         if follower is not None and follower.lost_at is None:
             now = follower.lost_at = self._context.clock.time()
-            self._streams.restart(follower, now)
+            follower.restart(now)
             self.write([])
 
     def receive(self, sender: Member, message: peer.FromStandby) -> None:
@@ -176,14 +174,14 @@ class Primary:
         clock = self._copy.table.clock
         self._streams.receive(sender, message, now := self._context.clock.time())
         if self._copy.table.clock > clock:
-            self._next_second_at = now + 1
+            self._second_at = now
 
     # From the streams.
 
     def adopted(self, pieces: list[Piece]) -> None:
-        self._owner.flush()  # they may follow tokens that are not yet written, and a log must have no gap
+        self._occupant.flush()  # they may follow tokens that are not yet written, and a log must have no gap
         self.write(pieces)
-        self._owner.adopted(pieces)
+        self._occupant.adopted(pieces, self._context.clock.time())
 
     def merged(self, member: Member, holdings: peer.Holdings) -> None:
         self._inheritance.merged(member, holdings.whole)
@@ -194,35 +192,30 @@ class Primary:
         """No follower is told that it has everything until this copy itself does."""
         now, inheritance = self._context.clock.time(), self._inheritance
         if not inheritance.complete:
-            inheritance.review(now, self._streams.merging)
-            if not inheritance.complete:
+            if not inheritance.review(now, self._streams.merging):
                 return
-            self.survey.doubt(inheritance.doubted)
             self._copy.whole, self._merged_write = True, self._copy.written
         if self._streams.promote(now):
             self.write([])
 
-    def confirmed(self) -> None:
-        self._release()
-
-    def _deaf(self, now: float) -> bool:
-        return now - self._streams.heard_at > ANSWER_S + self.round_trip_s and not self.serving(now + ANSWER_S)
-
-    def _release(self) -> None:
-        membership, quorum, in_sync = self.membership, self._quorum, self.in_sync
-        if membership.retired and quorum.confirmed(membership.possible, [], late=()) >= self._relisted_seq:
+    def release(self) -> None:
+        membership, followers, held = self.membership, self.in_sync.followers, self._held
+        if membership.retired and quorum.confirmed(followers, membership.possible, [], late=()) >= self._relisted_seq:
             membership.retired = []
-        confirmed, held = quorum.confirmed(membership.binding, in_sync.joining, in_sync.late), self._held
+        confirmed = quorum.confirmed(followers, membership.binding, self.in_sync.joining, self.in_sync.late)
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
             self._released, self.fresh_at, _, release = held.popleft()
             self._context.service_time.note(self._copy.table, self.fresh_at)
             if release is not None:
                 release()
 
+    def _deaf(self, now: float) -> bool:
+        return now - self._streams.heard_at > ANSWER_S + self.round_trip_s and not self.serving(now + ANSWER_S)
+
     def _steer(self, now: float) -> None:
         membership, in_sync = self.membership, self.in_sync
-        self._quorum.admit_stand_ins(membership.binding)
-        self._release()
+        quorum.admit_stand_ins(in_sync.followers, membership.binding)
+        self.release()
         wanted = in_sync.choose(membership.record, membership.bound, self._released)
         may_swap = self._copy.synced >= self._merged_write and not self._unaccounted()
         membership.steer(now, replace(wanted, unmerged=self.survey.unmerged) if wanted and may_swap else None)
@@ -246,7 +239,7 @@ class Primary:
         self._relisted_seq = self._streams.seq
         for member in before:
             if member not in self._listed and (follower := self.in_sync.of(member)) is not None:
-                self._streams.restart(follower, now + LATE_S)
+                follower.restart(now + LATE_S)
         gone = [m.name for m in before if m.name not in self.membership.record.names]
         dropped = f"; {', '.join(gone)} fell silent, left or gave way" if gone else ""
         if before != self._listed:
@@ -255,8 +248,8 @@ class Primary:
     def _keep_time(self, now: float) -> None:
         """The cell's clock runs one second ahead of what is saved at most, so a deposed primary expires nothing."""
         table, retention_s = self._copy.table, self._context.retention_s
-        if now >= self._next_second_at and self.serving(now) and self._released >= self._second_seq:
-            self._next_second_at = max(self._next_second_at, now - HEARTBEAT_S) + 1
+        if now >= (due_at := self._second_at + 1) and self.serving(now) and self._released >= self._second_seq:
+            self._second_at = max(due_at, now - HEARTBEAT_S)
             self._second_seq = self._streams.seq + 1
             table.clock += 1
             expired = table.clock - retention_s
@@ -264,9 +257,9 @@ class Primary:
 
     def _expire(self, mark: int) -> None:
         if mark > self._copy.table.mark:
-            self._owner.expiring()
+            self._occupant.touch_seated()
             self._copy.table.expire(mark)
 
     def _depose(self, reason: str) -> None:
         if not self._over:
-            self._owner.deposed(reason)
+            self._deposed(reason)

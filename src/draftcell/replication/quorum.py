@@ -5,54 +5,42 @@ late standby if it has all the others and the reserve. Any standby and any other
 write between them, and the primary can release nothing once those two have moved on to a later epoch.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.follower import Follower
 
+Followers = dict[str, Follower]
 
-class Quorum:
-    """Owns the processes that count in place of restarted members."""
 
-    def __init__(self, follower: Callable[[str], Follower | None]) -> None:
-        self._follower = follower
-        self._stand_ins: dict[str, Member] = {}
+def confirmed(followers: Followers, records: list[Record], joining: list[Member], late: Iterable[str]) -> int:
+    """The last write that may be released, whichever of the records is in the store. The first is the known one."""
+    awaited = [*joining, *(member for record in records for member in record.standbys)]
+    seq = _least(followers, awaited)
+    for name in late:
+        listing = [record for record in records if any(member.name == name for member in record.standbys)]
+        backed = any(member.name != name for member in records[0].standbys)
+        if backed and all(record.skips for record in listing):
+            reserves = [record.reserve for record in listing if record.reserve is not None]
+            seq = max(seq, _least(followers, [member for member in (*awaited, *reserves) if member.name != name]))
+    return seq
 
-    def confirmed(self, records: list[Record], joining: list[Member], late: Iterable[str]) -> int:
-        """The last write that may be released, whichever of the records is in the store. The first is the known one."""
-        awaited = [*joining, *(member for record in records for member in record.standbys)]
-        confirmed = self._least(awaited)
-        for name in late:
-            listing = [record for record in records if any(member.name == name for member in record.standbys)]
-            backed = any(member.name != name for member in records[0].standbys)
-            if backed and all(record.skips for record in listing):
-                reserves = [record.reserve for record in listing if record.reserve is not None]
-                others = [member for member in (*awaited, *reserves) if member.name != name]
-                confirmed = max(confirmed, self._least(others))
-        return confirmed
 
-    def admit_stand_ins(self, records: list[Record]) -> None:
-        """Let a restarted server count again although the record store cannot be told.
+def admit_stand_ins(followers: Followers, records: list[Record]) -> None:
+    """Let a restarted server count again although the record store cannot be told.
 
-        Its disk may have forgotten a later epoch. But that epoch's primary would have needed two servers of the record,
-        so there is none if all the others have confirmed a write since the new process caught up.
-        """
-        if not all(record.skips for record in records):
-            return
-        for member in (member for record in records for member in record.backers):
-            follower = self._follower(member.name)
-            if follower is None or follower.member is None or not follower.confirming or self._progress(member):
-                continue
+    Its disk may have forgotten a later epoch. But that epoch's primary would have needed two servers of the record,
+    so there is none if all the others have confirmed a write since the new process caught up.
+    """
+    if not all(record.skips for record in records):
+        return
+    for member in (member for record in records for member in record.backers):
+        if (follower := followers.get(member.name)) and follower.confirming and not follower.progress(member):
             naming = [record.backers for record in records if any(m.name == member.name for m in record.backers)]
             others = [other for backers in naming for other in backers if other.name != member.name]
-            if others and self._least(others) >= follower.in_step_seq:
-                self._stand_ins[member.name] = follower.member
+            if others and _least(followers, others) >= follower.in_step_seq:
+                follower.stand_in = follower.member
 
-    def _least(self, members: list[Member]) -> int:
-        return min(map(self._progress, members))
 
-    def _progress(self, member: Member) -> int:
-        follower = self._follower(member.name)
-        if follower is None or follower.member not in (member, self._stand_ins.get(member.name, member)):
-            return 0
-        return follower.confirmed
+def _least(followers: Followers, members: list[Member]) -> int:
+    return min([followers[member.name].progress(member) if member.name in followers else 0 for member in members])

@@ -5,48 +5,28 @@ time: a primary shows a token only when its quorum has confirmed it, and the win
 enough copies to break every such quorum. A deposed primary therefore waits for ever.
 """
 
-from typing import Protocol
+from collections.abc import Callable
 
 from draftcell.protocol import peer
-from draftcell.protocol.peer import Member, Piece, Record, Witness
+from draftcell.protocol.peer import Member, Record, Witness
 from draftcell.replication.claims import Claim, newest_of
 from draftcell.replication.context import Context
 from draftcell.replication.election import Election
-from draftcell.replication.marks import Marks
-from draftcell.replication.primary import Primary
+from draftcell.replication.primary import Primary, Serve
 from draftcell.replication.standby import Standby
-from draftcell.replication.timing import ABSENT_S
-from draftcell.sessions.table import Erasures
-
-
-class Occupant(Protocol):
-    """What serves the phones while this server is the primary."""
-
-    def begin(self, primary: Primary) -> None: ...
-
-    def end(self) -> None: ...
-
-    def adopted(self, pieces: list[Piece]) -> None: ...
-
-    def flush(self) -> None: ...
-
-    def expiring(self) -> None: ...
-
-    def erasing(self, erasures: Erasures) -> None: ...
+from draftcell.replication.timing import ABSENT_S, ANSWER_S
 
 
 class Replica:
     """Owns this server's role in one cell, and any election that it is running."""
 
-    def __init__(self, context: Context, service: Occupant) -> None:
+    def __init__(self, context: Context, serve: Serve, end: Callable[[], object]) -> None:
+        """`serve` begins the service of an epoch that this server has won, and `end` stops it."""
         self.context = context
         self.role: Primary | Standby = Standby(context)
         self.election: Election | None = None
-        self.adopted = service.adopted
-        self.flush = service.flush
-        self.expiring = service.expiring
-        self.erasing = service.erasing
-        self._service = service
+        self._serve = serve
+        self._end = end
         self._handover_until = 0.0
         self._closed = False
 
@@ -83,9 +63,6 @@ class Replica:
         if role.lost and len(self.context.copy.table) and election.spare_s(now) > self.context.retention_s:
             role.discard()
 
-    def peer_lost(self, name: str) -> None:
-        self.role.peer_lost(name)
-
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         role = self.role
         if isinstance(message, peer.FromStandby):
@@ -95,8 +72,9 @@ class Replica:
             self._from_primary(sender, message)
         elif isinstance(message, peer.PreVote):
             self.context.send(sender.name, self._testify(message.poll))
-            if self.election is not None and message.poll > 0:  # the others are a primary's surveys and probes
-                self.election.polled(self.context.clock.time())
+            # If a late swap has listed this spare, the sender's election waits for it. Surveys and probes do not.
+            if self.election is not None and message.poll > 0:
+                self.election.poll_by(self.context.clock.time() + ANSWER_S)
         elif isinstance(message, Witness) and isinstance(role, Primary):
             role.survey.witnessed(sender.name, message)
         elif isinstance(message, Witness) and self.election is not None:
@@ -107,7 +85,7 @@ class Replica:
             self.context.log(f"no longer the primary: {reason}")
             self.role.close()
             self.role = Standby(self.context)
-            self._service.end()
+            self._end()
 
     def _from_primary(self, sender: Member, message: peer.FromPrimary) -> None:
         context = self.context
@@ -137,13 +115,12 @@ class Replica:
         holdings = (bool(len(copy.table)), copy.table.clock)
         return Witness(context.cell, poll, self.record, lost, copy.whole, context.condition(), *holdings)
 
-    def _won(self, claim: Claim, marks: Marks) -> None:
+    def _won(self, claim: Claim) -> None:
         known = self.context.copy.record
         if self._closed or (known is not None and known.epoch >= claim.record.epoch):
             return
         self.deposed("it has won a later epoch")
         self.context.log(f"primary in epoch {claim.record.epoch}: {claim.reason}")
         self.election, self._handover_until = None, 0.0
-        self.role = Primary(self.context, claim, marks, self)
-        self._service.begin(self.role)
+        self.role = Primary(self.context, claim, self._serve, self.deposed)
         self.role.tick(self.context.clock.time())

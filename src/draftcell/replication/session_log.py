@@ -15,6 +15,7 @@ from draftcell.ports import Clock, Compaction, Disk, Stored
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.peer import Piece, Record, encode
 from draftcell.replication.log_format import Checkpoint, Entry, entries
+from draftcell.replication.timing import LIVE_S
 from draftcell.sessions import texts
 from draftcell.sessions.archive import EVERYTHING, Sums, Totals, Version
 from draftcell.sessions.running_hash import hash_of
@@ -24,7 +25,7 @@ COMPACT_EVERY_ENTRIES = 250
 COMPACT_AT_BYTES = 500_000  # and about as much is moved by one compaction
 SHORTEST_LOG_BYTES = 1_000_000
 LOG_GROWTH = 3  # a log is replaced at this many times the size of the sessions that it began with
-AT_REST_S = SEAT_KEPT_S + 2  # for an unfinished session
+AT_REST_S = SEAT_KEPT_S + LIVE_S  # for an unfinished session
 SESSION_OVERHEAD_BYTES = 100
 
 

@@ -7,8 +7,7 @@ may be lost, and the conversation then starts again from Lead. An epoch's first 
 phones are waiting.
 """
 
-from collections.abc import Iterable
-from typing import Protocol
+from typing import TYPE_CHECKING
 
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S
@@ -16,41 +15,25 @@ from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
-from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.timing import ABSENT_S, GIVE_UP_S, HEARTBEAT_S
 from draftcell.sessions.disputes import Disputes
 from draftcell.sessions.table import Erasures
 
-
-class Listener(Protocol):
-    """What the streams to the standbys tell their primary."""
-
-    def adopted(self, pieces: list[Piece]) -> None:
-        """These came from a follower's copy, and the table now holds them."""
-
-    def erase(self, erasures: Erasures) -> int: ...
-
-    def merged(self, member: Member, holdings: peer.Holdings) -> None:
-        """The table holds all that this follower's copy did."""
-
-    def filled(self) -> None: ...
-
-    def confirmed(self) -> None: ...
+if TYPE_CHECKING:
+    from draftcell.replication.primary import Primary
 
 
 class Streams:
     """Owns the numbering of the writes, and each follower's stage."""
 
-    def __init__(self, context: Context, epoch: int, in_sync: InSyncSet, listener: Listener) -> None:
+    def __init__(self, context: Context, primary: "Primary") -> None:
         self.seq = 0  # of the last write
         self.heard_at = context.clock.time()  # from any follower
         self.erasures: Erasures = {}  # for the next write
         self._context = context
-        self._epoch = epoch
-        self._in_sync = in_sync
-        self._listener = listener
+        self._in_sync = primary.in_sync
+        self._primary = primary
         self._table = context.copy.table
-        self._to_merge: Iterable[str] = ()
         self._syncs = 0
         self._disputes = Disputes(context.copy.in_step_epoch, context.differed)
 
@@ -65,34 +48,31 @@ class Streams:
         for follower in self._in_sync.followers.values():
             follower.owe(self.seq, now)
             if follower.catch_up is not None:
-                step = (context.cell, self._epoch, follower.sync, self.seq, now)
+                step = (context.cell, self._primary.epoch, follower.sync, self.seq, now)
                 standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock, table.mark)
                 context.send(follower.name, peer.Write(*step, *standing, pieces if follower.fed else [], erasures))
 
-    def tick(self, now: float, record: Record, deaf: bool, to_merge: list[str]) -> None:
-        context, self._to_merge = self._context, to_merge
+    def tick(self, now: float, record: Record, deaf: bool) -> None:
+        context, to_merge = self._context, self._in_sync.to_merge
         for name, follower in self._in_sync.followers.items():
             if follower.catch_up is not None:
                 silent = now - follower.heard_at > GIVE_UP_S + context.longest_round_trip_s([name])
                 if silent or follower.fed != (name in self._in_sync.fed) or not (follower.fed or name in to_merge):
-                    self.restart(follower, now)
+                    follower.restart(now)
             if follower.stage == Stage.CALLING and now >= follower.call_at:
                 if not follower.sync:
                     follower.sync = self._syncs = self._syncs + 1
                 follower.call_at = now + HEARTBEAT_S
-                context.send(name, peer.Lead(context.cell, self._epoch, follower.sync, record, deaf))
+                context.send(name, peer.Lead(context.cell, self._primary.epoch, follower.sync, record, deaf))
                 if not self.seq and follower.lost_at is None:
                     self._begin_catch_up(follower, now)
 
-    def restart(self, follower: Follower, call_at: float) -> None:
-        follower.stage, follower.sync, follower.call_at, follower.catch_up = Stage.CALLING, 0, call_at, None
-
     def promote(self, now: float) -> bool:
         """From the next write on, tell those who have been filled that they have everything. True if there are any."""
-        self._context.copy.in_step_epoch = self._epoch
+        self._context.copy.in_step_epoch = self._primary.epoch
         if self._disputes.inherit():
             for follower in self._in_sync.followers.values():
-                self.restart(follower, now)
+                follower.restart(now)
         filled = [f for f in self._in_sync.followers.values() if f.stage == Stage.FILLED and f.fed]
         for follower in filled:
             follower.stage, follower.in_step_seq, follower.in_step_at = Stage.IN_STEP, self.seq + 1, now
@@ -103,7 +83,7 @@ class Streams:
         if follower is None or message.sync != follower.sync:
             return
         if isinstance(message, peer.Decline):
-            self.restart(follower, now)
+            follower.restart(now)
         elif isinstance(message, peer.Join):
             self._joined(follower, sender, message, now)
         elif sender == follower.member and follower.stage != Stage.CALLING and (catch_up := follower.catch_up):
@@ -111,7 +91,7 @@ class Streams:
             if isinstance(message, peer.Confirm):
                 self._confirmed(follower, catch_up, message, now)
             elif isinstance(message, peer.Holdings):
-                self._listener.erase(message.erasures)
+                self._primary.erase(message.erasures)
                 self._adopt(self._context.service_time.carry_forward(self._table, message.clock, now))
                 catch_up.compared(message, self._table)
                 self._table.clock = max(self._table.clock, message.clock)
@@ -119,7 +99,7 @@ class Streams:
             elif self._take(catch_up, message, now, self._context.round_trip_s(sender.name)):
                 self._go_on(follower, sender, catch_up, now)
             else:
-                self.restart(follower, now)
+                follower.restart(now)
 
     def _joined(self, follower: Follower, sender: Member, join: peer.Join, now: float) -> None:
         if follower.stage != Stage.CALLING:
@@ -134,9 +114,9 @@ class Streams:
 
     def _begin_catch_up(self, follower: Follower, now: float) -> None:
         fed = follower.name in self._in_sync.fed
-        if follower.catch_up is None and (fed or follower.name in self._to_merge):
+        if follower.catch_up is None and (fed or follower.name in self._in_sync.to_merge):
             follower.log_at = now + ABSENT_S
-            step = self._context.cell, self._epoch, follower.sync
+            step = self._context.cell, self._primary.epoch, follower.sync
             follower.catch_up = CatchUp(step, fed, follower.name, self._disputes)
             self._context.send(follower.name, follower.catch_up.compare(self.seq, self._table))
 
@@ -146,7 +126,7 @@ class Streams:
         self._adopt(adopted)
         for other in self._in_sync.followers.values():
             if self._disputes.yielded > yielded and other.catch_up is not None and other.catch_up.comparing:
-                self.restart(other, now)  # its copy may agree with the text that was just given up
+                other.restart(now)  # its copy may agree with the text that was just given up
         return catch_up.filled(filled.pieces, now, round_trip_s) and joined
 
     def _adopt(self, pieces: list[Piece]) -> None:
@@ -154,10 +134,10 @@ class Streams:
             for follower in self._in_sync.followers.values():
                 if follower.catch_up is not None:
                     follower.catch_up.adopted(pieces)
-            self._listener.adopted(pieces)
+            self._primary.adopted(pieces)
 
     def _go_on(self, follower: Follower, member: Member, catch_up: CatchUp, now: float) -> None:
-        holdings, was_taken = catch_up.holdings, catch_up.taken
+        was_taken = catch_up.taken
         step = catch_up.next_step(self.seq, self._table, now)
         if step is None:
             follower.stage = Stage.FILLED
@@ -166,15 +146,15 @@ class Streams:
         if step is not None and now >= follower.log_at:
             follower.log_at = now + 2 * PROMISED_RESUME_S
             self._context.log(f"{follower.name} is catching up; {catch_up.moved_bytes / 1e6:.1f} MB have moved so far")
-        if holdings is not None and catch_up.taken and not was_taken:
-            self._listener.merged(member, holdings)
+        if catch_up.taken and not was_taken:
+            self._primary.merged(member, catch_up.holdings)
         if step is None:
-            self._listener.filled()
+            self._primary.filled()
 
     def _confirmed(self, follower: Follower, catch_up: CatchUp, confirm: peer.Confirm, now: float) -> None:
         follower.condition = confirm.condition
         if follower.stage == Stage.CATCHING_UP and confirm.seq > catch_up.asked_seq:
-            self.restart(follower, now)  # replies come in order, so a step of the catch-up or its answer was lost
+            follower.restart(now)  # replies come in order, so a step of the catch-up or its answer was lost
         elif follower.stage == Stage.IN_STEP and confirm.seq >= max(follower.in_step_seq, follower.confirmed):
             follower.confirm(confirm.seq, confirm.sent_at)
-            self._listener.confirmed()
+            self._primary.release()

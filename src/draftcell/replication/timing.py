@@ -11,5 +11,6 @@ LATE_S = 3 * HEARTBEAT_S  # after this, a server goes on without another if it s
 ANSWER_S = 5 * HEARTBEAT_S  # a question is answered within this, and its answer holds for as long
 ABSENT_S = PROMISED_WAIT_S / 2  # a server that says nothing for this long is not counted on
 FRESH_S = PROMISED_WAIT_S - ANSWER_S  # an older confirmation no longer shows who leads the cell
+LIVE_S = int(PROMISED_WAIT_S)  # of a cell's clock, within which the sessions being served were nearly all touched
 GIVE_UP_S = PROMISED_WAIT_S  # on a stream or a link, which then starts afresh
 SETTLE_S = PROMISED_RESUME_S

@@ -85,7 +85,7 @@ class Admin:
 
     async def health(self, request: web.Request) -> web.Response:
         """Open to all, as probes carry no token. Only those who have one are told the reason."""
-        if not (problem := self._node.problem()):
+        if not (problem := self._node.status().problem):
             return web.Response(text="ok\n")
         return web.Response(status=503, text=f"{problem if self._access.allows(request, READERS) else 'unhealthy'}\n")
 

@@ -53,7 +53,7 @@ def of_peers(peers: Peers, now: float) -> Iterator[Concern]:
     for name, theirs in peers.their_settings.items():
         if keys := [key for key, checksum in peers.settings.items() if theirs.get(key, checksum) != checksum]:
             yield Concern("settings", f"the fleet file of {name} differs in {', '.join(keys)}; reload both")
-    for name, seconds in peers.round_trips.steady().items():
+    for name, seconds in peers.steady_trips_s().items():
         if seconds > LONGEST_ROUND_TRIP_S and name in peers.outbound:
             limit = f"a failover keeps its 5 s only up to {LONGEST_ROUND_TRIP_S * 1000:.0f} ms"
             yield Concern("round_trip", f"the round trip to {name} is {seconds * 1000:.0f} ms, and {limit}")
@@ -72,8 +72,8 @@ def of_cell(cell: Cell, probes: Probes, now: float) -> Iterator[Concern]:
         yield Concern("waiting", f"cell {number} has no primary: {election.waiting_for}", number)
     if cell.unreached:
         yield Concern("unreached", f"phones of cell {number} do not reach this server, so it handed over", number)
-    if failure := probes.shaper_failures.get(number):
-        yield Concern("shaper", f"the shaper of cell {number} cannot be reached: {failure}", number)
+    if (probe := probes.shapers.get(number)) and probe.failure:
+        yield Concern("shaper", f"the shaper of cell {number} cannot be reached: {probe.failure}", number)
     if cell.service is not None and cell.serving:
         yield from _of_primary(cell, cell.service, now)
         yield from _of_successors(cell, cell.service, now)

@@ -1,6 +1,6 @@
 """A standby uses the record store, the other standbys and the shaper only at a failover, so it tries them first."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from math import inf
 
 from draftcell.cell.cell import Cell
@@ -16,8 +16,8 @@ EVERY_S = 4.0  # a probe that is not answered by the next round has failed
 class ShaperProbe:
     """One empty change of epoch 0, which a shaper refuses. Any answer will do."""
 
-    def __init__(self, network: Network, url: str, cell: int, done: Callable[[str], object]) -> None:
-        self._done: Callable[[str], object] | None = done
+    def __init__(self, network: Network, url: str, cell: int, last_failure: str) -> None:
+        self.failure, self._open = last_failure, True
         self._link: Link = network.dial(url, self)
         self._link.send(encode(Shares(cell, 0, 0, False, {})))
 
@@ -25,51 +25,38 @@ class ShaperProbe:
         self.closed("")
 
     def closed(self, reason: str) -> None:
-        done, self._done = self._done, None
-        if done is not None:
+        if self._open:
+            self.failure, self._open = reason, False
             self._link.close()
-            done(reason)
 
 
 class Probes:
     """Owns the probes that are under way, and the failures that the last ones met. `Peers` keeps those of servers."""
 
-    def __init__(self, cells: Mapping[int, Cell], network: Network) -> None:
+    def __init__(self, network: Network) -> None:
         self.records_failure = ""
-        self.shaper_failures: dict[int, str] = {}
-        self._cells = cells
+        self.shapers: dict[int, ShaperProbe] = {}
         self._network = network
         self._due_at = -inf
-        self._reading = False
-        self._shapers: dict[int, ShaperProbe] = {}
 
-    def tick(self, now: float, fleet: Fleet) -> None:
+    def tick(self, now: float, cells: Mapping[int, Cell], fleet: Fleet) -> None:
         if now < self._due_at:
             return
-        self._due_at = now + EVERY_S
-        standing_by = {number: cell for number, cell in self._cells.items() if cell.standing_by}
-        self.shaper_failures = {number: why for number, why in self.shaper_failures.items() if number in standing_by}
-        for cell in standing_by.values():
-            self._call_members(cell)
-            if cell.settings.shaper:
-                self._call_shaper(cell.settings.id, fleet.url(cell.settings.shaper))
-        if self._cells and not self._reading:
-            self._reading = True
-            next(iter(self._cells.values())).context.read_record(lambda *_: self._read(""), self._read)
+        self._due_at, before, self.shapers = now + EVERY_S, self.shapers, {}
+        for probe in before.values():
+            probe.closed("no answer in time")
+        for number, cell in cells.items():
+            context, record = cell.context, cell.replica.record
+            if cell.service is None and record is not None and context.me in record.standbys:
+                # This also keeps the links open that a takeover will need. No election counts an answer to poll 0.
+                for member in record.standbys:
+                    if member.name != context.me.name:
+                        context.send(member.name, PreVote(number, 0))
+                if shaper := cell.settings.shaper:
+                    failure = before[number].failure if number in before else ""
+                    self.shapers[number] = ShaperProbe(self._network, fleet.url(shaper), number, failure)
+        if cells:
+            next(iter(cells.values())).context.read_record(lambda *_: self._read(""), self._read)
 
     def _read(self, failure: str) -> None:
-        self._reading, self.records_failure = False, failure
-
-    def _call_members(self, cell: Cell) -> None:
-        """This also keeps the links open that a takeover will need. No election counts an answer to poll 0."""
-        context, record = cell.context, cell.replica.record
-        for member in record.standbys if record else ():
-            if member.name != context.me.name:
-                context.send(member.name, PreVote(context.cell, 0))
-
-    def _call_shaper(self, cell: int, url: str) -> None:
-        if cell in self._shapers:
-            self._shapers[cell].closed("no answer in time")
-        self._shapers[cell] = ShaperProbe(
-            self._network, url, cell, lambda why: self.shaper_failures.update({cell: why})
-        )
+        self.records_failure = failure

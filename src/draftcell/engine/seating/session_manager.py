@@ -32,12 +32,11 @@ from draftcell.protocol.phone import (
     encode,
 )
 from draftcell.protocol.requests import objection, unobeyed
+from draftcell.replication.timing import HEARTBEAT_S, LIVE_S
 from draftcell.sessions.table import Erasures, Session, Table, owner
 
-REVIEW_EVERY_S = 0.1
 LINGER_S = 0.3  # after a leave, since the next ask often follows
 BACKLOG_S = 0.3  # between two messages that waited in one link
-TOUCHED_WITHIN_S = 2
 NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 ERASED = "an operator has erased this phone's sessions"
 OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot go on; ask again"
@@ -59,8 +58,9 @@ class SessionManager:
         capacity: Capacity,
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
-        self.closing = False  # new sessions are refused
+        self.inherited = False  # the last primary's phones have been given their seats
         self.starts = Starts(scheduler, guard, capacity)
+        self.flush = scheduler.outbox.flush
         self._scheduler = scheduler
         self._seats = scheduler.seats
         self._table = table
@@ -74,7 +74,7 @@ class SessionManager:
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
         self._vetting = Vetting(verifier)
-        self._inherited = False
+        self._closing = False
         self._review_at = 0.0
 
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
@@ -116,12 +116,13 @@ class SessionManager:
             seat.lost_at = now
             self._vacate(seat, now)
 
-    def tick(self, now: float, elapsed_s: float, serving: bool) -> None:
-        self.open = serving
+    def tick(self, now: float, elapsed_s: float, serving: bool, closing: bool) -> None:
+        """While it is `closing`, new sessions are refused."""
+        self.open, self._closing = serving, closing
         if not serving:
             return
         seats = self._seats
-        if not self._inherited:
+        if not self.inherited:
             self._inherit(now)
         seats.served_s += elapsed_s
         seats.table.tick(now)
@@ -133,7 +134,7 @@ class SessionManager:
         for migration in self._migrations.overdue(now):
             self._welcome(migration, now)
         if now >= self._review_at:
-            self._review_at = now + REVIEW_EVERY_S
+            self._review_at = now + HEARTBEAT_S
             self._admission.forget(now)
             self._seat_uploads(now)
             self.starts.keep_seats()
@@ -154,9 +155,9 @@ class SessionManager:
 
     def touch_seated(self) -> None:
         for seat in self._seats.by_phone.values():
-            if seat.session is not None and seat.session.touched < self._table.clock - TOUCHED_WITHIN_S:
+            if seat.session is not None and seat.session.touched < self._table.clock - LIVE_S:
                 self._scheduler.touch(seat.session)
-        self._scheduler.outbox.flush()
+        self.flush()
 
     def erasing(self, erasures: Erasures, now: float) -> None:
         self._deferred |= self._vetting.asks  # they may quote what is erased, so they are composed again
@@ -166,7 +167,7 @@ class SessionManager:
                 if seat.connection is not None and (seat.running or seat.state is STARTING):
                     self._scheduler.outbox.post(seat.connection, Error(seat.ticket, "unknown_session", ERASED))
                 self._free(seat, now)
-        self._scheduler.outbox.flush()
+        self.flush()
 
     def fetched(self, answer: Fetched, now: float) -> None:
         if (migration := self._migrations.answered(answer)) is not None:
@@ -194,13 +195,13 @@ class SessionManager:
 
     def _inherit(self, now: float) -> None:
         """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""
-        self._inherited = True
+        self.inherited = True
         clock, seats = self._table.clock, self._seats
         # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
         recent = self._table.recent(clock - int(SEAT_KEPT_S))
         for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
             # Most of those phones have given up their seats, and a thin uplink has no shares to spare for them.
-            long_over = session.finish and session.touched < clock - TOUCHED_WITHIN_S
+            long_over = session.finish and session.touched < clock - LIVE_S
             most_seats = (
                 self._scheduler.controller.most_seats() if long_over else MAX_ADMITTED if session.finish else MAX_SEATS
             )
@@ -222,7 +223,7 @@ class SessionManager:
             phone, seat = connection.phone, seats.by_phone.get(connection.phone)
             if seat is not None and (seat.running or seat.state is STARTING):
                 del self._announced[connection]
-            elif not (self.closing or self._admission.ask(phone, bool(seat), len(seats) - bool(seat), now)):
+            elif not (self._closing or self._admission.ask(phone, bool(seat), len(seats) - bool(seat), now)):
                 del self._announced[connection]
                 self._uploading[connection] = seat = seat or seats.take(phone, now)
                 seats.await_request(seat)
@@ -272,7 +273,7 @@ class SessionManager:
         others = len(self._seats) - (seat is not None)
         had_turn = seat is not None and (seat.session is not None or seat.lost_at is not None)
         refusal = self._admission.ask(connection.phone, had_turn, others, now)
-        if not refusal and (self.closing or not self._guard.has_room(name, request, now, new=True)):
+        if not refusal and (self._closing or not self._guard.has_room(name, request, now, new=True)):
             refusal = full(connection.phone, now)
         if refusal:
             if seat is not None and not seat.running:

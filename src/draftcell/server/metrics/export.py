@@ -96,8 +96,8 @@ class Exporter(Collector):
         yield "healthy", {}, not any(concern.outage for concern in concerns)
         for cause in CAUSES:
             yield "concern", {"cause": cause}, any(concern.cause == cause for concern in concerns)
-        yield "denials_total", {}, node.denials
-        for name, seconds in node.round_trips_s.items():
+        yield "denials_total", {}, node.resources.listener.denials.total
+        for name, seconds in node.round_trips_s().items():
             yield "peer_round_trip_seconds", {"peer": name}, seconds
         yield "draining", {}, resources.draining
         yield "batch_slots", {}, resources.verifier.max_batch
