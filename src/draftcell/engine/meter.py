@@ -10,14 +10,13 @@ from draftcell.control.base import Outcome
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Finish
+from draftcell.replication.timing import ANSWER_S
 
 WAITS_S = (0.05, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 5.0, 10.0)
 REPLIES_S = (0.5, 1.0, 2.5, 5.0, 10.0, 20.0, 40.0, 60.0, 120.0, 240.0, 480.0)
 STEPS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)
 TOKENS = (1, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 4096, 8192)
-DOUBTFUL_SAVE_S = 0.5  # after that, the phones may have been served by a successor meanwhile
 LENGTH_FADE = 0.25  # the weight of a phone's latest turn in its usual draft length
-
 
 Times = tuple[list[float], list[float], float]  # a batch's waits, those for a first token, and its save
 
@@ -104,8 +103,8 @@ class CellMeter:
         if (asked_at := self._asked_at[seat]) is not None:
             self.replies.add(now - asked_at)
 
-    def acknowledged(self, committed_at: float, outcomes: list[Outcome]) -> None:
-        """The batch is saved, and its acks have gone out."""
+    def acknowledged(self, committed_at: float, outcomes: list[Outcome]) -> float:
+        """The batch is saved, and its acks have gone out. Returns how long the save held them."""
         now, served_at, length, asked_at = self._clock.time(), self.served_at, self.length, self._asked_at
         worst_s, phones, waits, firsts = self.worst_s, self.phones, [], []
         tokens = drafts = drafted = accepted = 0
@@ -128,10 +127,11 @@ class CellMeter:
         self.drafts += drafts
         self.drafted += drafted
         self.accepted += accepted
-        if now - committed_at > DOUBTFUL_SAVE_S:
-            self._doubtful.append((now, (waits, firsts, now - committed_at)))
+        if (save_s := now - committed_at) > ANSWER_S:  # the phones may have been served by a successor meanwhile
+            self._doubtful.append((now, (waits, firsts, save_s)))
         else:
-            self._time(waits, firsts, now - committed_at)
+            self._time(waits, firsts, save_s)
+        return save_s
 
     def confirmed(self, sent_at: float) -> None:
         """The standbys have confirmed a write of that time, so the cell was this server's until then."""

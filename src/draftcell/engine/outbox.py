@@ -40,11 +40,6 @@ class Outbox:
     def when_saved(self, callback: Callable[[], object]) -> None:
         self._afterwards.append(callback)
 
-    def time_save(self, saved: Callable[[float], object]) -> None:
-        """Call back with how long the next write held its messages."""
-        began = self._clock.time()
-        self.when_saved(lambda: saved(self._clock.time() - began))
-
     def post(self, connection: PhoneConnection, message: ToPhone) -> None:
         """Add a message that no batch is about to flush."""
         self.add_message(connection, message)

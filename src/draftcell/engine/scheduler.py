@@ -1,7 +1,5 @@
 """The running sessions of a cell that this server leads: drafts come in, sequences go to a batch, acks go out."""
 
-from functools import partial
-
 from draftcell.control.base import Controller, Outcome, Room
 from draftcell.control.estimates.crowd import Flags
 from draftcell.engine.acks import Acks
@@ -61,7 +59,7 @@ class CellScheduler:
         if connection is None or session is None:
             return
         self._end_turns(seat, now)
-        seat.start(bool(session.finish))
+        seat.settle(bool(session.finish))
         self.touch(session)
         order = NO_DRAFT
         if not session.finish:
@@ -187,8 +185,7 @@ class CellScheduler:
                 seat.settle()
         if outcomes:
             self.deadlines.served([seat.number for seat in gained])
-            self.outbox.when_saved(partial(self.meter.acknowledged, now, outcomes))
-            self.outbox.time_save(self.controller.saved)
+            self.outbox.when_saved(lambda: self.controller.saved(self.meter.acknowledged(now, outcomes)))
             self._acks.gained(gained, self.controller.verified(now, outcomes), now)
         for seat, session in finished:
             self._finish(seat, session, now)

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 from typing import Protocol
 
@@ -131,48 +131,32 @@ class PhoneListener:
         connection.close(f"{DENIED}{reason}")
 
 
+@dataclass(slots=True, eq=False, repr=False)
 class PhoneConnection:
     """Owns one link from a phone, and its allowance of messages."""
 
-    __slots__ = (
-        "_link",
-        "_listener",
-        "_paid_at",
-        "_told_bytes_s",
-        "_unanswered",
-        "account",
-        "grant",
-        "heard_at",
-        "host",
-        "onward",
-        "phone",
-        "pinged_at",
-        "prefixes",
-        "probe_at",
-        "quiet",
-        "relayed",
-        "relays",
-        "throttle",
-    )
+    _listener: PhoneListener
+    _link: Link | None
+    phone: str = ""
+    grant: Grant = field(default_factory=lambda: Grant("", 0))
+    account: Account = field(default_factory=Account)  # a stranger's, until it has said hello
+    host: Host | None = None
+    prefixes: int | None = None  # the version of the named prefixes that the phone has, if it takes them
+    quiet: bool = False  # nothing has been sent since the last round of heartbeats
+    relays: bool = False  # the phone asks for a relay when it loses the primary
+    relayed: str = ""  # the standby that passes this link on to this server
+    onward: Callable[[bytes], object] | None = None  # while this server passes the link on to the primary
+    throttle: Throttle | None = None  # unless a shaper holds the phone to its share
+    heard_at: float = 0.0
+    pinged_at: float = 0.0
+    probe_at: float = 0.0
+    _told_bytes_s: int = 0
+    _paid_at: float = -inf  # when its messages so far will be within the allowed rate; the first may be old by now
+    _unanswered: int = 0
 
-    def __init__(self, listener: PhoneListener, link: Link) -> None:
-        self.phone = ""
-        self.grant = Grant("", 0)
-        self.account = Account()  # a stranger's, until it has said hello
-        self.host: Host | None = None
-        self.prefixes: int | None = None  # the version of the named prefixes that the phone has, if it takes them
-        self.quiet = False  # nothing has been sent since the last round of heartbeats
-        self.relays = False  # the phone asks for a relay when it loses the primary
-        self.relayed = ""  # the standby that passes this link on to this server
-        self.onward: Callable[[bytes], object] | None = None  # while this server passes the link on to the primary
-        self.throttle: Throttle | None = None  # unless a shaper holds the phone to its share
-        self._told_bytes_s = 0
-        self._listener = listener
-        self._link: Link | None = link
-        self.heard_at = self.pinged_at = listener.clock.time()
-        self._paid_at = -inf  # when its messages so far will be within the allowed rate; the first may be old by now
+    def __post_init__(self) -> None:
+        self.heard_at = self.pinged_at = self._listener.clock.time()
         self.probe_at = self.heard_at + limits.PING_EVERY_S
-        self._unanswered = 0
 
     @property
     def address(self) -> str:

@@ -13,7 +13,7 @@ from functools import partial
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import Seat
 
-ASK_AGAIN_S = 0.3
+PHONE_TRIP_S = 0.3  # within which a phone's answer arrives, or the next of the messages that it sent together
 
 
 @dataclass
@@ -40,7 +40,7 @@ class Contests:
         self._challenges.pop(connection, None)
 
     def wins(self, connection: PhoneConnection, ticket: int, seat: Seat, holder: PhoneConnection) -> bool:
-        """If not, the connection has been challenged, and must be told to ask again after `ASK_AGAIN_S`."""
+        """If not, the connection has been challenged, and must be told to ask again after `PHONE_TRIP_S`."""
         challenge, against = self._challenges.pop(connection, None), (holder, seat.ticket)
         if challenge is not None:
             won = challenge.answered and challenge.against == against

@@ -5,6 +5,7 @@ then goes back and forth between waiting for a batch and being in one. A phone t
 another session is detached first, from whatever state.
 """
 
+from dataclasses import dataclass
 from enum import IntEnum, auto
 from math import inf
 
@@ -33,45 +34,27 @@ NEXT = {
 }
 
 
+@dataclass(slots=True, eq=False)
 class Seat:
     """Owns its state, and with it its connection, its session and its job."""
 
-    __slots__ = (
-        "_next",
-        "connection",
-        "gather_until",
-        "inherited_end",
-        "inherited_reply",
-        "job",
-        "lost_at",
-        "number",
-        "phone",
-        "retaken_at",
-        "running",
-        "sent",
-        "session",
-        "share_serial",
-        "state",
-        "ticket",
-        "until",
-    )
-
-    def __init__(self, number: int, phone: str, until: float) -> None:
-        self.number = number
-        self.phone = phone
-        self.until = until  # by the serving clock
-        self.share_serial = 0  # the message to the shaper that gave it a share
-        self.session: Session | None = None
-        self.connection: PhoneConnection | None = None
-        self.lost_at: float | None = None  # since when its phone is expected back
-        self.retaken_at = -inf  # when a link last took it over, with a reply unfinished
-        self.inherited_reply = False  # the last primary had begun a reply to its phone, and not ended it
-        self.inherited_end = False  # or had ended it, so that it is owed its last ack at most
-        self.ticket = 0
-        self.sent = 0  # the position up to which acks have been written for this ticket
-        self.gather_until = 0.0  # before this, an ack with no order waits for more tokens
-        self._next = NEXT[KEPT]
-        self._move(KEPT)
+    number: int
+    phone: str
+    until: float  # by the serving clock
+    state: State = KEPT
+    running: bool = False  # the controller is giving it turns
+    job: Job | None = None
+    share_serial: int = 0  # the message to the shaper that gave it a share
+    session: Session | None = None
+    connection: PhoneConnection | None = None
+    lost_at: float | None = None  # since when its phone is expected back
+    retaken_at: float = -inf  # when a link last took it over, with a reply unfinished
+    inherited_reply: bool = False  # the last primary had begun a reply to its phone, and not ended it
+    inherited_end: bool = False  # or had ended it, so that it is owed its last ack at most
+    ticket: int = 0
+    sent: int = 0  # the position up to which acks have been written for this ticket
+    gather_until: float = 0.0  # before this, an ack with no order waits for more tokens
+    _next: tuple[State, ...] = NEXT[KEPT]
 
     @property
     def interrupted(self) -> bool:
@@ -83,14 +66,11 @@ class Seat:
         self.connection, self.session, self.lost_at = connection, session, None
         self.ticket, self.sent, self.until = resume.ticket, resume.position, until
 
-    def start(self, finished: bool) -> None:
-        self._move(FINISHED if finished else READY)
-
     def verify(self, job: Job) -> None:
         self._move(VERIFYING, job)
 
     def settle(self, finished: bool = False) -> None:
-        """Its turn is over, or has been given back."""
+        """Its session has started, or its turn is over or has been given back."""
         self._move(FINISHED if finished else READY)
 
     def detach(self) -> None:
@@ -100,7 +80,7 @@ class Seat:
     def _move(self, state: State, job: Job | None = None) -> None:
         if state not in self._next:
             raise BrokenPromiseError(f"the seat of {self.phone} cannot go from {self.state.name} to {state.name}")
-        self.state: State = state
+        self.state = state
         self.job = job
-        self.running = state is READY or state is VERIFYING  # the controller is giving it turns
+        self.running = state is READY or state is VERIFYING
         self._next = NEXT[state]

@@ -6,11 +6,11 @@ from math import inf
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.account import prefill_s
-from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full
+from draftcell.engine.seating.admission import RETRY_RESUME_S, RETRY_S, Admission, Refusal, full
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.engine.seating.contests import ASK_AGAIN_S, Contests
+from draftcell.engine.seating.contests import PHONE_TRIP_S, Contests
 from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
@@ -31,12 +31,9 @@ from draftcell.protocol.phone import (
     Resume,
     encode,
 )
-from draftcell.protocol.requests import objection, unobeyed
 from draftcell.replication.timing import HEARTBEAT_S, LIVE_S
 from draftcell.sessions.table import Erasures, Session, Table, owner
 
-LINGER_S = 0.3  # after a leave, since the next ask often follows
-BACKLOG_S = 0.3  # between two messages that waited in one link
 NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 ERASED = "an operator has erased this phone's sessions"
 OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot go on; ask again"
@@ -64,7 +61,6 @@ class SessionManager:
         self._scheduler = scheduler
         self._seats = scheduler.seats
         self._table = table
-        self._verifier = verifier
         self._migrations = migrations
         self._contests = contests
         self._composer = composer
@@ -102,10 +98,10 @@ class SessionManager:
 
     def _leave(self, seat: Seat, now: float) -> None:
         """A link that takes a seat over and leaves at once may be an old one, which TCP has delivered late."""
-        if now < seat.retaken_at + BACKLOG_S:
+        if now < seat.retaken_at + PHONE_TRIP_S:
             seat.lost_at = now
         else:
-            seat.until = self._seats.served_s + LINGER_S
+            seat.until = self._seats.served_s + PHONE_TRIP_S  # the next ask often follows
         self._vacate(seat, now)
 
     def departed(self, connection: PhoneConnection, now: float) -> None:
@@ -232,7 +228,7 @@ class SessionManager:
         if not self.open or now < connection.account.answer_at or connection.account.vetting:
             self._deferred[connection] = message
         elif self._table.erased(connection.phone, self._table.clock):
-            self._refuse(connection, message.ticket, (1.0, "this phone's sessions are being erased"), now)
+            self._refuse(connection, message.ticket, (RETRY_S, "this phone's sessions are being erased"), now)
         elif wait_s := connection.account.request(len(encode(message)), now):
             self._refuse(connection, message.ticket, (wait_s, TOO_OFTEN), now)
         elif isinstance(message, Ask):
@@ -246,18 +242,12 @@ class SessionManager:
         except MissingTextError as error:
             connection.send(encode(Error(ask.ticket, MISSING_TEXT, str(error))))
             return
-        if reason := objection(request) or unobeyed(request, self._verifier.obeys):
-            connection.send(encode(Error(ask.ticket, "bad_request", reason)))
-            return
         self._vetting.start(connection, ask, request)
         self._seat_vetted(now)
 
     def _seat_vetted(self, now: float) -> None:
-        for connection, ask, request, reason in self._vetting.finished(now):
-            if reason:
-                connection.send(encode(Error(ask.ticket, "bad_request", reason)))
-            else:
-                self._open(connection, ask, request, now)
+        for connection, ask, request in self._vetting.passed(now):
+            self._open(connection, ask, request, now)
 
     def _open(self, connection: PhoneConnection, ask: Ask, request: Request, now: float) -> None:
         name = self._composer.session_id(connection.phone, request)
@@ -325,19 +315,18 @@ class SessionManager:
     def _missing(self, connection: PhoneConnection, resume: Resume, asked_at: float, suspects: list[str]) -> None:
         """A reply ends in an error only if no server may still have its tokens."""
         session = self._composer.owned(connection.phone, resume.session)
+        post = partial(self._scheduler.outbox.post, connection)
         if suspects:
             reason = f"the session may be saved on {' or '.join(suspects)}, whose copy has not been merged yet"
             self._refuse(connection, resume.ticket, (RETRY_RESUME_S, reason), asked_at)
         elif session is not None and session.begins_with(resume.position, resume.text_hash):
             self._refuse(connection, resume.ticket, (0, "the session has just been merged"), asked_at)
         elif session is None:
-            error = Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired")
-            self._scheduler.outbox.post(connection, error)
+            post(Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired"))
         elif resume.position <= len(session.tokens):
-            self._scheduler.outbox.post(connection, Error(resume.ticket, "text_differs", OTHER_TEXT))
+            post(Error(resume.ticket, "text_differs", OTHER_TEXT))
         else:
-            error = Error(resume.ticket, "position_not_saved", f"only {len(session.tokens)} tokens are saved")
-            self._scheduler.outbox.post(connection, error)
+            post(Error(resume.ticket, "position_not_saved", f"only {len(session.tokens)} tokens are saved"))
 
     def _holder(self, seat: Seat, connection: PhoneConnection) -> PhoneConnection | None:
         """Another link of the same phone, whose unfinished session has the seat."""
@@ -347,22 +336,21 @@ class SessionManager:
     def _contested(self, connection: PhoneConnection, ticket: int) -> bool:
         """True if the request may be older than the one in the seat. The link has then been told to ask again."""
         seat = self._seats.by_phone.get(connection.phone)
-        if seat is None or (holder := self._holder(seat, connection)) is None:
+        holder = seat and self._holder(seat, connection)
+        if not seat or not holder or self._contests.wins(connection, ticket, seat, holder):
             return False
-        if self._contests.wins(connection, ticket, seat, holder):
-            return False
-        connection.send(encode(Refuse(ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK)))
+        connection.send(encode(Refuse(ticket, int(PHONE_TRIP_S * 1000), OTHER_LINK)))
         return True
 
     def _seat(self, connection: PhoneConnection, resume: Resume, session: Session, now: float, new: bool) -> None:
         seats = self._seats
         seat = seats.by_phone.get(connection.phone) or seats.take(connection.phone, now)
-        if seat.interrupted or self._holder(seat, connection) is not None:
+        if (holder := self._holder(seat, connection)) is not None or seat.interrupted:
             seat.retaken_at = now
-        if (holder := self._holder(seat, connection)) is not None and seat.session is not session:
+        if holder is not None and seat.session is not session:
             holder.send(encode(Error(seat.ticket, "replaced", "another session has taken this phone's seat")))
         elif holder is not None:  # it may be the live one, and must hear this after any admission that is being saved
-            self._scheduler.outbox.post(holder, Refuse(seat.ticket, int(ASK_AGAIN_S * 1000), OTHER_LINK))
+            self._scheduler.outbox.post(holder, Refuse(seat.ticket, int(PHONE_TRIP_S * 1000), OTHER_LINK))
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
         waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session)
         start = self.starts.prepare(seat, waited_s, resume.position > 0, now)

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.models.base import Verifier
-from draftcell.protocol.phone import Ask, Request
+from draftcell.protocol.phone import Ask, Error, Request, encode
+from draftcell.protocol.requests import objection, unobeyed
 
 
 class Vetting:
@@ -22,13 +23,19 @@ class Vetting:
             self._finished.append((connection, ask, request, reason, seconds))
 
         self.asks[connection], connection.account.vetting = ask, True
-        self._verifier.vet(request.laid_out(), done)
+        if reason := objection(request) or unobeyed(request, self._verifier.obeys):
+            done(reason, 0.0)
+        else:
+            self._verifier.vet(request.laid_out(), done)
 
-    def finished(self, now: float) -> Iterator[tuple[PhoneConnection, Ask, Request, str]]:
-        """Each with the verifier's objection, if it has one."""
+    def passed(self, now: float) -> Iterator[tuple[PhoneConnection, Ask, Request]]:
+        """The others are told what is wrong with them."""
         while self._finished:
             connection, ask, request, reason, seconds = self._finished.popleft()
             connection.account.charge(seconds, now)
             if self.asks.get(connection) is ask:
                 del self.asks[connection]
-                yield connection, ask, request, reason
+                if reason:
+                    connection.send(encode(Error(ask.ticket, "bad_request", reason)))
+                else:
+                    yield connection, ask, request
