@@ -89,11 +89,9 @@ class Node:
         for cell_id in [cell_id for cell_id in self.cells if cell_id not in wanted]:
             self.cells.pop(cell_id).close()
         for settings in fleet.cells:
-            cell = self.cells.get(settings.id)
-            if cell is not None:
-                cell.settings, context = settings, cell.context
-                context.candidates = fleet.candidates(settings)
-                context.standbys, context.retention_s = fleet.standbys, fleet.retention_s
+            if (cell := self.cells.get(settings.id)) is not None:
+                cell.settings = settings
+                cell.context.candidates, cell.context.standbys = fleet.candidates(settings), fleet.standbys
                 cell.announce()
                 for connection in [link for name in fleet.revoked for link in cell.connections.get(name, ())]:
                     self._listener.confirm(connection)
@@ -181,7 +179,6 @@ class Node:
             me=self.me,
             candidates=fleet.candidates(settings),
             standbys=fleet.standbys,
-            retention_s=fleet.retention_s,
             copy=self.copies[settings.id],
             clock=self._clock,
             records=self._records,

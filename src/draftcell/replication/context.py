@@ -25,13 +25,12 @@ class Context:
     me: Member
     candidates: list[str]  # the servers that may hold the cell, its home first
     standbys: int  # how many it should have
-    retention_s: int
     copy: SessionLog
     clock: Clock
     records: Records
     send: Callable[[str, PeerMessage], object]
     condition: Callable[[], Condition]
-    round_trip_s: Callable[[str], float] = lambda name: 0.0  # to another server, as measured; 0 until it has answered
+    round_trip_s: Callable[[str], float]  # to another server, as measured; 0 until it has answered
     service_time: ServiceTime = field(default_factory=ServiceTime)
     silence: Silence = field(default_factory=Silence)
     differences: int = 0  # times that this process, as the primary, found two texts for one session

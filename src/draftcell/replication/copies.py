@@ -4,8 +4,7 @@ from collections.abc import Container
 
 from draftcell.ports import Clock, Disk, Stored
 from draftcell.replication.session_log import SessionLog
-
-SWEEP_EVERY_S = 5.0
+from draftcell.replication.timing import AUDIT_S
 
 
 class Copies(dict[int, SessionLog]):
@@ -36,7 +35,7 @@ class Copies(dict[int, SessionLog]):
         if self._purges_asked > self.purges_done and not any(copy.purging for copy in self.values()):
             self._sweep(0, self._purges_asked)
         elif now >= self._sweep_at:
-            self._sweep_at = now + SWEEP_EVERY_S
+            self._sweep_at = now + AUDIT_S
             self._sweep(retention_s, self.purges_done)
 
     def purge(self) -> int:

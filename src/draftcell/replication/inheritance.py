@@ -11,12 +11,14 @@ class Inheritance:
 
     def __init__(self, context: Context, record: Record, survey: Survey) -> None:
         self.complete = not record.quorum and not record.skips
+        self.written = 0  # once this write is synced, the disk has all that was inherited
         self._context = context
         self._record = record
         self._survey = survey
         self._began_at = context.clock.time()
         self._whole = {context.me.name: context.copy.whole}
         self._certain = False
+        context.copy.whole |= self.complete
 
     @property
     def awaited(self) -> list[str]:
@@ -38,5 +40,5 @@ class Inheritance:
             self._survey.doubt(missing)  # it must do without them, although they may have more
         if not self._certain:
             context.log(f"merged the disks of {', '.join(self._whole)}")
-        self.complete = True
+        self.complete, context.copy.whole, self.written = True, True, context.copy.written
         return True

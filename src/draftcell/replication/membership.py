@@ -4,12 +4,11 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context, stored_value
 from draftcell.replication.marks import Marks
-from draftcell.replication.timing import HEARTBEAT_S
+from draftcell.replication.timing import AUDIT_S, HEARTBEAT_S
 from draftcell.sessions.table import Erasures
 
 
@@ -39,7 +38,7 @@ class Membership:
         self._stale = False  # the stored value is unknown, and must be read before the next swap
         self._busy = False
         self._retry_at = 0.0
-        self._audit_at = context.clock.time() + PROMISED_RESUME_S
+        self._audit_at = context.clock.time() + AUDIT_S
 
     @property
     def binding(self) -> list[Record]:
@@ -51,6 +50,10 @@ class Membership:
         """The standbys that are listed, or named in a swap that may yet land."""
         return list(dict.fromkeys(member for record in self.possible for member in record.standbys))
 
+    def close(self) -> None:
+        """An answer that is still on its way must not reach a later epoch."""
+        self._changed, self._deposed = lambda: None, lambda reason: None
+
     def steer(self, now: float, wanted: Record | None) -> None:
         """Work towards `wanted`. None means that nothing may change."""
         if self._busy or now < self._retry_at:
@@ -59,7 +62,7 @@ class Membership:
             self._erasures, self._wanted_marks = table.erasures, self._wanted_marks.updated(table)
         if self._stale or now >= self._audit_at:
             self._busy = True
-            self._audit_at = now + PROMISED_RESUME_S
+            self._audit_at = now + AUDIT_S
             self._context.read_record(self._read, self._failed)
         elif wanted and (self.possible, self._stored_record, self.marks) != ([wanted], wanted, self._wanted_marks):
             self._swap(self._numbered(wanted), self._wanted_marks)

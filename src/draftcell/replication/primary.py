@@ -59,7 +59,7 @@ class Primary:
         now, record = context.clock.time(), claim.record
         self.epoch = record.epoch
         self.request = claim.request  # the last primary's, if it handed over
-        self.membership = Membership(context, claim, self._relisted, self._depose)
+        self.membership = Membership(context, claim, self._relisted, deposed)
         self.in_sync = InSyncSet(context)
         self.survey = Survey(context, record)
         self.fresh_at = -inf  # when the newest released write was sent
@@ -69,7 +69,6 @@ class Primary:
         self._context = context
         self._deposed = deposed
         self._copy = copy = context.copy
-        self._over = False
         self._began_at = self._ticked_at = now
         self._second_at = now  # when the cell's clock last moved
         self._wrote_at = self._reviewed_at = -inf
@@ -77,21 +76,19 @@ class Primary:
         self._held: deque[Held] = deque()
         self._listed = record.standbys
         self._skipped: list[str] = []
-        self._merged_write = 0  # once this is synced, the disk has all that was inherited
         self.in_sync.muster(now, [record], [])
         for name in claim.absent:
             self.in_sync.followers[name].lost_at = self.in_sync.followers[name].absent_at = now
         claim.marks.advance(copy.table)
         copy.erase(claim.marks.erasures)
         copy.record = record
-        copy.whole = copy.whole or self._inheritance.complete
         copy.on_synced = self.release
         copy.save([])
         self._occupant = serve(self)
 
     def close(self) -> None:
         """The service may have changed sessions since its last write. A standby's disk must have all that it holds."""
-        self._over = True
+        self.membership.close()
         self._held.clear()
         table = self._copy.table
         self._copy.save([session.piece(0) for session in table.touched_since(table.clock - 1)])
@@ -169,7 +166,7 @@ class Primary:
             return
         known = message.known if isinstance(message, peer.Decline) else None
         if known is not None and known.epoch >= self.epoch and known.primary != self._context.me:
-            self._depose(f"{sender.name} follows {known.primary.name} in epoch {known.epoch}")
+            self._deposed(f"{sender.name} follows {known.primary.name} in epoch {known.epoch}")
             return
         clock = self._copy.table.clock
         self._streams.receive(sender, message, now := self._context.clock.time())
@@ -191,11 +188,7 @@ class Primary:
     def filled(self) -> None:
         """No follower is told that it has everything until this copy itself does."""
         now, inheritance = self._context.clock.time(), self._inheritance
-        if not inheritance.complete:
-            if not inheritance.review(now, self._streams.merging):
-                return
-            self._copy.whole, self._merged_write = True, self._copy.written
-        if self._streams.promote(now):
+        if (inheritance.complete or inheritance.review(now, self._streams.merging)) and self._streams.promote(now):
             self.write([])
 
     def release(self) -> None:
@@ -217,7 +210,7 @@ class Primary:
         quorum.admit_stand_ins(in_sync.followers, membership.binding)
         self.release()
         wanted = in_sync.choose(membership.record, membership.bound, self._released)
-        may_swap = self._copy.synced >= self._merged_write and not self._unaccounted()
+        may_swap = self._copy.synced >= self._inheritance.written and not self._unaccounted()
         membership.steer(now, replace(wanted, unmerged=self.survey.unmerged) if wanted and may_swap else None)
         late = [member.name for member in membership.record.standbys if member.name in in_sync.late]
         skipped = late if membership.trouble and self.held_s(now) < HEARTBEAT_S else self._skipped if late else []
@@ -231,8 +224,6 @@ class Primary:
         return since is not None and not all(self.in_sync.follows_since(m.name, since) for m in self.membership.bound)
 
     def _relisted(self) -> None:
-        if self._over:
-            return
         now = self._context.clock.time()
         before, self._listed = self._listed, self.membership.record.standbys
         self.write([])  # those who are dropped hear of it too, in case the store is later rolled back to list them
@@ -247,7 +238,7 @@ class Primary:
 
     def _keep_time(self, now: float) -> None:
         """The cell's clock runs one second ahead of what is saved at most, so a deposed primary expires nothing."""
-        table, retention_s = self._copy.table, self._context.retention_s
+        table, retention_s = self._copy.table, self._copy.retention_s
         if now >= (due_at := self._second_at + 1) and self.serving(now) and self._released >= self._second_seq:
             self._second_at = max(due_at, now - HEARTBEAT_S)
             self._second_seq = self._streams.seq + 1
@@ -259,7 +250,3 @@ class Primary:
         if mark > self._copy.table.mark:
             self._occupant.touch_seated()
             self._copy.table.expire(mark)
-
-    def _depose(self, reason: str) -> None:
-        if not self._over:
-            self._deposed(reason)

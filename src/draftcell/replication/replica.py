@@ -60,7 +60,7 @@ class Replica:
             return
         election = self.election = self.election or Election(self.context, self._testify, self._won)
         election.tick(now)
-        if role.lost and len(self.context.copy.table) and election.spare_s(now) > self.context.retention_s:
+        if role.lost and len(self.context.copy.table) and election.spare_s(now) > self.context.copy.retention_s:
             role.discard()
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:

@@ -5,11 +5,12 @@ A line that began from old disks has an old clock, so the other's expiry mark ma
 
 from math import inf
 
+from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Piece
 from draftcell.sessions.table import Table
 
 CARRIED_S = 60
-SLACK_S, FASTEST_CLOCK = 5, 1.2
+FASTEST_CLOCK = 1.2
 
 
 class ServiceTime:
@@ -26,7 +27,7 @@ class ServiceTime:
 
     def carry_forward(self, table: Table, their_clock: int, now: float) -> list[Piece]:
         """If another copy's clock is further ahead than time explains, touch the recent sessions. Save the result."""
-        if their_clock - table.clock <= SLACK_S + FASTEST_CLOCK * (now - self._last_at):
+        if their_clock - table.clock <= PROMISED_RESUME_S + FASTEST_CLOCK * (now - self._last_at):
             return []
         recent = table.touched_since(max(self._first_clock, table.clock - CARRIED_S))
         pieces = [session.piece(0) for session in recent]

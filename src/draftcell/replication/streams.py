@@ -10,12 +10,11 @@ phones are waiting.
 from typing import TYPE_CHECKING
 
 from draftcell.protocol import peer
-from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
-from draftcell.replication.timing import ABSENT_S, GIVE_UP_S, HEARTBEAT_S
+from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S
 from draftcell.sessions.disputes import Disputes
 from draftcell.sessions.table import Erasures
 
@@ -144,7 +143,7 @@ class Streams:
         else:
             self._context.send(follower.name, step)
         if step is not None and now >= follower.log_at:
-            follower.log_at = now + 2 * PROMISED_RESUME_S
+            follower.log_at = now + AUDIT_S
             self._context.log(f"{follower.name} is catching up; {catch_up.moved_bytes / 1e6:.1f} MB have moved so far")
         if catch_up.taken and not was_taken:
             self._primary.merged(member, catch_up.holdings)

@@ -13,13 +13,14 @@ from draftcell.engine.recovery.bounds import MOST_COLD_S
 from draftcell.engine.seating.connections import Denials
 from draftcell.ports import TOKEN_REFUSED
 from draftcell.protocol.admin import Concern
-from draftcell.protocol.limits import LONGEST_ROUND_TRIP_S, PROMISED_WAIT_S
+from draftcell.protocol.limits import ALIVE_EVERY_S, LONGEST_ROUND_TRIP_S, PROMISED_WAIT_S
+from draftcell.replication.timing import ABSENT_S
 
 LASTING_S = 3.0  # a failover or a restart is over sooner
 RECENT_S = 10.0  # a failed call is forgotten after this, and a move that has waited longer is stuck
 DENIALS_KEPT_S = 60.0
 MANY_DENIALS = 3
-UNHEARD_S = 4.0
+UNHEARD_S = ALIVE_EVERY_S + ABSENT_S
 LINKED_WITHIN_S = 30.0
 MANY_PHONES = 10
 

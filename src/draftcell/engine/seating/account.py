@@ -9,13 +9,14 @@ from array import array
 from collections.abc import Sized
 
 from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.seating.admission import RETRY_RESUME_S
 from draftcell.protocol.phone import Request
 from draftcell.sessions.table import TOKEN_BYTES, Session
 
 SERVER_PART = 0.05
 LEAST_VERIFIER_PART = 0.1  # a phone has an equal part with the others that are seated, or else this
 AHEAD_S = 5.0  # of earnings, that a phone may spend in advance
-REFUSE_EVERY_S = 0.25  # a phone that retries sooner waits that long for its answer
+REFUSE_EVERY_S = RETRY_RESUME_S  # the soonest that a phone is told to retry. One that is quicker waits for its answer.
 
 MESSAGE_S = 40e-6
 REQUEST_S = 2e-3  # or a hello
