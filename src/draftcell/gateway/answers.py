@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 
 from draftcell.client import Reply
 from draftcell.gateway.bodies import StreamOptions
-from draftcell.models.tools import CallReader, Piece
+from draftcell.models.tools import CallReader, Delta
 from draftcell.protocol.phone import Finish
 
 Json = dict[str, object]
@@ -41,7 +41,7 @@ class Answer:
     async def chunks(self, options: StreamOptions) -> AsyncIterator[Json]:
         role = {"role": "assistant"}
 
-        def chunk(piece: Piece, finish_reason: str | None) -> Json:
+        def chunk(piece: Delta, finish_reason: str | None) -> Json:
             content: Json = {"delta": role | self._delta(piece)} if self._chat else {"text": piece.text}
             role.clear()
             usage = {"usage": self._usage()} if options.include_usage and options.continuous_usage_stats else {}
@@ -49,18 +49,18 @@ class Answer:
 
         async for piece in self._pieces():
             yield chunk(piece, None)
-        yield chunk(Piece(""), self._finish_reason())
+        yield chunk(Delta(""), self._finish_reason())
         if options.include_usage:
             yield {**self._head, "choices": [], "usage": self._usage()}
 
-    async def _pieces(self) -> AsyncIterator[Piece]:
+    async def _pieces(self) -> AsyncIterator[Delta]:
         async for text in self._reply.text():
-            for piece in [Piece(text)] if self._calls is None else self._calls.feed(text):
+            for piece in [Delta(text)] if self._calls is None else self._calls.feed(text):
                 yield piece
         for piece in [] if self._calls is None else self._calls.flush(self._reply.finish == Finish.LENGTH):
             yield piece
 
-    def _delta(self, piece: Piece) -> Json:
+    def _delta(self, piece: Delta) -> Json:
         if piece.call is None:
             return {"content": piece.text}
         call = self._call(piece.call, piece.name, piece.text) if piece.name else {"function": {"arguments": piece.text}}

@@ -8,13 +8,13 @@ import numpy as np
 from draftcell.extras import optional_imports
 from draftcell.guess.index import START, Ids, build_index
 from draftcell.guess.samples import read_samples
-from draftcell.guess.tokens import Text, bulk_encoder, encoder, end_tokens
+from draftcell.guess.tokens import Tokenizer, bulk_encoder, encoder, end_tokens
 
 if TYPE_CHECKING:
     from draftcell.guess.merger import Corpus
 
 
-def index_of(file: str, text: Text) -> Ids:
+def index_of(file: str, text: Tokenizer) -> Ids:
     return build_index(read_samples(Path(file), bulk_encoder(text)))
 
 
@@ -24,13 +24,13 @@ def compile_kernels() -> None:
     Corpus(build_index(np.array([START, 0], np.int32)), lambda text: [], ()).rehearse()
 
 
-def corpus_of(nodes: Ids, text: Text) -> "Corpus":
+def corpus_of(nodes: Ids, text: Tokenizer) -> "Corpus":
     compile_kernels()
     from draftcell.guess.merger import Corpus
 
     return Corpus(nodes, encoder(text), end_tokens(text))
 
 
-def load_corpus(file: str | None, text: Text) -> "Corpus | None":
+def load_corpus(file: str | None, text: Tokenizer) -> "Corpus | None":
     """All in this process, and at once."""
     return corpus_of(index_of(file, text), text) if file else None

@@ -6,7 +6,7 @@ from typing import Protocol
 PROBED_IDS = 2**18
 
 
-class Text(Protocol):
+class Tokenizer(Protocol):
     """A model's tokenizer. It may also have `encode`, `encode_replies` and `end_tokens`."""
 
     def piece(self, token: int) -> bytes: ...
@@ -33,14 +33,14 @@ class Greedy:
         return tokens
 
 
-def encoder(text: Text) -> Callable[[str], list[int]]:
+def encoder(text: Tokenizer) -> Callable[[str], list[int]]:
     return getattr(text, "encode", None) or Greedy(text.piece)
 
 
-def bulk_encoder(text: Text) -> Callable[[list[str]], list[list[int]]]:
+def bulk_encoder(text: Tokenizer) -> Callable[[list[str]], list[list[int]]]:
     encode = encoder(text)
     return getattr(text, "encode_replies", lambda replies: list(map(encode, replies)))
 
 
-def end_tokens(text: Text) -> Iterable[int]:
+def end_tokens(text: Tokenizer) -> Iterable[int]:
     return getattr(text, "end_tokens", ())

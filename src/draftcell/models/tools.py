@@ -99,7 +99,7 @@ def tool_grammar(
     return "\n".join(rules) + "\n"
 
 
-class Piece(NamedTuple):
+class Delta(NamedTuple):
     """Some more of a reply's text, or of one call's arguments."""
 
     text: str
@@ -126,9 +126,9 @@ class CallReader:
         """Whether there is a call, and every call is complete."""
         return bool(self.calls) and self._step == self._read_head and not self._held
 
-    def feed(self, text: str) -> list[Piece]:
+    def feed(self, text: str) -> list[Delta]:
         self._held += text
-        pieces: list[Piece] = []
+        pieces: list[Delta] = []
         while True:
             step = self._step
             if (piece := step()).text or piece.name:
@@ -136,43 +136,43 @@ class CallReader:
             if self._step == step:
                 return pieces
 
-    def flush(self, cut_short: bool = False) -> list[Piece]:
+    def flush(self, cut_short: bool = False) -> list[Delta]:
         """Text that was held back in case it began a marker, unless the reply was `cut_short` and it still may."""
         is_text = self._step == self._read_text and self._text_may_lead and not cut_short
-        return [Piece(self._held)] if self._held and is_text else []
+        return [Delta(self._held)] if self._held and is_text else []
 
-    def _read_text(self) -> Piece:
+    def _read_text(self) -> Delta:
         if not (self._text_may_lead or OPEN.startswith(self._held[: len(OPEN)])):
             self._step = self._read_answer
-            return Piece("")
+            return Delta("")
         text = self._take_until(*MARKERS)
         if self._held.startswith(MARKERS):
             self._step = self._skip
-        return Piece(text)
+        return Delta(text)
 
-    def _skip(self) -> Piece:
+    def _skip(self) -> Delta:
         self._take_until(OPEN)
         if self._may_call and self._held.startswith(OPEN):
             self._step = self._read_head
-        return Piece("")
+        return Delta("")
 
-    def _read_answer(self) -> Piece:
+    def _read_answer(self) -> Delta:
         text, self._held = self._held, ""
-        return Piece(text)
+        return Delta(text)
 
-    def _read_head(self) -> Piece:
+    def _read_head(self) -> Delta:
         if (head := _HEAD.match(self._held)) is None:
-            return Piece("")
+            return Delta("")
         self._held, self._step = self._held[head.end() :], self._read_arguments
         self.calls.append(ToolCall(json.loads(head[1]), ""))
-        return Piece("", len(self.calls) - 1, self.calls[-1].name)
+        return Delta("", len(self.calls) - 1, self.calls[-1].name)
 
-    def _read_arguments(self) -> Piece:
+    def _read_arguments(self) -> Delta:
         text, call = self._take_until(CLOSE), self.calls[-1]
         self.calls[-1] = ToolCall(call.name, call.arguments + text)
         if self._held.startswith(CLOSE):
             self._held, self._step = self._held.removeprefix(CLOSE), self._read_head
-        return Piece(text, len(self.calls) - 1)
+        return Delta(text, len(self.calls) - 1)
 
     def _take_until(self, *markers: str) -> str:
         """What comes before the first marker, or before an end that could still grow into one."""

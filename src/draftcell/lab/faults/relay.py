@@ -36,7 +36,7 @@ class Wiring(Struct):
     routes: list[Route]
 
 
-class Relay:
+class Forwarder:
     def __init__(self, round_trip_ms: float) -> None:
         self._delay_s = round_trip_ms / 2000
         self._clock = RealClock()
@@ -98,10 +98,12 @@ def _set_event() -> asyncio.Event:
 
 
 async def _run(plan: Wiring) -> None:
-    relay = Relay(plan.round_trip_ms)
-    servers = [await asyncio.start_server(partial(relay.carry, route), LOOPBACK, route.port) for route in plan.routes]
+    forwarder = Forwarder(plan.round_trip_ms)
+    servers = [
+        await asyncio.start_server(partial(forwarder.carry, route), LOOPBACK, route.port) for route in plan.routes
+    ]
     while line := await asyncio.to_thread(sys.stdin.buffer.readline):
-        relay.cut(msgspec.json.decode(line, type=set[tuple[str, str]]))
+        forwarder.cut(msgspec.json.decode(line, type=set[tuple[str, str]]))
     for server in servers:
         server.close()
 

@@ -29,7 +29,7 @@ NAP_MS = 4  # an arrival is timed to within half of this
 decode = msgspec.msgpack.Decoder(list[Down]).decode
 
 
-class Relay(asyncio.Protocol):
+class PhoneLinks(asyncio.Protocol):
     """Owns the phones' links, and what they have said that the server has not been told.
 
     Waking costs more than reading a message. So while the server is away, this reads many links at once between naps.
@@ -130,27 +130,27 @@ class Relay(asyncio.Protocol):
 class Phone:
     """The receiver of one link."""
 
-    __slots__ = ("_number", "_relay")
+    __slots__ = ("_number", "_phones")
 
-    def __init__(self, relay: Relay, number: int) -> None:
-        self._relay = relay
+    def __init__(self, phones: PhoneLinks, number: int) -> None:
+        self._phones = phones
         self._number = number
 
     def received(self, data: bytes) -> None:
-        self._relay.tell(MESSAGE, self._number, data)
+        self._phones.tell(MESSAGE, self._number, data)
 
     def closed(self, reason: str) -> None:
-        self._relay.links.pop(self._number, None)
-        self._relay.tell(CLOSE, self._number, reason.encode())
+        self._phones.links.pop(self._number, None)
+        self._phones.tell(CLOSE, self._number, reason.encode())
 
 
 async def run(down: socket.socket, up: socket.socket) -> None:
     loop = asyncio.get_running_loop()
     loop.set_exception_handler(crash)
-    relay = Relay(down, up)
-    await loop.create_unix_connection(lambda: relay, sock=down)
+    phones = PhoneLinks(down, up)
+    await loop.create_unix_connection(lambda: phones, sock=down)
     while True:
-        relay.flush()
+        phones.flush()
         await asyncio.sleep(wire.BEAT_S)
 
 
