@@ -1,5 +1,6 @@
 """The `draftcell` command's entry point. It imports little, so that Ctrl-C is handled from the first moment."""
 
+import gc
 import io
 import os
 import signal
@@ -13,6 +14,7 @@ def main() -> None:
     usual = signal.getsignal(signal.SIGINT)
     if usual is signal.default_int_handler:
         signal.signal(signal.SIGINT, _exit_now)
+    gc.disable()  # imports leave little garbage, and the search for it is slow
     from draftcell.cli.commands import one_line_errors, parse
 
     if isinstance(sys.stdout, io.TextIOWrapper):
@@ -20,6 +22,8 @@ def main() -> None:
     try:
         with one_line_errors():
             command = parse()
+            gc.freeze()
+            gc.enable()
             signal.signal(signal.SIGINT, usual)
             command()
     except KeyboardInterrupt:
