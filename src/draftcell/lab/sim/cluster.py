@@ -164,9 +164,12 @@ class Cluster:
         return scenario
 
     def history(self) -> list[dict[str, Any]]:
-        rows = sorted(self.rows, key=itemgetter("t"))
-        start_s = self.start_s
-        return [row | {key: round(row[key] - start_s, 6) for key in ("t", "end") if key in row} for row in rows]
+        rows = [row.copy() for row in sorted(self.rows, key=itemgetter("t"))]
+        for row in rows:
+            row["t"] = round(row["t"] - self.start_s, 6)
+            if "end" in row:
+                row["end"] = round(row["end"] - self.start_s, 6)
+        return rows
 
     def read_back(self, cell: int) -> None:
         self.run_until(lambda: self.serving(cell), READY_WITHIN_S, f"cell {cell} to be served, to read it back")

@@ -37,9 +37,7 @@ class Backhaul:
         return end
 
     def loses(self, path: tuple[str, str], opened_at: float) -> bool:
-        if path in self.cuts:
-            return True
-        return bool(self.stalls) and any(host in path and opened_at <= before for host, before in self.stalls)
+        return path in self.cuts or any(host in path and opened_at <= before for host, before in self.stalls)
 
     def cut(self, paths: list[tuple[str, str]]) -> None:
         self.cuts.update(paths)
@@ -60,9 +58,10 @@ class Retransmitter:
         self._held: deque[Callback] = deque()
 
     def reach(self, arrive: Callback) -> None:
-        if self._held or self._backhaul.loses(self._path, self._opened_at):
+        backhaul = self._backhaul
+        if self._held or ((backhaul.cuts or backhaul.stalls) and backhaul.loses(self._path, self._opened_at)):
             if not self._held:
-                self._backhaul.world.after(RETRANSMIT_S, partial(self._retry, RETRANSMIT_S))
+                backhaul.world.after(RETRANSMIT_S, partial(self._retry, RETRANSMIT_S))
             self._held.append(arrive)
         else:
             arrive()

@@ -1,6 +1,5 @@
 """A cell's shaper, built from the real uplink model and share table, and its phones' way through it."""
 
-from collections.abc import Callable
 from functools import partial
 
 from draftcell.lab.phones.rider import Recorder
@@ -70,7 +69,7 @@ class Station:
         pipe = self._uplink.open(str(spec.phone), spec.channel, spec.round_trip_ms, spec.fading, spec.seed)
         host, air = port.host if port else Host(world, url), self._air.name
         up, down = Retransmitter(self._backhaul, air, host.name), Retransmitter(self._backhaul, host.name, air)
-        end = End(self._air, partial(_up, pipe, partial(self._pass, up)), pipe.close)
+        end = End(self._air, partial(self._up, pipe, up), pipe.close)
         if self._dark or port is None or (port.host.powered and not port.listening):
             pipe.close()  # the shaper finds that nobody listens before it charges for anything
             world.after(REFUSED_IN_S, end.broken)
@@ -80,8 +79,19 @@ class Station:
         end.connect(receiver, partial(self._backhaul.ports.get, url), far, HELLO_WITHIN_S)
         return end
 
+    def _up(self, pipe: Pipe, onward: Retransmitter, size_bytes: int, arrive: Callback) -> None:
+        """What has left the phone is retransmitted to the server, even after the phone has closed the link."""
+        arrive = partial(self._pass, onward, arrive)
+        if size_bytes:
+            pipe.up(size_bytes, arrive)
+        else:
+            pipe.down(arrive)  # the news of a close costs no airtime
+
     def _pass(self, onward: Retransmitter, arrive: Callback) -> None:
-        self.relay.run(onward, partial(onward.reach, arrive))
+        if self.relay.paused:
+            self.relay.run(onward, partial(onward.reach, arrive))
+        else:
+            onward.reach(arrive)
 
     def _start(self) -> None:
         self._uplink = Uplink(self._cell, self._backhaul.world)
@@ -92,15 +102,6 @@ class Station:
     def _applied(self, epoch: int, shares: dict[str, float], whole: bool) -> None:
         shares, self._forgotten = self._forgotten | shares, {}
         self._record(self._backhaul.world.now, "shares", cell=self._cell.id, epoch=epoch, set=shares, whole=whole)
-
-
-def _up(pipe: Pipe, onward: Callable[[Callback], object], size_bytes: int, arrive: Callback) -> None:
-    """What has left the phone is retransmitted to the server, even after the phone has closed the link."""
-    arrive = partial(onward, arrive)
-    if size_bytes:
-        pipe.up(size_bytes, arrive)
-    else:
-        pipe.down(arrive)  # the news of a close costs no airtime
 
 
 class Handset:

@@ -9,7 +9,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 
 import msgspec
 
@@ -26,6 +26,8 @@ EXPIRY_MARGIN_S = 3.0  # the cell's clock counts whole seconds, and a token is s
 
 Lengths = dict[bytes, int]  # by session; a session that is absent counts as -1
 
+_greeted = lru_cache(4096)(from_phone.decode)
+
 
 class Watch:
     def __init__(self, cluster: Cluster) -> None:
@@ -35,7 +37,8 @@ class Watch:
         self._cluster = cluster
         self._sessions: dict[tuple[str, int], bytes] = {}  # by phone and ticket
         self._shown: defaultdict[int, dict[bytes, tuple[int, float]]] = defaultdict(dict)  # by cell: length and when
-        self._ever_synced: defaultdict[tuple[int, str], Lengths] = defaultdict(dict)  # a disk may be wiped afterwards
+        # By cell and server. A disk may be wiped afterwards.
+        self._ever_synced: defaultdict[int, defaultdict[str, Lengths]] = defaultdict(lambda: defaultdict(dict))
         self._on_disk: dict[tuple[int, Process], Lengths] = {}
         self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
         self._records: dict[int, Record] = {}
@@ -53,22 +56,22 @@ class Watch:
         machine.folder.on_synced = partial(self._synced, machine)
 
     def _synced(self, machine: Machine, cell: int, body: bytes, archived: list[Piece]) -> None:
-        on_disk = self._disk(machine, cell)
-        _extend(on_disk, archived, [body])
-        ever = self._ever_synced[cell, machine.name]
+        on_disk, ever = self._disk(machine, cell), self._ever_synced[cell][machine.name]
         entry, age_s = entries.decode(body), self._cluster.world.now - BIRTH_S
+        _extend(on_disk, pieces := archived + entry.pieces)
         if entry.clock > age_s * (1 + self._cluster.hardware.clock_error):
             self._fail(f"the clock of cell {cell} on {machine} read {entry.clock} s in a fleet {age_s:.0f} s old")
-        for piece in (*archived, *entry.pieces):
-            ever[piece.session] = max(ever.get(piece.session, -1), on_disk.get(piece.session, -1))
+        for piece in pieces:
+            if (length := on_disk.get(piece.session, -1)) > ever.get(piece.session, -1):
+                ever[piece.session] = length
 
     def _disk(self, machine: Machine, cell: int) -> Lengths:
-        if (cell, machine.process) not in self._on_disk:
-            self._on_disk[cell, machine.process] = lengths_on_disk(machine, cell)
-        return self._on_disk[cell, machine.process]
+        if (lengths := self._on_disk.get((cell, machine.process))) is None:
+            lengths = self._on_disk[cell, machine.process] = lengths_on_disk(machine, cell)
+        return lengths
 
     def _sent(self, machine: Machine, greeting: bytes, data: bytes) -> None:
-        hello, message = from_phone.decode(greeting), to_phone.decode(data)
+        hello, message = _greeted(greeting), to_phone.decode(data)
         if not isinstance(hello, Hello):
             return
         for listener in self.listeners:
@@ -86,17 +89,18 @@ class Watch:
 
     def _showing(self, machine: Machine, cell: int, session: bytes, length: int) -> None:
         self.checks += 1
-        what = f"{machine} showed {length} tokens of session {session.hex()} in cell {cell}"
-        names = self._cluster.machines
-        copies = [name for name in names if self._ever_synced[cell, name].get(session, -1) >= length]
-        if len(copies) < LEAST_COPIES:
-            self._fail(f"{what}, which was synced only on {copies}")
-        if machine.node.cells[cell].service and self._disk(machine, cell).get(session, -1) < length:
-            self._fail(f"{what}, which it has not synced itself")
+        copies = [name for name, ever in self._ever_synced[cell].items() if ever.get(session, -1) >= length]
         if length > self._shown[cell].get(session, (-1, 0))[0]:
             self._shown[cell][session] = length, self._cluster.world.now
-        if short := self._short(cell, session, length, partial(self._disk, cell=cell)):
-            self._fail(f"{what}, which the listed {short} has not synced")
+        if len(copies) < LEAST_COPIES:
+            wrong = f"was synced only on {copies}"
+        elif machine.node.cells[cell].service and self._disk(machine, cell).get(session, -1) < length:
+            wrong = "it has not synced itself"
+        elif short := self._short(cell, session, length, self._disk):
+            wrong = f"the listed {short} has not synced"
+        else:
+            return
+        self._fail(f"{machine} showed {length} tokens of session {session.hex()} in cell {cell}, which {wrong}")
 
     def _recorded(self, cell: int, value: bytes) -> None:
         record, before = msgspec.json.decode(value, type=Record), self._records.get(cell)
@@ -107,7 +111,7 @@ class Watch:
         self._records[cell] = record
         self._note_precautions(cell, before, record)
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
-        disks = cache(partial(lengths_on_disk, cell=cell))
+        disks = cache(lengths_on_disk)
         for session, (length, shown_at) in self._shown[cell].items():
             if shown_at > kept_since and (short := self._short(cell, session, length, disks)):
                 self._fail(f"cell {cell} listed {short}, which lacks tokens of {session.hex()} that were shown")
@@ -120,19 +124,17 @@ class Watch:
             self._precautions[cell] = named if taken_over and not self._cluster.store.tampered else set()
         self._precautions[cell] &= set(record.unmerged)
 
-    def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine], Lengths]) -> str:
+    def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine, int], Lengths]) -> str:
         """The members that lack these tokens, if that is more than the record allows."""
         record, machines = self._records[cell], self._cluster.machines
         if record.quorum or self.short_copies:  # a recovery's record names disks to be merged, and vouches for none
             return ""
 
-        def running(member: Member) -> bool:
-            return machines[member.name].process.alive and machines[member.name].member == member
-
         def lacks(member: Member) -> bool:
-            if running(member):
-                return disk(machines[member.name]).get(session, -1) < length
-            return record.skips and self._ever_synced[cell, member.name].get(session, -1) < length
+            machine = machines[member.name]
+            if machine.process.alive and machine.member == member:
+                return disk(machine, cell).get(session, -1) < length
+            return record.skips and self._ever_synced[cell][member.name].get(session, -1) < length
 
         short = [member for member in record.members if lacks(member)]
         if short and record.skips and record.reserve is not None and lacks(record.reserve):
@@ -150,13 +152,14 @@ class Watch:
 def lengths_on_disk(machine: Machine, cell: int) -> Lengths:
     lengths: Lengths = {}
     if (contents := machine.folder.contents.get(cell)) is not None:
-        _extend(lengths, contents.archived.values(), contents.entries)
+        _extend(lengths, contents.archived.values())
+        for body in contents.entries:
+            _extend(lengths, entries.decode(body).pieces)
     return lengths
 
 
-def _extend(lengths: Lengths, archived: Iterable[Piece], bodies: Iterable[bytes]) -> None:
-    for pieces in (archived, *(entries.decode(body).pieces for body in bodies)):
-        for piece in pieces:
-            held = lengths.get(piece.session, -1)
-            if piece.head is not None or 0 <= piece.start <= held:
-                lengths[piece.session] = max(held, piece.start + len(piece.tokens) // TOKEN_BYTES)
+def _extend(lengths: Lengths, pieces: Iterable[Piece]) -> None:
+    for piece in pieces:
+        held, end = lengths.get(piece.session, -1), piece.start + len(piece.tokens) // TOKEN_BYTES
+        if end > held and (piece.head is not None or 0 <= piece.start <= held):
+            lengths[piece.session] = end

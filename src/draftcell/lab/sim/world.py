@@ -17,9 +17,7 @@ class ViolationError(Exception):
 
 class WorldTimer:
     __slots__ = ("callback",)
-
-    def __init__(self, callback: Callback) -> None:
-        self.callback: Callback | None = callback
+    callback: Callback | None
 
     def cancel(self) -> None:
         self.callback = None
@@ -41,7 +39,8 @@ class World:
         return 0.0
 
     def call_at(self, when: float, callback: Callback) -> WorldTimer:
-        timer = WorldTimer(callback)
+        timer = WorldTimer()
+        timer.callback = callback
         self._serial += 1
         heappush(self._queue, (when if when > self.now else self.now, self._serial, timer))
         return timer

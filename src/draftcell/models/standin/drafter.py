@@ -4,7 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from hashlib import sha256
 
-from draftcell.models.standin.hashed import TOKENIZER, VOCABULARY, advance, first_state, next_token
+from draftcell.models.standin.hashed import TOKENIZER, VOCABULARY, advance, first_state, next_state, next_token
 from draftcell.ports import Clock, Timer
 from draftcell.protocol.phone import Request
 
@@ -78,5 +78,5 @@ class HashDrafter(PacedDrafter):
         luck = int.from_bytes(sha256(self._salt + state).digest()[:8], "little")
         if luck >= self.agreement * 2.0**64:
             token = (token + 1 + luck % (VOCABULARY - 1)) % VOCABULARY
-        self._state = advance(state, (token,))
+        self._state = next_state(state, token)
         return token
