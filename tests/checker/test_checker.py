@@ -223,22 +223,6 @@ def test_the_wait_for_a_later_epoch_is_covered(faults, epochs_from_s, resumed_s,
     assert broken(in_epochs(stalled(5, resumed_s), *epochs_from_s) + faults) == promises
 
 
-@pytest.mark.parametrize(
-    ("policy", "taken_over_s", "first_token_s", "promises"),
-    [
-        ("flow", 0.3, 4, set()),  # admitted at 0.2 s, by the primary that was lost
-        ("flow", 0.15, 4, {"fair"}),
-        ("naive", 0.3, 6, {"resume"}),
-        ("naive", 0.15, 6, set()),
-    ],
-)
-def test_a_session_that_the_new_primary_admits_is_not_resuming(policy, taken_over_s, first_token_s, promises):
-    halves = {"0": 0.5, "1": 0.5}
-    history = [event for event in in_epochs(honest(range(first_token_s, 20)), 0) if not isinstance(event, Shares)]
-    history += [Shares(-1, 0, 1, halves), fault(-0.5), Shares(taken_over_s, 0, 2, halves)]
-    assert broken(history, policy=policy) == promises
-
-
 def test_new_primaries_are_counted_by_their_cause():
     result = report([*in_epochs(honest(), 3, 6, 12), fault(5.5), fault(11, "drain")])
     assert (result.takeovers, result.handovers, result.seats_mean) == (1, 2, 2)

@@ -202,7 +202,6 @@ class Checker:
             self.verdicts.broken("resume", t, f"{earlier} was never finished, and its phone began another")
             self._stop_waiting(reply.phone, t)
         reply.admitted_s = reply.progress_s = t
-        reply.epoch = self.waits.epochs.get(reply.cell, 0)
         self._waiting[reply.phone] = reply
         self._shares.admit(reply.phone, reply.cell, t)
         self.tally.seat(reply.cell, t, 1)

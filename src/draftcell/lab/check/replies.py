@@ -35,7 +35,7 @@ class Reply:
         self.admitted_s: float | None = None
         self.progress_s = ask.t  # when the current wait began
         self.shown = 0
-        self.epoch = 0  # the latest in this cell to have admitted it or sent it a new token
+        self.epoch = 0  # the latest in this cell to have sent it a new token
         self.moves: tuple[tuple[float, int], ...] = ()  # when its rider moved, and from which cell
         self.stored: int | None = None
         self.wrong: dict[int, int] = {}  # by position, the tokens shown that were not the target's

@@ -3,7 +3,6 @@
 A wait may end up to 5 s after a fault of its primary, unless it had passed 2 s when the fault came. That covers a wait
 in progress at the fault or begun within 0.25 s of it, and the one that ends with the session's first new token from a
 later epoch: a primary that wakes loses nothing by sending what it has saved. A move is such a fault for its rider.
-A session that is admitted once the later epoch is at work has nothing to resume.
 """
 
 from collections import Counter, defaultdict
@@ -69,12 +68,12 @@ class Waits:
         self.excused = 0  # a baseline's waits of over 2 s
         self.takeovers: Counter[int] = Counter()  # these two by cell
         self.handovers: Counter[int] = Counter()
-        self.epochs: dict[int, int] = {}  # the latest seen at work in each cell
         self._verdicts = verdicts
         self._cells = cells
         self._baseline = baseline
         self._slack_s = clock_slack_s
         self._by_cell: defaultdict[int, list[Stroke]] = defaultdict(list)
+        self._epochs: dict[int, int] = {}  # by cell
 
     def fault(self, fault: Fault) -> None:
         outage = Outage(fault, inf if fault.kind in FROM_REPAIR else fault.t)
@@ -82,7 +81,7 @@ class Waits:
         others = self._cells if fault.kind in ("power_cut", "blackout") else fault.leads
         for cell in {fault.cell, *others}:
             earns_time = outage.earns_time or (cell in others and fault.kind not in HARMLESS)
-            self._by_cell[cell].append(Stroke(outage, earns_time, self.epochs.get(cell, 0)))
+            self._by_cell[cell].append(Stroke(outage, earns_time, self._epochs.get(cell, 0)))
 
     def repair(self, repair: Repair) -> None:
         for outage in self.outages:
@@ -101,9 +100,9 @@ class Waits:
 
     def served(self, cell: int, epoch: int) -> None:
         """A primary of this epoch was seen at work. The first new one after a fault of the primary is its takeover."""
-        if epoch <= (last := self.epochs.get(cell, 0)):
+        if epoch <= (last := self._epochs.get(cell, 0)):
             return
-        self.epochs[cell] = epoch
+        self._epochs[cell] = epoch
         if last:
             struck = any(stroke.earns_time and stroke.epoch == last for stroke in self._by_cell[cell])
             (self.takeovers if struck else self.handovers)[cell] += 1
