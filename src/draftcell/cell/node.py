@@ -17,7 +17,6 @@ from draftcell.engine.planner import BatchPlanner
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.runner import BatchRunner, OnBatch
 from draftcell.engine.seating.connections import PhoneListener
-from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
 from draftcell.ports import Clock, Disk, Network, Records
@@ -60,9 +59,7 @@ class Node:
         self.copies = Copies(disk, clock, fleet.retention_s)
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
-        self._listener = PhoneListener(
-            clock, tokens, verifier.tokenizer, self.cells.get, NamedPrefixes({}, verifier.text)
-        )
+        self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
         cost = VerifierCost(verifier.max_batch)
         prefill = Prefill(verifier, cost)
         offers = Offers(cost, verifier.max_batch_tokens, clock, self._send)
@@ -83,7 +80,7 @@ class Node:
         """Take on a changed fleet file. A cell's own settings and the policy apply from its next epoch."""
         self.resources.fleet = fleet
         links = (link for cell in self.cells.values() for link in cell.links())
-        self._listener.rename(NamedPrefixes(fleet.prefixes, self.resources.verifier.text), links)
+        self._listener.rename(fleet.prefixes, links)
         self._peers.reload(fleet)
         wanted = {settings.id: settings for settings in fleet.cells}
         for cell_id in [cell_id for cell_id in self.cells if cell_id not in wanted]:
@@ -246,7 +243,6 @@ class Node:
                     self._hold(settings).receive(sender, message)
 
     def _peer_lost(self, name: str) -> None:
-        if self._stopped:
-            return
-        for cell in self.cells.values():
-            cell.peer_lost(name)
+        if not self._stopped:
+            for cell in self.cells.values():
+                cell.peer_lost(name)

@@ -61,7 +61,6 @@ class Peers:
         self.displaced: deque[Member] = deque(maxlen=MOST_DISPLACED)  # by another process of the same name
         self.trips_s: dict[str, deque[float]] = {}  # the latest round trips, as measured by echoes
         self.failures: dict[str, Failure] = {}  # of the servers that have not answered since
-        self.their_settings: dict[str, dict[str, int]] = {}
         self.network = network
         self._dialled_at: dict[str, float] = {}
         self._links = count(1)
@@ -96,12 +95,10 @@ class Peers:
     def failed(self, name: str, reason: str) -> None:
         now, before = self.clock.time(), self.failures.get(name)
         self.failures[name] = Failure(before.since if before else now, now, reason)
-        self.their_settings.pop(name, None)
 
     def send(self, name: str, message: PeerMessage) -> None:
         """The message is dropped if the server cannot be reached."""
-        outbound = self.outbound.get(name) or self._dial(name)
-        if outbound is not None:
+        if (outbound := self.outbound.get(name) or self._dial(name)) is not None:
             outbound.send(outbound.texts.encode(message))
 
     def tick(self, now: float, elapsed_s: float) -> None:
@@ -114,7 +111,6 @@ class Peers:
             if outbound.quiet_s > outbound.patience_s():
                 outbound.link.close()
                 del self.outbound[name]
-                self.their_settings.pop(name, None)
                 if outbound.expecting:
                     self.failed(name, "no answer in time")
 
@@ -136,6 +132,7 @@ class Outbound:
         self.expecting = True
         self.texts = LinkTexts()
         self.start = 0  # of the process that answers
+        self.settings: dict[str, int] = {}  # the checksums of its fleet file
         self._peers = peers
         self._name = name
         self._sent_at: deque[float] = deque(maxlen=MOST_UNECHOED)  # of the messages that no echo has covered
@@ -167,10 +164,8 @@ class Outbound:
         if echo is None or not 0 < echo.received - self._echoed <= len(self._sent_at):
             return
         covered = [self._sent_at.popleft() for _ in range(echo.received - self._echoed)]
-        self._echoed, self.start = echo.received, echo.start
+        self._echoed, self.start, self.settings = echo.received, echo.start, echo.settings or self.settings
         peers.trips_s.setdefault(self._name, deque(maxlen=KEPT_TRIPS)).append(peers.clock.time() - covered[-1])
-        if echo.settings is not None:
-            peers.their_settings[self._name] = echo.settings
 
     def closed(self, reason: str) -> None:
         if self._peers.outbound.get(self._name) is self:

@@ -51,8 +51,8 @@ def of_peers(peers: Peers, now: float) -> Iterator[Concern]:
             yield Concern("secrets", f"{name} refuses this server's token, so their secrets differ")
         elif now - failure.at < RECENT_S and now - failure.since > LASTING_S:
             yield Concern("peer", f"{name} cannot be reached: {failure.reason}")
-    for name, theirs in peers.their_settings.items():
-        if keys := [key for key, checksum in peers.settings.items() if theirs.get(key, checksum) != checksum]:
+    for name, link in peers.outbound.items():
+        if keys := [key for key, crc in peers.settings.items() if link.settings.get(key, crc) != crc]:
             yield Concern("settings", f"the fleet file of {name} differs in {', '.join(keys)}; reload both")
     for name, seconds in peers.steady_trips_s().items():
         if seconds > LONGEST_ROUND_TRIP_S and name in peers.outbound:

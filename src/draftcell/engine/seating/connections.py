@@ -11,6 +11,7 @@ import msgspec
 from draftcell.engine.seating.account import MESSAGE_S, Account, Accounts
 from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.errors import TokenError
+from draftcell.models.base import Verifier
 from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
 from draftcell.protocol.access import Grant, Tokens
@@ -45,16 +46,14 @@ class Denials:
 class PhoneListener:
     """Lets phones in. A link that has not said hello is a stranger, and strangers are few and short-lived."""
 
-    def __init__(
-        self, clock: Clock, tokens: Tokens, tokenizer: int, find: Callable[[int], Host | None], named: NamedPrefixes
-    ) -> None:
+    def __init__(self, clock: Clock, tokens: Tokens, verifier: Verifier, find: Callable[[int], Host | None]) -> None:
         self.clock = clock
-        self.named = named
+        self.named = NamedPrefixes({}, verifier.text)
         self.strangers: dict[PhoneConnection, float] = {}
         self.denials = Denials()
         self.accounts = Accounts()
         self._tokens = tokens
-        self._tokenizer = tokenizer
+        self._verifier = verifier
         self._find = find
         self._stale: deque[PhoneConnection] = deque()  # they may have older prefixes
         self._offered_until = 0.0
@@ -66,9 +65,9 @@ class PhoneListener:
         self.strangers[connection] = self.clock.time()
         return connection
 
-    def rename(self, named: NamedPrefixes, links: Iterable["PhoneConnection"]) -> None:
+    def rename(self, texts: dict[str, str], links: Iterable["PhoneConnection"]) -> None:
         """Links get changed prefixes a few at a time, and sooner if they make a request."""
-        self.named, self._stale = named, deque(links)
+        self.named, self._stale = NamedPrefixes(texts, self._verifier.text), deque(links)
 
     def tick(self, now: float, elapsed_s: float) -> None:
         self.accounts.tick(now)
@@ -91,7 +90,7 @@ class PhoneListener:
         except TokenError as error:
             self._deny(connection, str(error))
             return
-        if hello.tokenizer not in (0, self._tokenizer):
+        if hello.tokenizer not in (0, self._verifier.tokenizer):
             self._deny(connection, "the phone's tokenizer is not the one that this server's model uses")
         elif host is None:
             connection.close(f"this server does not hold cell {hello.cell}")
