@@ -5,6 +5,8 @@ whatever the cells' policies and guests make of the rest. While phones wait for 
 from dataclasses import dataclass
 from math import ceil
 
+import numpy as np
+
 from draftcell.control.base import Room
 from draftcell.control.estimates.cost import TURNS_PART, VerifierCost
 from draftcell.control.estimates.crowd import Ints
@@ -16,11 +18,14 @@ from draftcell.engine.prefill.text import Rank
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.engine.seating.capacity import MARGIN_S
 from draftcell.models.base import NO_LIMIT, Job, Verifier
+from draftcell.replication.timing import HEARTBEAT_S
 
 SMALLEST_CELL = 1 / 8  # of a batch, that a cell counts as, so that a few phones need not wait out a crowd's whole round
 MOST_OWED = 2.0  # rounds
 PREFILL_SLOTS = 1 / 8  # of a batch, that prefill may take from checks
 DRAFTED_SMOOTHING = 0.2
+LOOK_EVERY_S = HEARTBEAT_S / 5  # at the deadlines, which takes as long however short the batches are
+NOBODY = np.zeros(0, np.int64)
 
 
 @dataclass
@@ -45,6 +50,7 @@ class BatchPlanner:
         self._prefill = prefill
         self._lender = lender
         self._drafted = 0.0  # tokens in a usual batch
+        self._look_at, self._most_drafted = 0.0, 0
 
     def plan(self, now: float, starts_at: float, schedulers: list[CellScheduler], queued: bool) -> Batch | None:
         """A batch is `queued` behind a running one only if it fills without that one's sessions."""
@@ -56,6 +62,26 @@ class BatchPlanner:
         if queued and (recovering or wanted < cost.max_batch):
             return None
         space = Space(now, cost.max_batch, self._verifier.max_batch_tokens)
+        if prefill.needed or lender.due or starts_at >= self._look_at:
+            jobs, guests, due = self._pressing(cells, wanted, recovering, starts_at, queued, space)
+        else:
+            jobs, guests, due = [], [], [NOBODY] * len(cells)
+        prefills, taken = len(jobs), self._turns(cells, due, self._most_drafted, space)
+        jobs += [job for _, turns in taken for _, job in turns]
+        if len(jobs) > prefills and not recovering:
+            self._drafted += DRAFTED_SMOOTHING * (sum([len(job.draft) for job in jobs]) - self._drafted)
+        guests += lender.take_offered(space)
+        jobs += _jobs_of(guests)
+        if not jobs and not queued and prefill.needed:
+            jobs = prefill.queue.take(Rank.SPARE, pace.tokens(pace.chunk_s), space.slots, space)
+            prefills = len(jobs)
+        return Batch(jobs, prefills, taken, guests, space.reserved) if jobs else None
+
+    def _pressing(
+        self, cells: list[CellScheduler], wanted: int, recovering: bool, starts_at: float, queued: bool, space: Space
+    ) -> tuple[list[Job], list[Guests], list[Ints]]:
+        """The prefills, and the guests and each cell's seats that are due. It also limits the drafts."""
+        cost, prefill, lender, pace, now = self._cost, self._prefill, self._lender, self._prefill.pace, space.now
         texts, backlog_s = prefill.backlog() if prefill.needed else (0, 0.0)
         left_s = [cell.deadlines.left_s(now, cell.placement.ready_at_home(), backlog_s) for cell in cells]
         line = Line([*left_s, lender.left_s(now)] if lender.due else left_s, starts_at - now, cost.max_batch * queued)
@@ -72,18 +98,9 @@ class BatchPlanner:
         kept = top_ups + slots + (owed if recovering else wanted)  # of the batch's tokens
         spare_s, slots = spare_s - top_ups * cost.prefill_token_s, min(slots, space.slots - owed)
         jobs = self._prefills(spare_s, slots, kept, space) if prefill.needed else []
-        prefills, prefilled = len(jobs), top_ups + sum(job.prefill for job in jobs)
-
-        taken = self._turns(cells, due, 0 if recovering else self._for_drafts(line, prefilled), space)
-        jobs += [job for _, turns in taken for _, job in turns]
-        if len(jobs) > prefills and not recovering:
-            self._drafted += DRAFTED_SMOOTHING * (sum([len(job.draft) for job in jobs]) - self._drafted)
-        guests += lender.take_offered(space)
-        jobs += _jobs_of(guests)
-        if not jobs and not queued and prefill.needed:
-            jobs = prefill.queue.take(Rank.SPARE, pace.tokens(pace.chunk_s), space.slots, space)
-            prefills = len(jobs)
-        return Batch(jobs, prefills, taken, guests, space.reserved) if jobs else None
+        self._most_drafted = 0 if recovering else self._for_drafts(line, top_ups + sum(job.prefill for job in jobs))
+        self._look_at = starts_at + LOOK_EVERY_S * (owed < cost.max_batch)
+        return jobs, guests, due
 
     @property
     def _least_s(self) -> float:

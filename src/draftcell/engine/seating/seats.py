@@ -81,8 +81,8 @@ class Seats:
     def review(self, now: float) -> list[Seat]:
         """Move the spare uplink to the phones that are not back yet. Returns the seats whose time is up."""
         served_s = self.served_s
-        self.ended = sum([bool(s.session.finish) if s.session else s.inherited_end for s in self.by_phone.values()])
-        seats = [seat for seat in self.by_phone.values() if seat.until <= served_s or seat.lost_at is not None]
+        seats = [seat for seat in self.by_phone.values() if not seat.running or seat.until <= served_s]
+        self.ended = sum([bool(seat.session.finish) if seat.session else seat.inherited_end for seat in seats])
         lost, self._lost = self._lost, {seat: seat.lost_at for seat in seats if seat.lost_at is not None}
         if sum(seat.lost_at is None for seat in lost) > CROWD:
             self._crowd_back_at = now  # the radio is back, so the others' time starts now

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import re
 from collections import deque
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -13,7 +14,6 @@ from draftcell.cell.node import Node
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.replication.context import logger
-from draftcell.server.metrics.worst import WorstWaits
 
 SAMPLE_EVERY_S = 1.0
 PAUSED_S = 2 * SAMPLE_EVERY_S
@@ -95,7 +95,7 @@ class Live(logging.Handler):
         self._totals: dict[tuple[int, int], Totals] = {}  # by cell and epoch
         self._unconfirmed: dict[tuple[int, int], deque[Sample]] = {}
         self._sampled_at = self._steady_until = 0.0
-        self._worst: dict[tuple[int, int], WorstWaits] = {}
+        self._worst: dict[tuple[int, int], deque[dict[str, float]]] = {}
 
     def emit(self, record: logging.LogRecord) -> None:
         event = Event(self._time(), record.getMessage())
@@ -121,11 +121,11 @@ class Live(logging.Handler):
         # A second in which this server took over would show as a slump, since another served the rest of it.
         self._totals = {_epoch(cell): self._count(cell) for cell in cells.values() if cell.service is not None}
         self._unconfirmed = {key: self._unconfirmed.get(key, deque(maxlen=KEPT_SAMPLES)) for key in self._totals}
-        self._worst = {key: self._worst.get(key) or WorstWaits(WORST_SAMPLES) for key in self._totals}
+        self._worst = {key: self._worst.get(key, deque(maxlen=WORST_SAMPLES)) for key in self._totals}
         for (number, epoch), new in self._totals.items():
             waits = _waits_s(cells[number])
             cells[number].meter.worst_s.clear()
-            self._worst[number, epoch].add(waits)
+            self._worst[number, epoch].append(waits)
             if (old := before.get((number, epoch))) is not None:
                 slots = (new.batches - old.batches) * self._node.resources.verifier.max_batch
                 sample = Sample(
@@ -202,12 +202,15 @@ def _waits_s(cell: Cell) -> dict[str, float]:
     return waits
 
 
-def _phones(cell: Cell, worst: WorstWaits | None) -> list[Phone]:
+def _phones(cell: Cell, worst: Iterable[dict[str, float]] | None) -> list[Phone]:
     if cell.service is None or worst is None:
         return []
     scheduler, shares = cell.service.scheduler, cell.service.shares.shares
     agreement, rows = scheduler.controller.estimates.crowd.agreement.round(3).tolist(), []
-    for name, wait_s in worst.longest(_waits_s(cell)).items():
+    longest_s = _waits_s(cell)
+    for waits_s in worst:
+        longest_s |= {name: wait_s for name, wait_s in waits_s.items() if wait_s > longest_s.get(name, -1.0)}
+    for name, wait_s in longest_s.items():
         row = Phone(name, None, 0.0, shares.get(name, 0) / WHOLE_UPLINK, int(wait_s * 100) / 100, running=False)
         if (seat := scheduler.seats.by_phone.get(name)) is not None and seat.running:
             row.agreement, row.running = agreement[seat.number], True
