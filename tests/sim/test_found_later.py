@@ -122,3 +122,17 @@ def test_the_watch_allows_acks_to_skip_a_standby_but_never_the_primary():
     sim.primary().node.cells[0].context.copy.synced = 2**60
     with pytest.raises(ViolationError, match="has not synced itself"):
         sim.run_for(0.4)
+
+
+def test_a_cell_is_whole_when_a_second_restore_has_undone_a_stale_swap():
+    sim = running(for_s=1)
+    store, founded = sim.store, dict(sim.store.values)
+    sim.faults.inject("kill")()
+    sim.run_for(1)
+    sim.settle()
+    current = dict(store.values)
+    store.restore(founded)
+    assert not sim.whole()
+    assert store.swap(0, founded[0], founded[0].replace(b'"version":', b'"version":1'))
+    store.restore(current)
+    assert sim.whole()

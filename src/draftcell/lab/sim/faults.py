@@ -297,15 +297,13 @@ class Faults:
 
     def rollback_record(self, cell: int) -> Repair:
         store = self._cluster.store
-        store.tampered = True
-        store.values[cell] = self._world.rng.choice(store.versions[cell][:-1] or store.versions[cell])
+        store.restore(store.values | {cell: self._world.rng.choice(store.versions[cell][:-1] or store.versions[cell])})
         return _together([])
 
     def restore_records(self) -> Repair:
         """The whole store goes back to a snapshot, taken at any time since the fleet began. See `lose_record`."""
         store = self._cluster.store
-        store.tampered = True
-        store.values = dict(self._world.rng.choice(store.snapshots))
+        store.restore(self._world.rng.choice(store.snapshots))
         return _together([partial(self._recover, cell) for cell in store.versions if cell not in store.values])
 
     def one_good_disk(self, cell: int) -> Repair:

@@ -4,7 +4,10 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
 
+import msgspec
+
 from draftcell.lab.sim.world import Process, World
+from draftcell.protocol.peer import Record
 
 TIMEOUT_S = 2.0
 LATEST_LANDING_S = 8.0
@@ -36,6 +39,14 @@ class RecordStore:
         self.snapshots.append(dict(self.values))
         self.on_change(cell, new)
         return True
+
+    def restore(self, values: dict[int, bytes]) -> None:
+        """This can also undo a stale swap that landed after an earlier restore, which then is not the latest."""
+        self.values, self.tampered = dict(values), True
+        for cell, value in values.items():
+            restored, last = (msgspec.json.decode(each, type=Record) for each in (value, self.versions[cell][-1]))
+            if restored.newer_than(last):
+                self.versions[cell].append(value)
 
     def swap_late(self, cell: int, old: bytes | None, new: bytes) -> None:
         if self.outages[None]:
