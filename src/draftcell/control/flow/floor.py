@@ -11,7 +11,7 @@ MOST_COST = 0.01  # of the goodput
 FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
 FLOOR_MATCHES = 0.7  # the most of the matched tokens that it may count on
 STARVED_TOKENS = 1.5  # that each turn would have to yield for the floor
-SMOOTHING = 0.3
+SMOOTHING, MOST_STEP = 1.2, 0.7  # of the way to the floor that is wanted: in a second, and at one review
 MOST_RISE = 0.45  # tokens a second in a second, since a new cell's prices start low and make any floor look cheap
 FLOORS = np.linspace(LEAST_FLOOR_TOKENS_S, READING_TOKENS_S, 7)
 TRUSTED = np.linspace(0.2, 1.0, len(FLOORS))  # where even a small rise is dear, it costs several times the estimate
@@ -52,7 +52,7 @@ class RateFloor:
             self.seats = min(int(tokens_s / wanted), MAX_SEATS)
         elif self._named is None:
             wanted = cheap_floor(rates, tokens, losses, MOST_COST * slots_s * (1 + matched))
-        step = SMOOTHING * (min(wanted, affordable) - self.tokens_s)
+        step = min(SMOOTHING * elapsed_s, MOST_STEP) * (min(wanted, affordable) - self.tokens_s)
         self.tokens_s += min(step, MOST_RISE * elapsed_s) if self._named is None and not self._limits_seats else step
         self.tokens_s = min(self.tokens_s, affordable) if self._padded else self.tokens_s
         self.starved = not self._padded and STARVED_TOKENS * slots_s < wanted * len(tokens)

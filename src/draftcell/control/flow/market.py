@@ -8,6 +8,7 @@ from draftcell.control.flow.floor import RateFloor
 from draftcell.control.flow.options import Choice, Terms
 
 PRICE_MEMORY_S = 1.0
+MOST_GAIN = 6
 SUPPLY_MEMORY_S = 0.8
 LARGEST_RISE = 1.5  # what a batch of overdue phones counts for, above the price
 DEAREST_SLOT = 20.0
@@ -20,7 +21,7 @@ PRECIOUS_FILLERS = 0.85  # the slot price below which fillers are too few
 TOLERABLE_IDLE = 0.03
 MESSAGE_GAIN = 2.0  # tokens for each second that the verifier idles
 DEAREST_MESSAGE = 0.5
-MATCHED_SMOOTHING = 0.012  # at each batch
+MATCHED_SMOOTHING, YOUNG = 0.012, 5  # at each batch; a new cell soon forgets its first, which had no drafts
 
 
 class Market:
@@ -44,6 +45,7 @@ class Market:
         self._token_cutoff = self.guessed = 0.0
         self._matched = 0.5  # drafted tokens, in a turn
         self._size = float(cost.max_batch)
+        self._gain = 1
         self.pace_s = LONGEST_WAIT_S if padded else QUICKEST_PACE_S  # the longest wait that it plans for
         self._padded = padded
         self._busy_s, self._prefill_s = cost.busy_s, cost.prefill_s
@@ -93,7 +95,7 @@ class Market:
 
     def turned(self, seconds: float, tokens: float) -> None:
         """A batch took this long from its picking to its verdicts, and yielded this many tokens a sequence."""
-        self._matched += MATCHED_SMOOTHING * (tokens - 1 - self._matched)
+        self._matched += max(MATCHED_SMOOTHING, YOUNG / (YOUNG + self.batches)) * (tokens - 1 - self._matched)
         self.turn_s += 0.1 * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
 
     def settle(self, guessed: float = 0.0, guesses: float = 0.0) -> None:
@@ -108,7 +110,9 @@ class Market:
             return
         self._settled_at, self._elapsed_s = self._last_at, min(elapsed_s, LONGEST_WAIT_S)
         step = min(elapsed_s / PRICE_MEMORY_S, 0.7) * (self._cutoffs / self._batches - self.slot_price)
-        self.slot_price = min(self.slot_price + step, DEAREST_SLOT)
+        # Bids are made from the price, so one that is far too low shows only in a small rise that keeps coming.
+        self._gain = min(self._gain + 1, MOST_GAIN) if step > 0 else 1
+        self.slot_price = min(self.slot_price + self._gain * step, DEAREST_SLOT)
         weight = min(elapsed_s / SUPPLY_MEMORY_S, 0.5)
         self.slots_s += weight * (self._slots / elapsed_s - self.slots_s)
         self.home_slots_s += weight * (self._home_slots / elapsed_s - self.home_slots_s)
