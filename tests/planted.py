@@ -103,10 +103,10 @@ def planted(bug):
         yield
 
 
-def caught(bug, seed):
+def caught(bug, seed, only=None):
     """A crash of the core does not count: one of the simulator's own checks must fail."""
     with planted(bug):
-        failure = run_seed(seed).failure
+        failure = run_seed(seed, only=only).failure
     return "" if failure.startswith("Traceback") else failure
 
 

@@ -42,7 +42,7 @@ def test_most_seeds_judge_every_wait_and_some_seat_hundreds(monkeypatch):
     ],
 )
 def test_random_faults_catch_a_planted_bug(bug, complaint):
-    assert any(complaint in caught(bug, seed) for seed in range(100))
+    assert any(complaint in caught(bug, seed, only="first") for seed in range(100))
 
 
 def restart_a_wiped_standby_as_the_others_die():
