@@ -5,6 +5,8 @@ from hypothesis import HealthCheck, settings
 
 from draftcell.models.load import SPIN_COUNT
 
+pytest_plugins = ["warm"]
+
 # A server sets this before it imports torch, but a test may import torch first.
 os.environ.setdefault("GOMP_SPINCOUNT", SPIN_COUNT)
 

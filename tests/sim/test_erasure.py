@@ -2,6 +2,7 @@
 
 import pytest
 from simulated import Probe, flowing, running, stored, target
+from warm import shared
 
 from draftcell.cell.erasure import Erasing
 from draftcell.protocol import phone as wire
@@ -58,7 +59,7 @@ def assert_erased(sim):
 
 
 def test_a_reply_in_progress_ends_and_other_riders_go_on():
-    sim, probe = with_sessions(servers=4)
+    sim, probe = shared(with_sessions, servers=4)
     erasing = erase(sim, sim.primary())
     assert (erasing.sessions, erasing.unconfirmed, holders(sim)) == (2, set(), [])
     assert "erased" in probe.wait_for(wire.Error).message
@@ -67,7 +68,7 @@ def test_a_reply_in_progress_ends_and_other_riders_go_on():
 
 
 def test_the_rider_can_ask_again_and_that_session_is_kept():
-    sim, _ = with_sessions()
+    sim, _ = shared(with_sessions)
     erase(sim, sim.primary())
     probe = Probe(sim)
     probe.send(wire.Ask(1, FINISHED))
@@ -85,7 +86,7 @@ def test_the_rider_can_ask_again_and_that_session_is_kept():
 @pytest.mark.parametrize("fault", ["kill", "power_cut"])
 @pytest.mark.parametrize("stale", ["s0", "s1"])
 def test_an_old_disk_cannot_bring_the_sessions_back(stale, fault):
-    sim, _ = with_sessions()
+    sim, _ = shared(with_sessions)
     backup = sim.machines[stale].folder.copy()
     erase(sim, sim.primary())
     repair = sim.faults.inject(fault, sim.machines[stale])
@@ -116,7 +117,7 @@ def assert_gone_after_a_restart_on(sim, backups):
 
 @pytest.mark.parametrize("meanwhile", ["nothing", "kill", "store outage", "store rollback", "expiry"])
 def test_a_restart_only_on_old_disks_cannot_bring_the_sessions_back(meanwhile):
-    sim, _ = with_sessions(retention_s=45)
+    sim, _ = shared(with_sessions, retention_s=45)
     backups = {name: machine.folder.copy() for name, machine in sim.machines.items()}
     sim.run_for(10)
     snapshot = dict(sim.store.values)
@@ -135,7 +136,7 @@ def test_a_restart_only_on_old_disks_cannot_bring_the_sessions_back(meanwhile):
 
 
 def test_acks_go_on_without_a_standby_while_an_erasure_waits_for_the_record_store():
-    sim, _ = with_sessions(servers=4)
+    sim, _ = shared(with_sessions, servers=4)
     heal = sim.store.cut_off(None)
     erase(sim, sim.primary())
     repair = sim.faults.inject("kill", sim.machines["s1"])
@@ -159,7 +160,7 @@ def test_an_erasure_waits_for_room_in_a_full_record(monkeypatch):
 
 
 def test_an_erasure_that_only_one_standby_heard_of_spreads_from_it():
-    sim, _ = with_sessions()
+    sim, _ = shared(with_sessions)
     old = sim.primary()
     heal = sim.faults.cut([("s0", "s1")])
     erase(sim, old)
@@ -171,7 +172,7 @@ def test_an_erasure_that_only_one_standby_heard_of_spreads_from_it():
 
 
 def test_a_deposed_primary_is_never_confirmed():
-    sim, _ = with_sessions()
+    sim, _ = shared(with_sessions)
     old = sim.primary()
     heal = sim.faults.inject("partition", old)
     erasing = erase(sim, old)
@@ -183,7 +184,7 @@ def test_a_deposed_primary_is_never_confirmed():
 
 @pytest.mark.parametrize("primary_answers", [True, False])
 def test_a_rider_who_moves_cannot_fetch_them_from_a_spare_servers_old_disk(primary_answers):
-    sim, _ = with_sessions(2, 2, servers=6)
+    sim, _ = shared(with_sessions, 2, 2, servers=6)
     backup, spare = sim.primary().folder.copy()[0], sim.machines["s5"]
     erase(sim, sim.primary(0), sim.primary(1))
     sim.faults.cut([("s0", "s5"), ("s5", "s0")])  # or the primary would tell it of the erasure

@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import pytest
 from simulated import LONG, Probe, acks_sent, events, flowing, running, stored, target
+from warm import shared
 
 from draftcell.lab.sim.machine import Hardware
 from draftcell.protocol import phone as wire
@@ -17,7 +18,7 @@ EVERYONE = set(range(6))
 )
 @pytest.mark.parametrize("role", ["primary", "standby"])
 def test_one_fault_of_one_server(kind, role):
-    sim = running()
+    sim = shared(running)
     primary, standby, _ = sim.members()
     repair = sim.faults.inject(kind, primary if role == "primary" else standby)
     sim.run_for(3)
@@ -33,7 +34,7 @@ def test_one_fault_of_one_server(kind, role):
 
 @pytest.mark.parametrize(("source", "sink"), [(0, 1), (1, 0), (1, 2)])
 def test_a_cut_in_one_direction_between_two_servers_starts_no_duel(source, sink):
-    sim = running()
+    sim = shared(running)
     heal = sim.faults.cut([(f"s{source}", f"s{sink}")])
     sim.run_for(10)
     assert sim.record(0).epoch == 1
@@ -44,7 +45,7 @@ def test_a_cut_in_one_direction_between_two_servers_starts_no_duel(source, sink)
 
 @pytest.mark.parametrize("kind", ["power_cut", "blackout"])
 def test_every_server_dies_at_once(kind):
-    sim = running(hardware=Hardware(sync_s=0.05))
+    sim = shared(running, hardware=Hardware(sync_s=0.05))
     repair = sim.faults.inject(kind)
     sim.run_for(2)
     repair()
@@ -56,7 +57,7 @@ def test_every_server_dies_at_once(kind):
 @pytest.mark.parametrize("bad", ["s0", "s1", "s2"])
 @pytest.mark.parametrize("kind", ["wipe", "rollback"])
 def test_a_power_cut_with_one_bad_disk(kind, bad):
-    sim = running()
+    sim = shared(running)
     repair = sim.faults.inject("power_cut")
     getattr(sim.faults, kind)(sim.machines[bad])
     sim.run_for(1)
@@ -66,7 +67,7 @@ def test_a_power_cut_with_one_bad_disk(kind, bad):
 
 
 def test_a_lone_disk_after_a_power_cut_waits_and_says_why():
-    sim = running()
+    sim = shared(running)
     repairs = [sim.faults.kill(machine) for machine in sim.members()]
     repairs[0]()
     sim.run_for(5)
@@ -77,7 +78,7 @@ def test_a_lone_disk_after_a_power_cut_waits_and_says_why():
 
 
 def test_the_primary_and_a_standby_are_lost_together_and_a_spare_steps_in():
-    sim = running(servers=5)
+    sim = shared(running, servers=5)
     primary, standby, survivor = sim.members()
     sim.faults.inject("kill", primary)
     sim.faults.inject("kill", standby)
@@ -87,7 +88,7 @@ def test_the_primary_and_a_standby_are_lost_together_and_a_spare_steps_in():
 
 
 def test_a_server_left_alone_shows_nothing_until_another_returns():
-    sim = running()
+    sim = shared(running)
     primary, standby, _ = sim.members()
     repair = sim.faults.inject("wipe", primary)
     sim.faults.inject("kill", standby)
@@ -98,7 +99,7 @@ def test_a_server_left_alone_shows_nothing_until_another_returns():
 
 @pytest.mark.parametrize("second", ["primary", "standby", "newcomer"])
 def test_a_second_failure_during_a_catch_up(second):
-    sim = running(hardware=Hardware(sync_s=0.03), station_round_trip_ms=30)
+    sim = shared(running, hardware=Hardware(sync_s=0.03), station_round_trip_ms=30)
     primary, standby, newcomer = sim.members()
     sim.faults.inject("wipe", newcomer)()
     sim.run_until(lambda: (row := newcomer.status(0)) and row.role == "catching up", 3, "a catch-up", step_s=0.002)
@@ -128,7 +129,7 @@ def test_a_long_catch_up_holds_no_ack(monkeypatch):
 
 @pytest.mark.parametrize("kind", ["kill", "power_loss", "pause", "partition"])
 def test_a_lost_standby_is_replaced_by_the_next_server(kind):
-    sim = running(servers=5)
+    sim = shared(running, servers=5)
     sim.faults.inject(kind, sim.machines["s1"])
     sim.run_until(lambda: sim.record(0).names == ["s0", "s2", "s3"], 4, "a replacement")
     sim.conclude()
@@ -136,7 +137,7 @@ def test_a_lost_standby_is_replaced_by_the_next_server(kind):
 
 @pytest.mark.parametrize("kind", ["kill", "power_loss", "pause", "partition"])
 def test_both_standbys_are_lost_at_once_and_the_reserve_steps_in(kind):
-    sim = running(servers=5)
+    sim = shared(running, servers=5)
     for standby in sim.members()[1:]:
         sim.faults.inject(kind, standby)
     assert sim.conclude().waits.longest_s[0] < 1.5
@@ -144,7 +145,7 @@ def test_both_standbys_are_lost_at_once_and_the_reserve_steps_in(kind):
 
 
 def test_a_primary_that_wakes_after_its_successor_has_paused_acks_nothing():
-    sim = running()
+    sim = shared(running)
     first = sim.primary()
     wake_first = sim.faults.inject("pause", first)
     sim.run_until(lambda: sim.primary() is not first and sim.serving(), 3, "a takeover")
@@ -162,7 +163,7 @@ def test_a_primary_that_wakes_after_its_successor_has_paused_acks_nothing():
 
 
 def test_a_hung_verifier_fails_health_and_a_standby_takes_over():
-    sim = running()
+    sim = shared(running)
     hung = sim.primary()
     repair = sim.faults.inject("hang_verifier", hung)
     sim.run_until(lambda: sim.primary() is not hung, 3, "a takeover")
@@ -177,7 +178,7 @@ def test_a_hung_verifier_fails_health_and_a_standby_takes_over():
 
 
 def test_while_saving_is_stuck_no_reply_shows_an_unsaved_token():
-    sim = running()
+    sim = shared(running)
     primary, *standbys = sim.members()
     probe = Probe(sim)
     probe.ask(LONG)
@@ -199,7 +200,7 @@ def test_while_saving_is_stuck_no_reply_shows_an_unsaved_token():
 
 @pytest.mark.parametrize("name", ["s0", "s1"])
 def test_a_clock_jump_expires_nothing_and_stops_nobody(name):
-    sim = running()
+    sim = shared(running)
     sim.faults.inject("clock_jump", sim.machines[name])
     sim.run_for(2)
     assert sim.primary().status(0).phones == len(EVERYONE)
@@ -207,7 +208,7 @@ def test_a_clock_jump_expires_nothing_and_stops_nobody(name):
 
 
 def test_a_restarted_shaper_is_sent_a_whole_table():
-    sim = running()
+    sim = shared(running)
     repair = sim.faults.inject("restart_shaper")
     sim.run_for(1)
     repair()
@@ -218,7 +219,7 @@ def test_a_restarted_shaper_is_sent_a_whole_table():
 
 
 def test_a_healthy_cell_runs_on_while_the_records_are_down():
-    sim = running()
+    sim = shared(running)
     sim.faults.inject("etcd_down")
     sim.run_for(20)
     assert flowing(sim) == EVERYONE
@@ -226,7 +227,7 @@ def test_a_healthy_cell_runs_on_while_the_records_are_down():
 
 
 def test_a_second_fault_while_the_records_are_down_stalls_the_cell_and_loses_nothing():
-    sim = running()
+    sim = shared(running)
     repair = sim.faults.inject("etcd_down")
     sim.faults.inject("kill")
     assert not flowing(sim, 5)
@@ -236,14 +237,14 @@ def test_a_second_fault_while_the_records_are_down_stalls_the_cell_and_loses_not
 
 
 def test_the_record_stores_leader_is_lost_with_the_primary():
-    sim = running()
+    sim = shared(running)
     sim.faults.inject("etcd_leader")
     sim.conclude()
     assert sim.primary().name != "s0"
 
 
 def test_a_swap_that_timed_out_lands_later():
-    sim = running()
+    sim = shared(running)
     store, standby = sim.store, sim.members()[1]
     before, swaps = store.values[0], []
     store.swap_late = lambda *swap: swaps.append(swap)
@@ -261,7 +262,7 @@ def test_a_swap_that_timed_out_lands_later():
 
 @pytest.mark.parametrize("kind", ["lose_record", "rollback_record"])
 def test_a_running_primary_writes_a_damaged_record_again(kind):
-    sim = running()
+    sim = shared(running)
     sim.faults.inject("kill")()
     sim.run_for(2)
     sim.settle()
@@ -272,7 +273,7 @@ def test_a_running_primary_writes_a_damaged_record_again(kind):
 
 
 def test_a_record_lost_with_the_primary_stops_the_cell_until_an_operator_recovers_it():
-    sim = running()
+    sim = shared(running)
     recover = sim.faults.lose_record(0)
     sim.faults.inject("kill")()
     assert not flowing(sim, 8)
@@ -282,7 +283,7 @@ def test_a_record_lost_with_the_primary_stops_the_cell_until_an_operator_recover
 
 
 def test_a_rolled_back_record_gives_no_epoch_twice_and_no_stale_primary():
-    sim = running()
+    sim = shared(running)
     old, stale = sim.store.values[0], sim.members()[1]
     wake = sim.faults.inject("pause", stale)
     sim.run_for(2)
@@ -312,7 +313,7 @@ def test_memory_and_disk_level_off_once_sessions_expire():
 
 @pytest.mark.parametrize("stale", ["s0", "s1"])
 def test_a_stale_disk_cannot_bring_an_expired_session_back(stale):
-    sim = running(retention_s=15)
+    sim = shared(running, retention_s=15)
     probe = Probe(sim)
     probe.ask(LONG)
     sim.run_for(1)

@@ -4,6 +4,7 @@ import re
 
 import pytest
 from simulated import flowing, running
+from warm import shared
 
 
 @pytest.mark.parametrize("round_trip_ms", [2, 30, 200])
@@ -32,7 +33,7 @@ def test_a_cell_goes_home_over_200_ms_within_the_usual_wait():
 
 
 def test_over_500_ms_a_cell_fails_over_in_time_and_stays_away_and_both_limits_are_named():
-    sim = far(500, phones=100)
+    sim = shared(far, 500, phones=100)
     repair = sim.faults.inject("kill")
     sim.run_for(3)
     repair()
@@ -45,7 +46,7 @@ def test_over_500_ms_a_cell_fails_over_in_time_and_stays_away_and_both_limits_ar
 
 
 def test_a_drain_over_500_ms_lets_the_replies_run_out_and_breaks_no_promise():
-    sim = far(500, phones=100)
+    sim = shared(far, 500, phones=100)
     old = sim.primary()
     old.node.drain()
     sim.run_until(lambda: sim.primary() is not old, 30, "the drain")

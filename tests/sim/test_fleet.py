@@ -5,6 +5,7 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, events, flowing, running, scenario, stored, target, tokens_s
+from warm import shared
 
 from draftcell.lab.scenario.spec import draw_phones, fleet_for
 from draftcell.lab.sim.machine import Hardware
@@ -91,7 +92,7 @@ def test_a_server_and_its_cell_are_added_and_then_removed():
 
 @pytest.mark.parametrize("meanwhile", [None, "kill", "pause"])
 def test_a_rider_who_moves_continues_the_same_reply(meanwhile):
-    sim = running({"count": 2, "reply_tokens": 3000}, {"cell": 4, "count": 2}, servers=8)
+    sim = shared(running, {"count": 2, "reply_tokens": 3000}, {"cell": 4, "count": 2}, servers=8)
     session = sim.riders[0].phone.session
     if meanwhile:
         sim.faults.inject(meanwhile, cell=0)
@@ -138,7 +139,7 @@ def test_lending_lifts_a_packed_cell_and_spares_the_lenders_riders():
 
 @pytest.mark.parametrize("kind", ["kill", "pause", "partition", "hang_verifier"])
 def test_a_slow_or_dead_lender_costs_no_wait_over_two_seconds(kind):
-    sim = packed(lend=True)
+    sim = shared(packed, lend=True)
     assert max(row["sequences"] for row in events(sim, "batch", 4) if row["server"] == 1) > 1
     sim.faults.inject(kind, cell=1)
     assert sim.conclude().waits.longest_s[0] < 2

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, events, flowing, running, scenario, stored, target
+from warm import shared
 
 from draftcell.cell.peers import Peers
 from draftcell.lab.scenario.spec import fleet_for
@@ -33,7 +34,7 @@ def test_a_recovery_on_an_empty_disk_expires_nothing():
 
 
 def test_a_recovery_lists_nobody_until_its_own_disk_has_the_merge():
-    sim = running()
+    sim = shared(running)
     repair = sim.faults.inject("power_cut")
     sim.machines["s0"].folder.contents = {}
     for name in ("s1", "s2"):
@@ -81,7 +82,7 @@ def test_nobody_takes_a_new_cell_from_its_founder():
 
 @pytest.mark.parametrize("damage", ["lose", "roll back"])
 def test_a_deposed_primary_cannot_write_a_damaged_record_again(damage):
-    sim = running(servers=6)  # so that one is not even the successor's reserve, and never hears of it
+    sim = shared(running, servers=6)  # so that one is not even the successor's reserve, and never hears of it
     old, first = sim.primary(), sim.store.values[0]
     sim.faults.inject("kill", sim.members()[1])()
     sim.run_for(0.1)
@@ -103,7 +104,7 @@ def test_a_deposed_primary_cannot_write_a_damaged_record_again(damage):
 
 
 def test_a_deposed_primary_saves_what_it_had_yet_to_write():
-    sim = running()
+    sim = shared(running)
     old, probe = sim.primary(), Probe(sim)
     probe.send(wire.Ask(1, LONG))
     table, session = old.node.cells[0].context.copy.table, wire.session_id("probe", LONG)
@@ -128,7 +129,7 @@ def test_standbys_that_gave_way_do_not_take_over_when_the_record_is_rolled_back(
 
 @pytest.mark.parametrize("dark_s", [0.2, 0.9, 2.0, 3.5])
 def test_phones_resume_in_time_after_a_power_cut_that_closes_no_link(dark_s):
-    sim = running(14, servers=6)
+    sim = shared(running, 14, servers=6)
     repair = sim.faults.inject("blackout")
     sim.run_for(dark_s)
     repair()
@@ -136,7 +137,7 @@ def test_phones_resume_in_time_after_a_power_cut_that_closes_no_link(dark_s):
 
 
 def test_a_phone_that_missed_its_last_ack_keeps_its_share_through_two_epochs():
-    sim = running(servers=4)
+    sim = shared(running, servers=4)
     probe = Probe(sim)
     probe.ask(replace(LONG, max_tokens=3))
     probe.finish()  # and never says so, as if the ack were lost
@@ -149,7 +150,7 @@ def test_a_phone_that_missed_its_last_ack_keeps_its_share_through_two_epochs():
 
 def test_a_swap_that_only_the_primary_knows_of_is_rolled_back():
     """Seed 25110. The late standby's confirmations let acks out just as the swap is answered."""
-    sim = running(servers=4)
+    sim = shared(running, servers=4)
     first, primary, late = sim.store.values[0], sim.primary(), sim.machines["s2"]
     wake = sim.faults.pause(late)
     sim.run_until(lambda: "s2" not in sim.record(0).names, 1, "the swap to land", step_s=0.0001)
@@ -256,7 +257,7 @@ def test_a_swap_that_timed_out_is_older_than_the_one_that_took_its_place():
 
 def test_a_request_to_take_over_is_spent_once_the_cell_has_a_new_primary():
     """The server was asked twice, and its first read of the record came back after it had won."""
-    sim = running()
+    sim = shared(running)
     old, new = sim.members()[:2]
     context, reads = new.node.cells[0].context, []
     context.read_record = lambda *callbacks: (reads.append(callbacks), vars(context).pop("read_record"))
@@ -272,7 +273,7 @@ def test_a_request_to_take_over_is_spent_once_the_cell_has_a_new_primary():
 
 def test_acks_skip_no_standby_that_could_take_over_with_the_reserve_of_the_record_before():
     """Those two have not heard of the new reserve, and a rolled-back store would not tell them."""
-    sim = running(servers=6)
+    sim = shared(running, servers=6)
     before, (_, standby, _) = sim.store.values[0], sim.members()
     reserve = sim.machines[sim.record(0).reserve.name]
     side = {standby.name, reserve.name}

@@ -2,6 +2,7 @@
 
 import pytest
 from simulated import epochs, flowing, longest_gap_s, running
+from warm import shared
 
 RIDERS = {"count": 40, "reply_tokens": 3000}
 
@@ -9,7 +10,7 @@ RIDERS = {"count": 40, "reply_tokens": 3000}
 @pytest.mark.parametrize("cut_off", ["s1", "s2"])
 @pytest.mark.parametrize("kind", ["full_disk", "hang_verifier", "drain", "pause", "deafen"])
 def test_a_standby_that_cannot_reach_the_record_store_is_passed_over(kind, cut_off):
-    sim = running(RIDERS, max_batch=64)
+    sim = shared(running, RIDERS, max_batch=64)
     sim.faults.cut_from_records(sim.machines[cut_off])
     sim.faults.inject(kind)
     sim.run_until(lambda: sim.primary().name not in ("s0", cut_off), 2, "the other standby to take the cell")
@@ -28,7 +29,7 @@ def test_a_drain_prefers_a_standby_that_has_room():
 
 
 def test_a_drain_passes_over_a_standby_that_never_gets_ready():
-    sim = running(RIDERS, max_batch=64)
+    sim = shared(running, RIDERS, max_batch=64)
     sim.machines["s1"].node.cells[0]._get_ready = lambda now: "its verifier is slow"
     sim.faults.inject("drain")
     sim.run_until(lambda: sim.primary().name == "s2", 5, "the other standby to take the cell")
@@ -37,7 +38,7 @@ def test_a_drain_passes_over_a_standby_that_never_gets_ready():
 
 @pytest.mark.parametrize("apart_s", [0, 0.2])
 def test_no_handover_is_made_when_every_disk_is_slow(apart_s):
-    sim = running(RIDERS, max_batch=64)
+    sim = shared(running, RIDERS, max_batch=64)
     for machine in sim.members():
         sim.faults.slow_disk(machine)
         sim.run_for(apart_s)
@@ -48,7 +49,7 @@ def test_no_handover_is_made_when_every_disk_is_slow(apart_s):
 
 
 def test_nor_when_both_standbys_are_paused_for_a_moment():
-    sim = running(RIDERS, max_batch=64)
+    sim = shared(running, RIDERS, max_batch=64)
     for machine in sim.members()[1:]:
         sim.world.after(1.2, sim.faults.pause(machine))
     sim.run_for(5)
@@ -56,7 +57,7 @@ def test_nor_when_both_standbys_are_paused_for_a_moment():
 
 
 def test_a_primary_whose_links_lose_many_packets_gives_way():
-    sim = running(RIDERS, max_batch=64)
+    sim = shared(running, RIDERS, max_batch=64)
     since_s = sim.now_s
     sim.faults.inject("lossy")
     sim.run_until(lambda: sim.primary().name != "s0", 4, "another primary")
@@ -98,7 +99,7 @@ def test_a_cooldown_does_not_keep_a_cell_on_a_server_that_has_stopped():
 @pytest.mark.parametrize("kind", ["kill", "isolate"])
 @pytest.mark.parametrize("first", [0, 4])
 def test_two_neighbours_that_are_lost_together_have_different_heirs(kind, first):
-    sim, cells = running(*[3] * 5, servers=5), (first, (first + 1) % 5)
+    sim, cells = shared(running, *[3] * 5, servers=5), (first, (first + 1) % 5)
     for cell in cells:
         sim.faults.inject(kind, cell=cell)
     sim.run_for(1)
@@ -107,7 +108,7 @@ def test_two_neighbours_that_are_lost_together_have_different_heirs(kind, first)
 
 @pytest.mark.parametrize("kind", ["kill", "pause"])
 def test_so_do_two_cells_of_one_server(kind):
-    sim = running(3, 3, servers=4, standbys=3)
+    sim = shared(running, 3, 3, servers=4, standbys=3)
     wakes = [sim.faults.pause(sim.machines[name]) for name in ("s2", "s3")]
     sim.machines["s0"].node.drain()
     sim.run_until(lambda: sim.primary(0) is sim.primary(1), 5, "both cells to be on one server")

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from sim.test_prefill import running as prefilling
 from simulated import LONG, Probe, running
+from warm import shared
 
 from draftcell.net.admin_client import AdminError
 from draftcell.net.overview import overview
@@ -21,7 +22,7 @@ def state(sim):
 
 
 def test_a_new_primary_shows_its_goodput_from_its_first_acks():
-    sim = running()
+    sim = shared(running)
     sim.faults.inject("kill")
     sim.run_for(0.7)
     assert sim.primary().name != "s0" and state(sim).goodput_tokens_s > 0
@@ -54,7 +55,7 @@ def other_fleet_file(sim):
     ],
 )
 def test_what_would_make_the_next_failover_fail_is_told_while_the_cell_serves(harm, on, cause, words):
-    sim = running()
+    sim = shared(running)
     repair = harm(sim)
     sim.run_until(lambda: cause in causes(sim, on) and words in state(sim).note, 20, "the concern", step_s=0.25)
     assert state(sim).serving
@@ -101,7 +102,7 @@ def test_a_cell_that_no_other_verifier_could_inherit_is_told_of():
 
 
 def test_a_frozen_shaper_is_named_as_the_reason_that_nobody_is_served():
-    sim = running()
+    sim = shared(running)
     repair = sim.faults.inject("pause_shaper")
     for seconds in 6, 15:
         sim.run_for(seconds)
@@ -114,7 +115,7 @@ def test_a_frozen_shaper_is_named_as_the_reason_that_nobody_is_served():
 
 
 def test_a_primary_that_phones_did_not_reach_says_so_after_handing_over():
-    sim = running()
+    sim = shared(running)
     sim.faults.inject("cut_from_phones")
     sim.run_for(18)
     assert causes(sim) == ["unreached"]
@@ -122,7 +123,7 @@ def test_a_primary_that_phones_did_not_reach_says_so_after_handing_over():
 
 
 def test_denials_are_a_concern_only_while_every_phone_meets_one():
-    sim = running()
+    sim = shared(running)
 
     def deny():
         spec = replace(sim.riders[0]._spec, phone="stranger")
@@ -146,7 +147,7 @@ def test_a_cell_that_turns_phones_away_says_so():
 
 @pytest.mark.parametrize("for_s", [1.2, 6])
 def test_a_primary_that_was_deposed_while_paused_counts_no_wait_for_that_time(for_s):
-    sim = running(20)
+    sim = shared(running, 20)
     old = sim.primary()
     meter = old.node.cells[0].meter
     for _ in range(5):
@@ -162,7 +163,7 @@ def test_a_primary_that_was_deposed_while_paused_counts_no_wait_for_that_time(fo
 
 
 def test_a_wait_that_phones_really_had_is_counted():
-    sim = running(20)
+    sim = shared(running, 20)
     repairs = [sim.faults.full_disk(standby) for standby in sim.members()[1:]]
     sim.run_for(0.6)
     for repair in repairs:

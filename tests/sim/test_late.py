@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, events, running, target
+from warm import shared
 
 from draftcell.lab.sim.machine import Hardware
 from draftcell.protocol import peer
@@ -34,7 +35,7 @@ def test_asks_that_were_caught_in_a_cut_end_no_reply_when_they_arrive_after_the_
 @pytest.mark.parametrize("late_link_is_older", [True, False])
 @pytest.mark.parametrize("late", ["ask", "two asks", "resume", "leave", "draft"])
 def test_a_late_message_leaves_a_newer_reply_alone(late, late_link_is_older):
-    sim = running(1)
+    sim = shared(running, 1)
     first = Probe(sim)
     first.wait_for(wire.Status)
     second = Probe(sim)
@@ -84,7 +85,7 @@ def test_a_link_that_loses_its_seat_before_its_admission_is_saved_hears_the_refu
 
 
 def test_a_link_whose_session_moves_to_a_newer_link_is_told_to_ask_again():
-    sim = running(1)
+    sim = shared(running, 1)
     first = Probe(sim)
     first.ask(LONG)
     Probe(sim).resume(LONG, 0)
@@ -92,7 +93,7 @@ def test_a_link_whose_session_moves_to_a_newer_link_is_told_to_ask_again():
 
 
 def test_late_hellos_do_not_close_the_link_that_is_in_use():
-    sim = running(1)
+    sim = shared(running, 1)
     live = Probe(sim)
     live.ask(LONG)
     Probe(sim), Probe(sim)
@@ -101,7 +102,7 @@ def test_late_hellos_do_not_close_the_link_that_is_in_use():
 
 
 def test_a_restarted_app_takes_the_seat_by_asking_again():
-    sim = running(1)
+    sim = shared(running, 1)
     before = Probe(sim)
     before.send(wire.Ask(9, OLDER))
     before.wait_for(wire.Admit)
@@ -149,7 +150,7 @@ def test_a_late_final_answer_does_not_settle_a_later_visit():
 
 @pytest.mark.parametrize("name", ["s0", "s1"])
 def test_old_links_that_wake_up_beside_new_ones_change_nothing(name):
-    sim = running(8, 8, servers=4, lend=True)
+    sim = shared(running, 8, 8, servers=4, lend=True)
     repair = sim.faults.inject("stall_links", sim.machines[name])
     sim.run_for(14)
     sim.settle()
@@ -161,7 +162,7 @@ def test_old_links_that_wake_up_beside_new_ones_change_nothing(name):
 
 
 def test_a_link_between_servers_that_opens_late_does_not_displace_a_newer_one():
-    sim = running()
+    sim = shared(running)
     primary, standby, _ = sim.members()
     record = sim.record(0)
     late = sim.backhaul.dial(primary.host, sim.fleet.peer_url(sim.fleet.server(standby.name)), Probe(sim))
@@ -172,7 +173,7 @@ def test_a_link_between_servers_that_opens_late_does_not_displace_a_newer_one():
 
 
 def test_a_late_table_of_shares_does_not_undo_a_newer_one():
-    sim = running()
+    sim = shared(running)
     shaper, epoch = sim.stations[0].table, sim.record(0).epoch
     assert "later table" in shaper.apply(Shares(0, epoch, 1, True, {}), link=object())
     assert len(shaper.shares) == 6
@@ -190,7 +191,7 @@ def test_phones_return_in_time_to_a_primary_whose_short_cut_has_healed(for_s):
 
 @pytest.mark.parametrize("finished", [False, True])
 def test_a_late_resume_and_leave_do_not_free_the_seat_of_a_phone_that_is_on_its_way_back(finished):
-    sim = running(1)
+    sim = shared(running, 1)
     old, live, short = Probe(sim), Probe(sim), replace(OLDER, max_tokens=2)
     live.ask(short)
     live.finish()

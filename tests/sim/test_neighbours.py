@@ -3,6 +3,7 @@
 import pytest
 from sim import test_prefill as cached
 from simulated import Probe, events, running
+from warm import shared
 
 from draftcell.protocol import phone as wire
 from draftcell.server.stopping import DRAIN_WITHIN_S
@@ -10,7 +11,7 @@ from draftcell.server.stopping import DRAIN_WITHIN_S
 
 @pytest.mark.parametrize("kind", ["isolate", "power_loss"])
 def test_a_rider_who_moves_in_finds_the_third_server_in_time(kind):
-    sim = running({"cell": 0, "count": 2}, {"cell": 3, "count": 2, "reply_tokens": 2000}, servers=6)
+    sim = shared(running, {"cell": 0, "count": 2}, {"cell": 3, "count": 2, "reply_tokens": 2000}, servers=6)
     for name in ("s0", "s1"):
         sim.faults.inject(kind, sim.machines[name])
     sim.run_for(4)
@@ -21,7 +22,7 @@ def test_a_rider_who_moves_in_finds_the_third_server_in_time(kind):
 
 
 def test_a_rider_who_moves_in_does_not_wait_out_a_server_that_accepts_its_dial_and_says_nothing():
-    sim = running({"cell": 0, "count": 2}, {"cell": 3, "count": 2, "reply_tokens": 2000}, servers=6)
+    sim = shared(running, {"cell": 0, "count": 2}, {"cell": 3, "count": 2, "reply_tokens": 2000}, servers=6)
     for name in ("s0", "s1"):
         sim.faults.inject("pause", sim.machines[name])
     sim.run_for(4)
@@ -32,7 +33,7 @@ def test_a_rider_who_moves_in_does_not_wait_out_a_server_that_accepts_its_dial_a
 
 
 def test_two_busy_neighbours_are_cut_off_together():
-    sim = cached.running(60, 50, 30, 40, 40, 40, servers=6, lend=True)
+    sim = shared(cached.running, 60, 50, 30, 40, 40, 40, servers=6, lend=True)
     repairs = [sim.faults.inject("isolate", cell=cell) for cell in (0, 1)]
     sim.run_for(6)
     for repair in repairs:
@@ -79,7 +80,7 @@ def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadlin
 
 
 def test_an_heir_that_is_kept_busy_by_a_recovery_does_not_count_as_stalling():
-    sim = cached.running(60, 50, 30, 40, 40, 40, servers=6, lend=True)
+    sim = shared(cached.running, 60, 50, 30, 40, 40, 40, servers=6, lend=True)
     for cell in (0, 1):
         sim.faults.inject("isolate", cell=cell)
     heir = sim.machines["s2"]

@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 from sim import test_prefill as cached
 from simulated import Probe, events, running
+from warm import shared
 
 from draftcell.cell.peers import Peers
 from draftcell.protocol import peer
@@ -24,15 +25,15 @@ def live(sim, cell=0):
     return {session.hex() for session in cached.service(sim, cell).scheduler.placement.seats}
 
 
-@pytest.fixture
 def wide():
     sim = cached.running(24, *[FEW] * 11, servers=12, lend=True, for_s=16, max_batch=4, fixed_ms=30, group=GROUP)
     assert cached.live_s(sim) > 4
     return sim
 
 
-def test_a_wide_fleet_keeps_nothing_warm_and_leaves_most_text_where_a_failover_put_it(wide):
-    sim, sessions, text_s = wide, live(wide), cached.live_s(wide)
+def test_a_wide_fleet_keeps_nothing_warm_and_leaves_most_text_where_a_failover_put_it():
+    sim = shared(wide)
+    sessions, text_s = live(sim), cached.live_s(sim)
     assert prefilled_s(sim, sim.now_s - 5, sessions) < 0.1 * text_s
     since_s = sim.now_s
     repair = sim.faults.inject("kill")
@@ -48,8 +49,9 @@ def test_a_wide_fleet_keeps_nothing_warm_and_leaves_most_text_where_a_failover_p
     sim.conclude()
 
 
-def test_a_drain_spreads_its_prefill_and_its_verifier_works_meanwhile(wide):
-    sim, old, sessions, text_s = wide, wide.primary(), live(wide), cached.live_s(wide)
+def test_a_drain_spreads_its_prefill_and_its_verifier_works_meanwhile():
+    sim = shared(wide)
+    old, sessions, text_s = sim.primary(), live(sim), cached.live_s(sim)
     since_s = sim.now_s
     old.node.drain()
     sim.run_for(3)
@@ -118,7 +120,8 @@ def test_a_calm_primary_polls_no_more_in_a_larger_fleet(monkeypatch):
 def test_drains_among_full_and_slow_verifiers_keep_every_wait(cells):
     group = {"join_s": [0, 3], "prompt_bytes": [20, 400], "reply_tokens": [2, 60], "draft_tokens_s": [3, 10]}
     costs = {"max_batch": 4, "fixed_ms": 100, "per_sequence_ms": 0, "per_token_ms": 0, "prefill_token_ms": 0.4}
-    sim = cached.running(40, 30, 10, 5, 5, 5, servers=6, lend=True, for_s=10, group=group, prefix=1200, **costs)
+    crowds = 40, 30, 10, 5, 5, 5
+    sim = shared(cached.running, *crowds, servers=6, lend=True, for_s=10, group=group, prefix=1200, **costs)
     repairs = [sim.faults.inject("drain", cell=cell) for cell in cells]
     for repair in repairs:
         repair()

@@ -2,6 +2,7 @@
 
 import pytest
 from simulated import LONG, Probe, events, flowing, running, stored
+from warm import shared
 
 from draftcell.protocol import phone as wire
 
@@ -28,7 +29,7 @@ def roll_back_two_disks(sim, good):
 @pytest.mark.parametrize("good", ["s0", "s1", "s2"])
 @pytest.mark.parametrize("late_s", [2, 20])
 def test_two_disks_are_rolled_back_and_the_good_one_is_late(good, late_s):
-    sim = running(LONG_REPLIES, for_s=8)
+    sim = shared(running, LONG_REPLIES, for_s=8)
     start_good = roll_back_two_disks(sim, good)
     sim.run_for(late_s)
     start_good()
@@ -37,7 +38,7 @@ def test_two_disks_are_rolled_back_and_the_good_one_is_late(good, late_s):
 
 
 def test_the_next_primary_also_waits_for_the_late_disk():
-    sim = running(LONG_REPLIES, for_s=8)
+    sim = shared(running, LONG_REPLIES, for_s=8)
     start_good = roll_back_two_disks(sim, "s2")
     sim.run_for(4)
     epoch = sim.record(0).epoch
@@ -61,7 +62,7 @@ def move_on_from_a_snapshot(sim, stale_for_s=4):
 @pytest.mark.parametrize("first", [("s0", "s1"), ("s0", "s1", "s5"), ("s1", "s3"), ("s3", "s4")])
 @pytest.mark.parametrize("late_s", [3, 10])
 def test_the_store_is_restored_and_some_servers_are_up_first(first, late_s):
-    sim = running(LONG_REPLIES, servers=6)
+    sim = shared(running, LONG_REPLIES, servers=6)
     snapshot = move_on_from_a_snapshot(sim)
     repairs = cut_power(sim)
     sim.store.values[0], sim.store.tampered = snapshot, True
@@ -140,7 +141,7 @@ def test_a_resume_waits_for_a_lost_disk_only_until_its_sessions_would_have_expir
 
 @pytest.mark.parametrize("late_s", [2.5, 6])
 def test_replies_begun_on_old_disks_outlive_the_later_clock_of_the_good_ones(late_s):
-    sim = running({"count": 1, "reply_tokens": 3000}, servers=5, retention_s=15)
+    sim = shared(running, {"count": 1, "reply_tokens": 3000}, servers=5, retention_s=15)
     snapshot = move_on_from_a_snapshot(sim, stale_for_s=40)
     repairs = cut_power(sim)
     sim.store.values[0], sim.store.tampered = snapshot, True
@@ -161,7 +162,7 @@ def test_replies_begun_on_old_disks_outlive_the_later_clock_of_the_good_ones(lat
 @pytest.mark.parametrize("missed_s", [0.1, 3])
 @pytest.mark.parametrize("outdated", ["s0", "s2"])
 def test_an_outdated_server_restarts_alone_and_the_others_follow(outdated, missed_s):
-    sim = running(for_s=8)
+    sim = shared(running, for_s=8)
     start_outdated = sim.faults.inject("rollback", sim.machines[outdated])
     sim.run_for(missed_s)
     sim.faults.inject("power_cut")

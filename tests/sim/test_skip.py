@@ -3,6 +3,7 @@
 import pytest
 from planted import planted
 from simulated import acks_sent, flowing, running
+from warm import shared
 
 from draftcell.lab.sim.world import ViolationError
 
@@ -24,7 +25,7 @@ def between(one_side, other_side):
 @pytest.mark.parametrize("kind", KINDS)
 @pytest.mark.parametrize("servers", [3, 5])
 def test_each_standby_fails_in_turn_while_the_records_are_down(servers, kind):
-    sim, mend_records = without_records(servers=servers)
+    sim, mend_records = shared(without_records, servers=servers)
     for name in ("s1", "s2", "s1"):
         repair = sim.faults.inject(kind, sim.machines[name])
         sim.run_for(3)

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import pytest
 from simulated import events, flowing, running
+from warm import shared
 
 from draftcell.lab.sim import network
 
@@ -38,7 +39,7 @@ def test_a_standby_that_is_4_mb_behind_catches_up_over_10_mbit_s(monkeypatch, ca
 @pytest.mark.parametrize("role", ["primary", "standby"])
 @pytest.mark.parametrize("round_trip_ms", [200, 500])
 def test_a_cell_of_far_stations_starts_and_rides_out_a_fault(round_trip_ms, role, kind):
-    sim = running(station_round_trip_ms=round_trip_ms, for_s=8)
+    sim = shared(running, station_round_trip_ms=round_trip_ms, for_s=8)
     assert sim.record(0).epoch == 1
     sim.faults.inject(kind, sim.members()[role == "standby"])
     sim.run_for(6)
@@ -50,7 +51,7 @@ def test_a_cell_of_far_stations_starts_and_rides_out_a_fault(round_trip_ms, role
 
 @pytest.mark.parametrize("round_trip_ms", [200, 500])
 def test_far_stations_recover_from_a_power_cut(round_trip_ms):
-    sim = running(station_round_trip_ms=round_trip_ms, for_s=8)
+    sim = shared(running, station_round_trip_ms=round_trip_ms, for_s=8)
     sim.faults.inject("power_cut")()
     sim.run_for(0.1)
     sim.conclude()
