@@ -136,3 +136,12 @@ def test_a_cell_is_whole_when_a_second_restore_has_undone_a_stale_swap():
     assert store.swap(0, founded[0], founded[0].replace(b'"version":', b'"version":1'))
     store.restore(current)
     assert sim.whole()
+
+
+@pytest.mark.parametrize("policy", ["naive", "fifo"])
+def test_a_baseline_waits_for_no_draft_while_sessions_resume(policy):
+    sim = running({"count": 3, "draft_tokens_s": 1}, control=ControlSettings(policy=policy))
+    old = sim.primary()
+    sim.faults.inject("drain")
+    sim.run_until(lambda: sim.primary() is not old, 10, "a handover")
+    assert [len(flowing(sim, for_s=1.7)) for _ in range(3)] == [3] * 3

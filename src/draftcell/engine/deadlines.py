@@ -6,15 +6,13 @@ is as much shorter as the cell's policy finds cheap, and eases by as much prefil
 A batch cannot be cut short, so both questions are put before it starts: who is due, and how long may it take?
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from draftcell.control.base import Controller
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
-from draftcell.engine.prefill.budget import CacheBudget
-from draftcell.models.base import NO_LIMIT
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
 
 
@@ -44,10 +42,10 @@ class Deadlines:
     wants its turn at once, but only after those that would otherwise break the promise.
     """
 
-    def __init__(self, controller: Controller, budget: CacheBudget) -> None:
+    def __init__(self, controller: Controller, binding: Callable[[], bool]) -> None:
         self.leaving = False  # a planned handover is about to add to every wait, so the pace is the quickest possible
         self._controller = controller
-        self._budget = budget
+        self._binding = binding  # says when even a baseline must keep them
         self._excused_s: dict[int, float] = {}
 
     def started(self, seat: int, excused_s: float) -> None:
@@ -63,7 +61,7 @@ class Deadlines:
         """The seats that wait for a turn, and three rows of the time left: until each wants its turn, until it falls
         behind the pace, and until it eats into the reserve."""
         waits_s, (pace_s, longest_s) = self._controller.waits_s(now), self._controller.pace_s()
-        if self._budget.may_grow < NO_LIMIT:  # some have no turns but those that are due, so even a baseline needs them
+        if longest_s > LONGEST_WAIT_S and self._binding():
             longest_s = LONGEST_WAIT_S
         (seats,) = (waits_s >= 0 if among is None else (waits_s >= 0) & among).nonzero()
         pace_s = 0.0 if self.leaving else min(pace_s + backlog_s, longest_s)

@@ -11,7 +11,8 @@ from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.seating.seat import READY, Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
-from draftcell.models.base import Job, Verdict, Verifier
+from draftcell.models.base import NO_LIMIT, Job, Verdict, Verifier
+from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.phone import NO_DRAFT, Admit, Draft, Error, stamp
 from draftcell.replication.primary import Primary
 from draftcell.sessions.table import Session, Table
@@ -43,7 +44,7 @@ class CellScheduler:
         self.running = 0  # sessions
         self.meter = meter
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
-        self.deadlines = Deadlines(controller, placement.prefill.budget)
+        self.deadlines = Deadlines(controller, self._deadlines_bind)
         self._acks = Acks(outbox)
         self._table = table
         self._verifier = verifier
@@ -204,6 +205,11 @@ class CellScheduler:
             self.outbox.flush()
         else:
             self.outbox.flush_soon(now)
+
+    def _deadlines_bind(self) -> bool:
+        """Even a baseline promises to resume, and a reply that the cache holds back has no turns but due ones."""
+        resuming = self.primary.epoch > 1 and self.seats.served_s < PROMISED_RESUME_S + PROMISED_WAIT_S
+        return resuming or self.placement.prefill.budget.may_grow < NO_LIMIT
 
     def _write_orders(self, now: float) -> bool:
         """Also the gathered acks that are due. True if there were orders."""
