@@ -407,3 +407,15 @@ def test_a_draining_standby_that_nobody_can_replace_is_kept_warm(lend):
     standby.node.drain()
     sim.run_for(20)
     assert standby.node.resources.prefill.cache.held > 0.8 * sim.primary().node.resources.prefill.cache.held
+
+
+@pytest.mark.parametrize(("riders", "prompt_bytes"), [(8, 600), (30, 200)])
+def test_a_stream_of_new_prompts_on_its_heir_does_not_keep_a_cells_first_sessions_waiting(riders, prompt_bytes):
+    """The heir must have their long prefix before they may start."""
+    short = {"cell": 0, "count": 3, "prefix": "trips", "prompt_bytes": 40, "reply_tokens": 30, "join_s": 3}
+    stream = {"cell": 1, "count": riders, "prompt_bytes": prompt_bytes, "reply_tokens": 2, "join_s": 0, "think_s": 0}
+    plan = {"seed": 1, "duration_s": 1000, "servers": 2, "standbys": 1, "prefix_bytes": {"trips": 4000}}
+    plan |= {"uplink": {"capacity_mbit_s": 40}, "verifier": {"max_batch": 8, "fixed_ms": 60, "prefill_token_ms": 2}}
+    plan |= {"phones": [RIDERS | short, RIDERS | stream]}
+    sim = Trial(msgspec.convert(plan, Scenario), ControlSettings(), Hardware(), seed=1)
+    sim.run_until(lambda: any(row["phone"] < 3 for row in events(sim, "admit")), 18, "a first session", step_s=0.5)

@@ -1,5 +1,6 @@
 """The texts that are waiting to be prefilled."""
 
+from itertools import islice
 from operator import attrgetter
 
 from draftcell.engine.prefill.cache import Cache, Space
@@ -8,7 +9,10 @@ from draftcell.models.base import NO_LIMIT, Job
 
 
 class PrefillQueue:
-    """Owns the order of prefill: by rank, then by deadline where a phone waits, or else the most tokens first."""
+    """Owns the order of prefill: by rank, then by deadline where a phone waits, or else the most tokens first.
+
+    Another cell's new sessions may be waiting for a needed copy, so the oldest goes by its deadline once that is past.
+    """
 
     def __init__(self, cache: Cache) -> None:
         self.waiting: dict[Rank, dict[Text, None]] = {rank: {} for rank in Rank}
@@ -35,11 +39,12 @@ class PrefillQueue:
         return own + shared
 
     def take(self, rank: Rank, most_tokens: int, most_slots: int, space: Space) -> list[Job]:
-        waiting = self.waiting[rank]
+        waiting, oldest = self.waiting[rank], islice(self.waiting[Rank.NEEDED], int(rank != Rank.URGENT))
+        overdue = [text for text in oldest if text.deadline < space.now]
         if rank < Rank.NEEDED:
-            texts = sorted(waiting, key=attrgetter("deadline"))
+            texts = sorted([*waiting, *overdue], key=attrgetter("deadline"))
         else:
-            texts = sorted(waiting, key=Text.own_missing, reverse=True)
+            texts = sorted(waiting, key=lambda text: (text not in overdue, -text.own_missing()))
         jobs: list[Job] = []
         kept = max(space.slots - most_slots, 0)
         space.slots -= kept  # a text takes a slot for each of its parts
@@ -50,10 +55,10 @@ class PrefillQueue:
             jobs += more
             most_tokens -= sum(job.prefill for job in more)
             if not text.missing():
-                del waiting[text]
+                self.remove(text)
                 if text.prefilled is not None:
                     text.prefilled()
-            elif not more and text.entry.key not in space.keys:
+            elif not more and text not in overdue and text.entry.key not in space.keys:
                 break  # the cache is full
         space.slots += kept
         return jobs
