@@ -98,7 +98,7 @@ the seats and gained no time. With eight servers the rule barely binds.
 A verdict with no hash is never believed, so a new primary cannot use an old server's verifier. That alone broke a rolling upgrade, with waits of 5.0 s: an
 old primary hands over once its helpers together hold the text. Believing such verdicts gave 0.87 s, but kept the path to a wrong token open. Asking the old
 lender to reproduce known tokens would prove nothing for a real model. So a new successor has the old primary send it everything first
-(`lending/upgrade.py`). `benchmarks/upgrade.py` then keeps every promise, with a longest wait of 1.34 s.
+(`lending/guests.py`). `benchmarks/upgrade.py` then keeps every promise, with a longest wait of 1.34 s.
 
 ## What is left
 

@@ -122,9 +122,9 @@ class Cell:
         lag_s = max(stalls.lately_s(now), self._syncs.longest_s, disk_s)
         primary = self.replica.record.primary if self.replica.record else None
         others = sum(cell.taking(missed=primary) for cell in self._cells.values() if cell is not self)
-        cold = resources.prefill.needed and resources.lender.texts.cold.get(self.settings.id, True)
+        guest = resources.lender.texts.cells[self.settings.id]
         # A standby of the last release can use all of such a primary's helpers, and this one cannot.
-        cold |= resources.fleet.lend and self.settings.id in resources.lender.old_primaries.cells
+        cold = (resources.prefill.needed and guest.cold) or (resources.fleet.lend and guest.old)
         return Condition(
             healthy, resources.draining, resources.seats(), len(self.connections), room, cold, lag_s, others
         )
@@ -182,7 +182,7 @@ class Cell:
         elif service is not None and isinstance(message, peer.Lent):
             service.borrower.lent(message)
         elif service is not None and isinstance(message, peer.Stock):
-            service.helpers.answered(sender.name, message, service.scheduler.placement.seats)
+            service.scheduler.placement.stocked(sender.name, message)
         elif service is not None and isinstance(message, peer.Fetched):
             if message.host not in ("", self.context.me.name):
                 service.scheduler.placement.cached_at[message.session] = message.host, now
@@ -215,7 +215,8 @@ class Cell:
         if runner.slow:
             runner.probe_again(now)
             return "its verifier is slow"
-        if not self._resources.lender.old_primaries.ready(self.settings.id, MOVE_S / 2, now):
+        guest = self._resources.lender.texts.cells[self.settings.id]
+        if not guest.may_take_over(self._resources.prefill.pace.tokens_s(0) * MOVE_S / 2, now):
             return "it is still prefilling the sessions"
         return "" if isinstance(role, Primary) or role.in_step else "it is catching up"
 

@@ -13,9 +13,10 @@ import numpy as np
 
 from draftcell.control.base import Room
 from draftcell.control.estimates.cost import RESERVE_S
-from draftcell.engine.lending.helpers import QUICK_POLL_S, Helper, Helpers
+from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.lending.overflow import ROUND_S, Overflow
 from draftcell.engine.loop import BatchLoop
+from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.recovery.bounds import hosting
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Verdict
@@ -23,11 +24,9 @@ from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.peer import Borrow, Lent, Need, Offer
 from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
+from draftcell.replication.timing import HEARTBEAT_S
 
-ASK_EVERY_S = 0.2
-MOST_ASKED = (
-    2  # hosts besides the neighbours, since each one's offers cost the primary as much as a verifier of its own
-)
+MOST_ASKED = 2  # hosts besides the neighbours, since offers cost the primary as much as a verifier of its own
 LACKING = Verdict([], Finish.NOT_YET)
 
 
@@ -74,9 +73,9 @@ class Borrower:
                 self._shunned_until[lender.name] = now + PROMISED_WAIT_S
                 self._settle(serial, [])
             elif out.due:  # a slow answer may mean that it is lost
-                lender.poll_at = min(lender.poll_at, max(out.sent_at, lender.polled_at) + 2 * QUICK_POLL_S)
+                lender.poll_at = min(lender.poll_at, max(out.sent_at, lender.polled_at) + HEARTBEAT_S)
         if now >= self._ask_at:
-            self._ask_at = now + ASK_EVERY_S
+            self._ask_at = now + REFRESH_EVERY_S
             hosts = (helper for helper in self._helpers.up() if helper.sessions and helper.stock.sessions < max_batch)
             fullest = nlargest(MOST_ASKED, hosts, key=lambda helper: helper.sessions)
             self._asked = list(dict.fromkeys(neighbours + [helper.name for helper in fullest]))
@@ -85,7 +84,7 @@ class Borrower:
         placement, most = self._scheduler.placement, max(max_batch // 2, 1)
         if placement.spilled and self._scheduler.serving(now):
             for helper, turns in self._overflow.due(elapsed_s, most):
-                self._lend(helper, Room(turns, helper.number, 0, due=True), now, 2 * RESERVE_S, None)
+                self._lend(helper, Room(turns, helper.number, 0, due=True), now)
         elif placement.texts and placement.hosted.any() and self._scheduler.serving(now):
             self._send_due(most, now)
 
@@ -96,9 +95,8 @@ class Borrower:
         helper = self._helpers.named(lender)
         helper.offered_at, helper.offered_slots = now, offer.slots
         placement = self._scheduler.placement
-        cached = helper.lendable | placement.hosted_on(helper) if placement.prefill.needed else None
-        room = Room(offer.slots, helper.number, offer.drafted_tokens, cached)
-        self._lend(helper, room, now, min(2 * offer.within_s + RESERVE_S / 4, RESERVE_S), offer.sent_at)
+        cached = placement.hosted_on(helper) if placement.prefill.needed else None
+        self._lend(helper, Room(offer.slots, helper.number, offer.drafted_tokens, cached), now, offer)
 
     def lent(self, lent: Lent) -> None:
         if (out := self._out.get(lent.serial)) is not None:
@@ -109,9 +107,8 @@ class Borrower:
         placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
         after_s, _ = hosting(batch_s := placement.prefill.pace.batch_s, placement.prefill.pace.chunk_s)
         waits_s = np.where(placement.unserved & (waits_s >= 0), inf, waits_s)
-        for helper in filter(
-            None, map(self._helpers.numbered, set(placement.host[placement.hosted & (waits_s > after_s)].tolist()))
-        ):
+        for number in set(placement.host[placement.hosted & (waits_s > after_s)].tolist()):
+            helper = self._helpers.numbered[number]
             # A full helper has no time for a quicker pace than that of its own riders.
             round_s = (helper.stock.sessions + helper.sessions) / max(helper.stock.turns_s, 1)
             pace_s, hosted = max(after_s, min(round_s, ROUND_S) - 2 * batch_s), placement.hosted_on(helper)
@@ -120,29 +117,29 @@ class Borrower:
             seats = hosted & (waits_s > pace_s - after_s / 2)
             room = Room(most, helper.number, 0 if helper.stock.urgent_tokens else NO_LIMIT, seats, due=True)
             for _ in range(0, int(np.count_nonzero(seats)) * helper.up, most):
-                self._lend(helper, room, now, 2 * RESERVE_S, None)
+                self._lend(helper, room, now)
 
-    def _lend(self, helper: Helper, room: Room, now: float, within_s: float, offered_at: float | None) -> None:
+    def _lend(self, helper: Helper, room: Room, now: float, offer: Offer | None = None) -> None:
         waits_s = self._scheduler.controller.waits_s(now) if room.due else None
         if turns := self._scheduler.take(now, room):
             waited_s = 0.0 if waits_s is None else float(waits_s[[seat.number for seat, _ in turns]].max())
             self._serial += 1
-            hosted = (self._scheduler.placement.host == helper.number).item
-            loans = [helper.loan(seat.number, job, hosted(seat.number)) for seat, job in turns]
+            hosted = self._scheduler.placement.prefill.needed
+            loans = [helper.loan(seat.number, job, hosted) for seat, job in turns]
             hashes = [loan.excerpt.whole for loan in loans]
+            within_s = min(2 * offer.within_s + RESERVE_S / 4, RESERVE_S) if offer else 2 * RESERVE_S
             self._out[self._serial] = Out(helper, turns, hashes, now, now + within_s, room.due)
+            offered_at = offer.sent_at if offer else None
             self._context.send(helper.name, Borrow(self._context.cell, self._serial, offered_at, loans, waited_s))
 
     def _settle(self, serial: int, verdicts: list[Verdict]) -> None:
         """An empty verdict means that the lender lacks the text. One that is left out means that it had no room."""
         out = self._out.pop(serial)
-        helper, checked = out.lender, []
+        helper, placement = out.lender, self._scheduler.placement
         for (seat, job), verdict in zip(out.turns, verdicts, strict=False):
             if seat.job is job and verdict.tokens:
-                helper.known[seat.number] = job.session, job.position + len(verdict.tokens)
-                checked.append(seat.number)
+                length = helper.warm[seat.number] = job.position + len(verdict.tokens)
+                helper.known[seat.number], placement.unserved[seat.number] = (job.session, length), False
             elif seat.job is job:
-                self._scheduler.placement.lacking(helper, seat.number)
+                placement.lacking(helper, seat.number)
         self._loop.lent(self._scheduler, out.turns, verdicts, out.due)
-        if self._scheduler.placement.texts:
-            self._scheduler.placement.checked_on(helper, checked)

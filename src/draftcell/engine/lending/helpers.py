@@ -13,17 +13,17 @@ import numpy as np
 
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank, Text
-from draftcell.engine.recovery.bounds import SILENT_S
 from draftcell.models.base import NO_LIMIT, Job
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Excerpt, Loan, Stock, Warm
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
+from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.running_hash import hash_of
 
 POOL = 32  # servers
 CALM_POLLS_S = 16
-QUICK_POLL_S = SILENT_S / 6  # while a phone waits for the helper's prefill
+QUICK_POLL_S = HEARTBEAT_S / 2  # while a phone waits for the helper's prefill
 NOTHING = -NO_LIMIT
 NO_STOCK = Stock(0, 0, {})
 
@@ -42,15 +42,15 @@ class Helper:
         self.number = number  # from 1
         self.stock = NO_STOCK
         self.warm = np.full(MAX_SEATS, NOTHING)  # the reply's length less the tokens that its cache lacks
-        self.ordered = np.full(MAX_SEATS, NOTHING)  # the same, once its queue has been prefilled
+        self.ordered = np.full(MAX_SEATS, NOTHING)  # the reply's length as it is in its queue
         self.rank = np.full(MAX_SEATS, int(Rank.NONE))
-        self.lendable = np.zeros(MAX_SEATS, dtype=bool)  # may take the slots that it offers, whoever their host is
         self.orders: dict[int, tuple[Rank, float]] = {}  # for the next poll, with their deadlines
         self.unwanted: dict[bytes, None] = {}
         self.cold = False  # another standby would make a much quicker primary
         self.claim = 0  # the cache that the cell counts on there
         self.sessions = 0  # of the cell, that it checks
         self.offered_at = self.polled_at = self.poll_at = -inf
+        self.awaited_until = -inf  # for its first answer
         self.offered_slots = 0
         self.poll = 0  # the one that awaits an answer
         self.silent_s = 0.0
@@ -60,14 +60,8 @@ class Helper:
     def up(self) -> bool:
         return self.stock.tokens_s > 0
 
-    @property
-    def idle(self) -> bool:
-        """It has no riders, and is not filling its batches with this cell's turns."""
-        return self.stock.idle and self.offered_at < self.polled_at - SILENT_S
-
-    def order(self, seat: int, length: int, rank: Rank, deadline: float = 0.0) -> None:
-        self.orders[seat] = rank, deadline
-        self.ordered[seat], self.rank[seat] = length, rank
+    def order(self, seat: int, length: int, rank: Rank, deadline: float) -> None:
+        self.orders[seat], self.ordered[seat], self.rank[seat] = (rank, deadline), length, rank
 
     def mark(self, cold: bool) -> None:
         if cold != self.cold:
@@ -81,8 +75,7 @@ class Helper:
         self.clear(seat)
 
     def clear(self, seat: int) -> None:
-        self.warm[seat] = self.ordered[seat] = NOTHING
-        self.rank[seat], self.lendable[seat] = Rank.NONE, False
+        self.warm[seat], self.rank[seat] = NOTHING, Rank.NONE
         self.orders.pop(seat, None)
         self.known.pop(seat, None)
 
@@ -99,23 +92,16 @@ class Helper:
         return Loan(excerpt, job.draft, job.parents[: len(job.draft)], hosted)
 
     def take_stock(self, stock: Stock, seats: Mapping[bytes, int]) -> None:
-        had, self.stock, self.known = bool(self.known), stock, {}
-        if not (had or stock.texts):
-            return
-        rows = []
+        self.stock, self.known, self.poll, self.silent_s, self.awaited_until = stock, {}, 0, 0.0, -inf
+        self.warm[:], self.rank[:] = NOTHING, Rank.NONE
         for session, (length, missing, rank) in stock.texts.items():
             if (seat := seats.get(session)) is None or session in self.unwanted:
                 self.unwanted[session] = None
             else:
-                self.known[seat] = session, length
-                rows.append((seat, length - missing, length if rank < Rank.NONE else length - missing, rank))
-        unsent = list(self.orders)
-        kept = self.ordered[unsent], self.rank[unsent]
-        self.warm[:], self.ordered[:], self.rank[:] = NOTHING, NOTHING, Rank.NONE
-        if rows:
-            held, *columns = np.array(rows).T
-            self.warm[held], self.ordered[held], self.rank[held] = columns
-        self.ordered[unsent], self.rank[unsent] = kept
+                self.known[seat], self.warm[seat], self.rank[seat] = (session, length), length - missing, rank
+                self.ordered[seat] = max(length, self.ordered[seat] * (seat in self.orders))
+        for seat, (rank, _) in self.orders.items():
+            self.rank[seat] = rank
 
 
 class Helpers:
@@ -123,20 +109,17 @@ class Helpers:
 
     def __init__(self, context: Context, epoch: int) -> None:
         self.all: dict[str, Helper] = {}
-        self.answers: list[Helper] = []  # that have not been acted on
+        self.numbered: dict[int, Helper] = {}
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
         self._context = context
         self._polls = epoch << 32
-        self._numbered: dict[int, Helper] = {}
         self._followed: dict[str, Helper] = {}
-        self._unheard: dict[Helper, float] = {}  # and until when its first answer is waited for
-        self.numbered = self._numbered.get
 
     def named(self, name: str) -> Helper:
         if name not in self.all:
             number = len(self.all) + 1
-            self.all[name] = self._numbered[number] = Helper(name, number)
+            self.all[name] = self.numbered[number] = Helper(name, number)
         return self.all[name]
 
     def up(self) -> list[Helper]:
@@ -148,13 +131,11 @@ class Helpers:
             self.lost(name)
         for name, helper in self._followed.items():
             if name not in before:
-                self._unheard[helper] = now + 2 * QUICK_POLL_S + self._two_trips_s(helper)
-                helper.poll_at = -inf
+                helper.awaited_until, helper.poll_at = now + HEARTBEAT_S + self._two_trips_s(helper), -inf
 
     def heard_all(self, now: float) -> bool:
         """Every helper has had the time to answer its first poll."""
-        self._unheard = {helper: until for helper, until in self._unheard.items() if now < until}
-        return not self._unheard
+        return all(now >= helper.awaited_until for helper in self._followed.values())
 
     def tick(self, now: float, elapsed_s: float, texts: Mapping[int, Text]) -> None:
         for helper in self._followed.values():
@@ -163,31 +144,28 @@ class Helpers:
                     self._poll(helper, texts, now)
             elif helper.up:
                 helper.silent_s += elapsed_s
-                if helper.silent_s > SILENT_S + self._two_trips_s(helper):
+                if helper.silent_s > LATE_S + self._two_trips_s(helper):
                     self.lost(helper.name)
-            elif now > helper.polled_at + 2 * SILENT_S + self._two_trips_s(helper):
+            elif now > helper.polled_at + ANSWER_S + self._two_trips_s(helper):
                 self._poll(helper, texts, now)
 
-    def answered(self, name: str, stock: Stock, seats: Mapping[bytes, int]) -> None:
+    def answered(self, name: str, stock: Stock, seats: Mapping[bytes, int]) -> Helper | None:
         if (helper := self._followed.get(name)) is None or stock.poll != helper.poll:
-            return
+            return None
         self.changed |= helper.up != (stock.tokens_s > 0)
-        helper.poll, helper.silent_s = 0, 0.0
         helper.take_stock(stock, seats)
-        self._unheard.pop(helper, None)
-        self.answers.append(helper)
         rank = min((rank for _, _, rank in stock.texts.values()), default=Rank.NONE)
         calm_s = len(self._followed) / CALM_POLLS_S if rank == Rank.NONE and helper.up else 0.0
         every_s = QUICK_POLL_S if rank <= Rank.NEW else max(calm_s, REFRESH_EVERY_S)
         helper.poll_at = min(helper.poll_at, helper.polled_at + every_s)
+        return helper
 
     def lost(self, name: str) -> None:
         if (helper := self.all.get(name)) is not None:
-            self._unheard.pop(helper, None)
             self.changed |= helper.up
             for seat in [*helper.known, *helper.orders]:
                 helper.clear(seat)
-            helper.stock, helper.poll_at = NO_STOCK, helper.polled_at + REFRESH_EVERY_S
+            helper.stock, helper.poll_at, helper.awaited_until = NO_STOCK, helper.polled_at + REFRESH_EVERY_S, -inf
 
     def _poll(self, helper: Helper, texts: Mapping[int, Text], now: float) -> None:
         orders = []

@@ -15,19 +15,18 @@ from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, Verifier
 from draftcell.control.estimates.crowd import Floats, Ints
 from draftcell.engine.lending.guests import LIVE_S, GuestTexts
 from draftcell.engine.lending.offers import Offers
-from draftcell.engine.lending.upgrade import OldPrimaries
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import Rank, Text
 from draftcell.models.base import Job, Verdict
 from draftcell.ports import Clock
+from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Borrow, Lent, PeerMessage, Stock, Warm
 from draftcell.protocol.phone import Finish
 from draftcell.sessions.running_hash import EMPTY, hash_at
 from draftcell.sessions.table import TOKEN_BYTES
 
 MOST_WAITING_BATCHES = 3
-DUE_KEPT_S = 1.0
 LEAVE_WITHIN_S = 18.0  # for a draining server's text to move, of the 25 s that SIGTERM gives it
 TOP_UPS = 2  # a borrower's knowledge of the cache is a little old
 
@@ -58,14 +57,14 @@ class Lender:
         self.sequences = 0  # verified for others
         self.texts = GuestTexts(prefill)
         self.offers = offers
-        self.old_primaries = OldPrimaries()
         self._prefill = prefill
         self._cost = cost
         self._clock = clock
         self._send = send
         self._leave_by = inf
-        self._offered: deque[Guests] = deque()  # for spare slots
-        self._due: deque[Guests] = deque()  # whose text is cached only here
+        # Loans pile up only before a verifier that has hung, and their primaries soon give up on them.
+        self._offered = deque[Guests](maxlen=2 * MOST_WAITING_BATCHES)  # for spare slots
+        self._due = deque[Guests](maxlen=MAX_SEATS)  # whose text is cached only here
 
     @property
     def due(self) -> int:
@@ -85,20 +84,19 @@ class Lender:
         self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time())
         texts = self.texts.warm(warm, self._clock.time())
         stock = self.summary(warm.cell, sessions, leaving)
-        queued = sum(missing for _, missing, rank in texts.values() if rank < Rank.NONE)
-        stock.idle |= self.old_primaries.polled(warm, queued / stock.tokens_s, self._clock.time())
+        stock.idle |= self.texts.cells[warm.cell].wanted_polls > 0
         return replace(stock, poll=warm.poll, texts=texts, tokens_s=stock.tokens_s * working)
 
     def summary(self, cell: int, sessions: int, leaving: bool) -> Stock:
         """What this verifier could do for a cell."""
         prefill, now = self._prefill, self._clock.time()
         self._leave_by = min(self._leave_by, now + LEAVE_WITHIN_S) if leaving else inf
-        every = sessions + sum(self.texts.sessions.values())
+        every = sessions + sum(guest.sessions for guest in self.texts.cells.values())
         cache = prefill.queue.tokens(Rank.URGENT), prefill.budget.offered(now), prefill.budget.free
         stock = Stock(
             cell, 0, {}, prefill.pace.tokens_s(every), *cache, not sessions, leaving, prefill.cache.prefixes()
         )
-        stock.hashes, stock.sessions = True, every - self.texts.sessions.get(cell, 0)
+        stock.hashes, stock.sessions = True, every - self.texts.cells[cell].sessions
         stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.max_batch / self._cost.batch_s()
         return stock
 
@@ -110,27 +108,21 @@ class Lender:
         now = self._clock.time()
         loans: list[tuple[Text, Job] | None] = []
         for loan in borrow.loans:
-            excerpt = loan.excerpt
-            if (text := self.texts.extend(borrow.cell, excerpt, now)) is None or not (
-                led is None or text.entry.began_in in led
-            ):
+            text = self.texts.extend(borrow.cell, excerpt := loan.excerpt, now)
+            if text is None or not (led is None or text.entry.began_in in led):
                 loans.append(None)
                 continue
             if loan.hosted:
                 text.live_until = now + LIVE_S
-            text.lent_at, position = now, excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
+            position = excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
             loans.append((text, Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)))
         if borrow.offered_at is None:
             due_at = now + min(LONGEST_WAIT_S - borrow.waited_s, RESERVE_S)  # or this server's loss would break the 2 s
-            self._due.append(Guests(server, borrow.cell, borrow.serial, loans, now + DUE_KEPT_S, due_at))
-            while now > self._due[0].until:
-                self._give_back(self._due.popleft())
-            return
-        self.offers.taken(server, borrow.cell, borrow.offered_at)
-        until = now + MOST_WAITING_BATCHES * self._cost.predict(self._cost.max_batch, 0)
-        self._offered.append(Guests(server, borrow.cell, borrow.serial, loans, until))
-        while len(self._offered) > 2 * MOST_WAITING_BATCHES:
-            self._give_back(self._offered.popleft())
+            self._due.append(Guests(server, borrow.cell, borrow.serial, loans, now + LONGEST_WAIT_S, due_at))
+        else:
+            self.offers.taken(server, borrow.cell, borrow.offered_at, len(loans))
+            until = now + MOST_WAITING_BATCHES * self._cost.predict(self._cost.max_batch, 0)
+            self._offered.append(Guests(server, borrow.cell, borrow.serial, loans, until))
 
     def take_due(self, slots: int, space: Space) -> list[Guests]:
         """Whole loans until so many slots are taken, since a turn that goes back loses two batches."""
@@ -183,14 +175,6 @@ class Lender:
         return taken
 
     def _lacks(self, text: Text, job: Job, most_prefill: int) -> bool:
-        prefill = self._prefill
-        if text not in prefill.cache.texts or job.position > len(text.tokens):
+        if text not in self._prefill.cache.texts or job.position > len(text.tokens):
             return True
-        if not prefill.needed or not (text.shared_missing() or text.own_missing() > most_prefill):
-            return False
-        if not prefill.queue.holds(text):
-            prefill.queue.add(text, Rank.NEEDED)
-        return True
-
-    def _give_back(self, group: Guests) -> None:
-        self._send(group.server, Lent(group.cell, group.serial, []))
+        return self._prefill.needed and bool(text.shared_missing() or text.own_missing() > most_prefill)

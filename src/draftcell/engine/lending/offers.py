@@ -7,15 +7,15 @@ planned.
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
-from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cost import RESERVE_S, VerifierCost
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.peer import Offer, PeerMessage
 
-NEED_KEPT_S = 0.6
 OWN_SLOWDOWN = 0.04  # the most that guests may lengthen a batch that holds this server's own riders
 MARGIN_S = 0.001
 LONGEST_HOLD = 0.06  # of a batch's time, for guests that are a little late
@@ -25,7 +25,8 @@ LONGEST_HOLD = 0.06  # of a batch's time, for guests that are a little late
 class Demand:
     until: float = 0.0
     round_trip_s: float = 0.0
-    taking: bool = False  # it has taken an offer since the last was sent
+    took: int = 0  # slots, since the last offer was sent
+    owed: int = 0
 
 
 class Offers:
@@ -39,17 +40,16 @@ class Offers:
         self._clock = clock
         self._send = send
         self._borrowers: dict[tuple[str, int], Demand] = {}
-        self._offers = 0
         self._expected: dict[float, float] = {}  # when each open offer was sent, and until when it is waited for
 
     def needed(self, server: str, cell: int) -> None:
-        self._borrowers.setdefault((server, cell), Demand()).until = self._clock.time() + NEED_KEPT_S
+        self._borrowers.setdefault((server, cell), Demand()).until = self._clock.time() + RESERVE_S
 
-    def taken(self, server: str, cell: int, offered_at: float) -> None:
+    def taken(self, server: str, cell: int, offered_at: float, slots: int) -> None:
         self._expected.pop(offered_at, None)
         if (borrower := self._borrowers.get((server, cell))) is not None:
-            borrower.taking = True
-            error_s = min(self._clock.time() - offered_at, NEED_KEPT_S) - borrower.round_trip_s
+            borrower.took = slots
+            error_s = min(self._clock.time() - offered_at, RESERVE_S) - borrower.round_trip_s
             borrower.round_trip_s += error_s * (0.2 if error_s > 0 else 0.03)
 
     def offer(self, planned_at: float, own: int, waiting: int) -> None:
@@ -62,8 +62,10 @@ class Offers:
         slots -= waiting
         if slots <= 0 or not self._borrowers:
             return
-        self._offers += 1
-        (server, cell), borrower = list(self._borrowers.items())[self._offers % len(self._borrowers)]
+        for each in self._borrowers.values():  # an offer that is hardly used wastes a batch, so they go by use
+            each.owed += 1 + each.took
+        (server, cell), borrower = max(self._borrowers.items(), key=lambda item: item[1].owed)
+        borrower.owed = 0
         batch_s = cost.predict(own + slots, min(drafted, 2 * slots))
         when = planned_at - borrower.round_trip_s - MARGIN_S
         if when < now:
@@ -81,13 +83,12 @@ class Offers:
         """The slots and drafted tokens that guests may have beside `own` sequences."""
         cost = self._cost
         slots = max(0, cost.max_batch - own)
-        drafted = float(slots * MAX_DRAFT_TOKENS)
-        if own:
-            spare_s = OWN_SLOWDOWN * cost.predict(own, 0)
-            slots = min(slots, int(spare_s / max(cost.per_sequence_s + cost.per_token_s, 1e-9)))
-            drafted = (spare_s - slots * cost.per_sequence_s) / max(cost.per_token_s, 1e-9)
+        spare_s, turn_s = OWN_SLOWDOWN * cost.predict(own, 0), cost.per_sequence_s + cost.per_token_s
+        if own and slots * turn_s > spare_s:
+            slots = int(spare_s / turn_s)
+        drafted = (spare_s - slots * cost.per_sequence_s) / cost.per_token_s if own and cost.per_token_s else inf
         fitting = self._max_batch_tokens * slots // cost.max_batch - slots
-        return slots, max(min(int(drafted), slots * MAX_DRAFT_TOKENS, fitting), 0)
+        return slots, max(int(min(drafted, slots * MAX_DRAFT_TOKENS, fitting)), 0)
 
     def _hold_s(self) -> float:
         return LONGEST_HOLD * self._cost.predict(self._cost.max_batch, 0)
@@ -95,7 +96,7 @@ class Offers:
     def _send_offer(self, server: str, borrower: Demand, offer: Offer) -> None:
         now = self._clock.time()
         self._expected = {sent_at: until for sent_at, until in self._expected.items() if until > now}
-        if borrower.taking:
+        if borrower.took:
             self._expected[now] = now + borrower.round_trip_s + self._hold_s()
-        borrower.taking = False
+        borrower.took = 0
         self._send(server, replace(offer, sent_at=now))

@@ -43,7 +43,6 @@ class Text:
         "checked_at",
         "deadline",
         "entry",
-        "lent_at",
         "live_until",
         "longest",
         "prefilled",
@@ -51,6 +50,7 @@ class Text:
         "rank",
         "request",
         "shared",
+        "swept",
         "tokens",
     )
 
@@ -68,7 +68,7 @@ class Text:
         self.deadline = 0.0
         self.prefilled: Callable[[], object] | None = None  # told when the queue has cached all of it
         self.live_until = 0.0  # it is checked on this verifier
-        self.lent_at = 0.0  # when its cell last sent a turn
+        self.swept = 0  # a guest's: the count of sweeps when its cell last sent any of it
         self.checked_at = 0.0  # 0 if it has had no turn since it was last dropped
 
     def own_missing(self) -> int:

@@ -4,12 +4,12 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import Floats
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
+from draftcell.replication.timing import HEARTBEAT_S, LATE_S
 
 # A resume is given one usual wait to notice the loss, elect a primary and have a turn. The rest is for prefill.
 PREFILL_S = PROMISED_RESUME_S - PROMISED_WAIT_S
 MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
 MOST_COLD_S = PREFILL_S - MOVE_S  # no session is admitted past this
-SILENT_S = 0.3  # besides two round trips, after which a helper counts as lost
 
 
 def hosting(batch_s: float, chunk_s: float) -> tuple[float, float]:
@@ -18,7 +18,7 @@ def hosting(batch_s: float, chunk_s: float) -> tuple[float, float]:
     A helper's loss earns no time. A turn may wait there for a running batch and its own before the loss, and nearly
     as long on the next verifier. The two figures share most of what those batches and the silence leave.
     """
-    left_s = max(PROMISED_WAIT_S - 4 / 3 * SILENT_S - 3.5 * (batch_s + chunk_s), PROMISED_WAIT_S / 4)
+    left_s = max(PROMISED_WAIT_S - LATE_S - HEARTBEAT_S - 3.5 * (batch_s + chunk_s), PROMISED_WAIT_S / 4)
     return 0.4 * left_s, 0.45 * left_s
 
 

@@ -21,7 +21,9 @@ class Copies:
         self._placement = placement
         self._holdings = holdings
         self.life_s = life_s
-        self._allowance = MOVE_S * holdings.rates - (holdings.cold - holdings.planned).sum(axis=1)
+        queued = holdings.cold - holdings.planned
+        self._allowance = MOVE_S * holdings.rates - queued.sum(axis=1)
+        self._passed = (queued * (holdings.rank > Rank.NEW)).sum(axis=1)  # by a text that is to be checked there
 
     def cover(self, rows: Flags, columns: Flags, seconds: float, less: float = 0.0, rank: Rank = Rank.NEEDED) -> None:
         """Order what it takes for these verifiers to prefill the rest of these texts, and `less`, in that time."""
@@ -40,7 +42,7 @@ class Copies:
             return 0.0
         gaps = self._holdings.planned[rows].min(axis=0) * columns
         best = np.argsort(-(self.life_s + 1) * gaps / (gaps + 2 * self._placement.prefill.pace.top_up))
-        tokens = min(tokens, self._allowance[rows].clip(0).sum())
+        tokens = min(tokens, self._allowed(rank)[rows].clip(0).sum())
         self._order(rows, chosen := best[(gaps[best].cumsum() - gaps[best] < tokens) & (gaps[best] > 0)], rank)
         return float(gaps[chosen].sum())
 
@@ -73,6 +75,10 @@ class Copies:
                 if holdings.host[column] != row:
                     holdings.helpers[row - 1].forget(self._placement.texts[seat := int(holdings.seats[column])], seat)
 
+    def _allowed(self, rank: Rank) -> Floats:
+        allowed: Floats = self._allowance + self._passed * (rank == Rank.NEW)
+        return allowed
+
     def _order(self, rows: Flags, columns: Ints, rank: Rank) -> None:
         holdings, placement = self._holdings, self._placement
         if not len(columns):
@@ -84,10 +90,10 @@ class Copies:
             if rank == Rank.NEW:  # it will be checked there
                 overload_s = holdings.overload_s()
                 roomy &= overload_s <= overload_s[roomy].min(initial=np.inf)
-            row = int(np.where(roomy, gaps, np.inf).argmin())
+            row, allowed = int(np.where(roomy, gaps, np.inf).argmin()), self._allowed(rank) > 0
             if gaps[row] == holdings.whole[column]:
-                row = int(np.where(roomy & (self._allowance > 0), held / holdings.rates, np.inf).argmin())
-            if not roomy[row] or self._allowance[row] <= 0 or holdings.rank[row, column] <= Rank.NEW:
+                row = int(np.where(roomy & allowed, held / holdings.rates, np.inf).argmin())
+            if not (roomy & allowed)[row] or holdings.rank[row, column] < max(rank, Rank.NEEDED):
                 continue
             if row:
                 holdings.helpers[row - 1].order(seat, holdings.reply[column], rank, self._deadline)

@@ -11,6 +11,7 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.engine.lending.helpers import Helpers
+from draftcell.engine.lending.lender import LEAVE_WITHIN_S
 from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
@@ -26,12 +27,11 @@ from draftcell.engine.recovery.copies import Copies
 from draftcell.engine.recovery.holdings import Heirs, Holdings
 from draftcell.engine.recovery.hosts import rehost
 from draftcell.engine.recovery.placement import NOWHERE, Placement
-from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S, PROMISED_WAIT_S
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Stock
 from draftcell.protocol.phone import Request
 
 FULL_BATCHES = 2  # of sessions; a verifier with fewer has empty slots, so text is worth bringing to it
-WAITING_S = 2 * PROMISED_RESUME_S  # that new sessions wait for a cell to become recoverable, before they are refused
 AIM = 0.6  # of a bound that has no slack of its own, since copies lag behind the text
 UNNOTICED = 0.03  # of a busy verifier's time
 RATE_SMOOTHING = 0.03  # of a session's rate of tokens, at each review
@@ -81,8 +81,6 @@ class RecoveryGuard:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
-        while helpers.answers:
-            placement.stocked(helpers.answers.pop())
         due = now >= self._reviewed_at + REFRESH_EVERY_S
         if due and not placement.prefill.needed:
             around, self._reviewed_at = self._surroundings(), now
@@ -103,7 +101,8 @@ class RecoveryGuard:
         placement, prefill = self._placement, self._placement.prefill
         if not prefill.needed or session in placement.seats:
             return True
-        if new and (now > self._recoverable_at + WAITING_S or now < self._resuming_until):
+        # New sessions wait for a cell to become recoverable for as long as a seat is kept, and are then refused.
+        if new and (now > self._recoverable_at + SEAT_KEPT_S or now < self._resuming_until):
             return False
         text = prefill.cache.open(session, request)
         if new and placement.destination(text) is not None:
@@ -176,29 +175,28 @@ class RecoveryGuard:
         copies = Copies(placement, holdings, self._life_s(holdings, elapsed_s), now)
         staying, (_, exposed_s) = holdings.staying, hosting(pace.batch_s, pace.chunk_s)
         parts = np.zeros(len(staying))
+        self._drain(copies, around, now, elapsed_s)
         if holdings.host.any() and staying.any():
             holders = np.where(holdings.leaving[holdings.host], 0, holdings.host)
             parts = copies.spare_each(holders, staying, AIM * exposed_s)
         self._keep_warm(copies, around, exposed_s)
-        self._spend_spare_time(copies, around, elapsed_s)
+        self._spend_spare_time(copies, around)
         self._invite(staying & (parts < 1) & (holdings.overload_s() == 0), around, now)
 
     def _invite(self, rows: Flags, around: Surroundings, now: float) -> None:
-        """These helpers may take on more sessions, through slots that they offer or as new ones start.
+        """These helpers may take new sessions. A packed cell starts them where slots are offered.
 
         An inherited cell's new sessions even out the pool, and so start at its home once that is back.
         """
         holdings, placement = self._holdings, self._placement
-        sessions, top_up = np.bincount(holdings.host, minlength=len(rows)).tolist(), placement.prefill.pace.top_up
+        sessions = np.bincount(holdings.host, minlength=len(rows)).tolist()
         most = inf if holdings.leaving[0] else 0 if around.at_home else around.own.sessions - self._full()
         placement.emptiest = []
         for row, helper in enumerate(holdings.helpers, start=1):
             if helper.sessions and not sessions[row]:
                 helper.poll_at = now  # it may be waiting to stop
-            helper.sessions, helper.lendable[:] = sessions[row], False
+            helper.sessions = sessions[row]
             slots = helper.offered_slots * (now < helper.offered_at + PROMISED_WAIT_S)
-            if rows[row] and slots:
-                helper.lendable[holdings.seats] = holdings.cold[row] <= top_up
             wanted = helper.sessions < FULL_BATCHES * slots and around.own.sessions > self._full()
             if rows[row] and (wanted or helper.stock.sessions + helper.sessions < most):
                 placement.emptiest.append(helper)
@@ -237,12 +235,9 @@ class RecoveryGuard:
         """For the loss of this server, for a planned move, and for the loss of an heir just after either."""
         holdings, heirs = self._holdings, self._heirs.rows
         every = np.ones(len(holdings.seats), dtype=bool)
-        if self._movers is not None and not (holdings.leaving[0] and around.lenders and holdings.checkers[1:].any()):
-            copies.cover(
-                self._movers.rows,
-                holdings.admitted | (self._movers.seconds() <= MOVE_S),
-                AIM * MOVE_S * bool(around.lenders),
-            )
+        if (movers := self._movers) is not None and not (holdings.leaving[0] and holdings.staying.any()):
+            columns = holdings.admitted | (movers.seconds() <= MOVE_S)
+            copies.cover(movers.rows, columns, AIM * MOVE_S * bool(around.lenders))
         if not heirs.any():
             return
         rates = holdings.rates[heirs]
@@ -259,23 +254,30 @@ class RecoveryGuard:
             )
         copies.release(heirs, 1 + narrow)
 
-    def _spend_spare_time(self, copies: Copies, around: Surroundings, elapsed_s: float) -> None:
-        """Empty the verifiers that are leaving as slowly as they allow, and fill those that have nothing to do."""
-        holdings, rows = self._holdings, np.arange(len(self._holdings.rates))
-        staying = holdings.staying
+    def _drain(self, copies: Copies, around: Surroundings, now: float, elapsed_s: float) -> None:
+        """A verifier that is leaving finishes what it can, and the rest moves at a pace that falls to nothing.
+
+        So the others prefill while it is still at work, and not while it runs dry and restarts. All may move at once
+        to idle verifiers, or if too little is left to keep it busy, or if a primary is late in handing over.
+        """
+        holdings, staying = self._holdings, self._holdings.staying
         stocks = [around.own, *(helper.stock for helper in holdings.helpers)]
         for row in np.flatnonzero(holdings.leaving).tolist() if staying.any() else ():
             columns, left_s = holdings.host == row, max(stocks[row].leaving_s, REFRESH_EVERY_S)
             lacking = holdings.planned[staying].min(axis=0) * columns
-            # A helper's short sessions end where they are. A primary must first be rid of enough to hand over.
-            needed = (lacking[copies.life_s > AIM * left_s].sum() if row else lacking.sum() / AIM) / left_s
-            spare = (holdings.rates * np.where(holdings.idle, 1, UNNOTICED))[staying].sum() / holdings.leaving.sum()
+            late = not row and left_s < AIM * LEAVE_WITHIN_S and not self._ready(now)
+            dry = 2 * holdings.sessions[row] < self._placement.prefill.max_batch
+            spare = holdings.rates[staying & (holdings.idle | late | dry)].sum()
+            tokens = max(lacking[copies.life_s > left_s].sum() / (AIM * left_s), spare) * elapsed_s - self._ahead
             # These will be checked where they go, so they may displace text that is only kept warm.
-            tokens = max(needed, spare) * elapsed_s - self._ahead
             self._ahead = max(copies.some(staying, columns, tokens, Rank.NEW) - tokens, 0.0)
+
+    def _spend_spare_time(self, copies: Copies, around: Surroundings) -> None:
+        """Fill the verifiers that have nothing to do."""
+        holdings, rows = self._holdings, np.arange(len(self._holdings.rates))
         for row in np.flatnonzero(holdings.idle & holdings.rows(around.standbys) & ~holdings.leaving).tolist():
             copies.cover(rows == row, holdings.whole > 0, UNNOTICED, rank=Rank.SPARE)
-        if staying[0] and (empty := self._full() - around.own.sessions) > 0:
+        if holdings.staying[0] and (empty := self._full() - around.own.sessions) > 0:
             away = np.flatnonzero(holdings.host > 0)
             cheapest = away[np.argsort(holdings.planned[0, away] / (1 + holdings.to_come[away]))[:empty]]
             copies.some(rows == 0, np.isin(np.arange(len(holdings.seats)), cheapest), inf)

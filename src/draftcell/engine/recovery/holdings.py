@@ -23,7 +23,7 @@ class Holdings:
         self.rates: Floats = np.array([stock.tokens_s for stock in stocks])
         self.urgent, self.room, self.free = np.array([(s.urgent_tokens, s.room, s.free) for s in stocks], float).T
         self.leaving: Flags = np.array([stock.leaving for stock in stocks])
-        self.idle: Flags = np.array([False, *(helper.idle for helper in helpers)])
+        self.idle: Flags = np.array([False, *(helper.stock.idle for helper in helpers)])
         self.checkers: Flags = np.array([True, *(h.stock.hashes and h.name in lenders for h in helpers)])
         self.staying: Flags = self.checkers & ~self.leaving
 
@@ -72,8 +72,8 @@ class Holdings:
                 self.rank[row], unsent[row] = helper.rank[seats], self.reply - helper.ordered[seats]
             for column, tokens in filter(None, map(firsts.get, helper.stock.prefixes if firsts else ())):
                 self.cold[row, column] = min(self.cold[row, column], self.whole[column] - tokens)
-        # A full cache prefills nothing that can wait, and a busy one nothing spare.
-        working = self.rank <= np.where(self.free <= 0, Rank.NEW, np.where(self.idle, Rank.SPARE, Rank.NEEDED))[:, None]
+        # A full cache prefills nothing that can wait, and spare time may never come.
+        working = self.rank <= np.where(self.free <= 0, Rank.NEW, Rank.NEEDED)[:, None]
         self.planned: Ints = np.where(working, np.minimum(unsent, self.cold), self.cold)  # once its queue is done
 
     def overload_s(self) -> Floats:

@@ -19,6 +19,7 @@ from draftcell.engine.prefill.text import Rank, Text
 from draftcell.engine.recovery.bounds import hosting
 from draftcell.models.base import NO_LIMIT, Job
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
+from draftcell.protocol.peer import Stock
 from draftcell.sessions.table import Session
 
 HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers
@@ -42,7 +43,6 @@ class Placement:
         self.cached_at: dict[bytes, tuple[str, float]] = {}  # of riders who are moving in: where, and as of when
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
         self.spilled = 0  # sessions whose turns overflow to other verifiers, if there are no caches
-        self.with_checks = 0  # tokens that the next checks will prefill
         self.prefill = prefill
         self._cell = cell
         self._helpers = helpers
@@ -55,6 +55,11 @@ class Placement:
     @property
     def away(self) -> int:
         return int(np.count_nonzero(self.host != HOME)) + self.spilled
+
+    @property
+    def with_checks(self) -> int:
+        """The tokens that the next checks will prefill."""
+        return sum(self._with_check.values())
 
     def holds(self, seat: int, session: Session) -> bool:
         return self.seats.get(session.id) == seat and self.texts[seat].tokens is session.tokens
@@ -98,7 +103,7 @@ class Placement:
     def assign(self, seat: int, helper: Helper | None, cached: bool = False) -> None:
         """Make that verifier the seat's host, and have it prefill what it lacks."""
         text = self.texts[seat]
-        last = self._helpers.numbered(int(self.host[seat]))
+        last = self._helpers.numbered.get(self.host[seat])
         if last is not None and last is not helper and last.rank[seat] <= Rank.NEW:
             last.forget(text, seat)
         if helper is None:
@@ -153,7 +158,7 @@ class Placement:
         """The server that could go on checking a session whose rider has moved away, if any."""
         if (seat := self.seats.get(session)) is None or not self.cached(seat):
             return ""
-        if (helper := self._helpers.numbered(self.host[seat])) is not None:
+        if (helper := self._helpers.numbered.get(self.host[seat])) is not None:
             return helper.name
         return me if lend or self.texts[seat].entry.began_in == self._cell else ""
 
@@ -179,9 +184,7 @@ class Placement:
 
     def check(self, seat: int, job: Job, space: Space) -> bool:
         """Put a turn in a batch at home. False if it does not fit, or if its text has been dropped."""
-        lacking = self._with_check.pop(seat, 0)
-        self.with_checks -= lacking
-        fits = self.prefill.cache.check(self.texts[seat], job, lacking, space)
+        fits = self.prefill.cache.check(self.texts[seat], job, self._with_check.pop(seat, 0), space)
         if not fits:
             self.bring_home(seat)
             self._helpers.changed |= not self.ready[seat]  # another verifier may have it warm
@@ -195,7 +198,7 @@ class Placement:
 
     def bring_home(self, seat: int) -> None:
         text, queue, rank = self.texts[seat], self.prefill.queue, self._rank(seat)
-        self.with_checks -= self._with_check.pop(seat, 0)
+        self._with_check.pop(seat, 0)
         lacking, pace = text.own_missing(), self.prefill.pace
         # While phones wait for the queue, a check prefills only a little, or it would pass those that are due sooner.
         most = min(pace.with_checks - self.with_checks, pace.top_up if queue.waiting[Rank.URGENT] else NO_LIMIT)
@@ -205,15 +208,16 @@ class Placement:
             text.rank = rank
             if lacking:
                 self._with_check[seat] = lacking
-                self.with_checks += lacking
         elif text.rank != rank or not queue.holds(text):
             queue.add(text, rank, text.deadline)
             self._queued[seat] = text
         self.ready[seat], self.host[seat], self.hosted[seat] = ready, HOME, False
         text.live_until = self._unclaimed_until.get(seat, inf)
 
-    def stocked(self, helper: Helper) -> None:
-        """The helper has said what it holds, so some of its sessions may now have turns."""
+    def stocked(self, name: str, stock: Stock) -> None:
+        """A helper has said what it holds, so some of its sessions may now have turns."""
+        if (helper := self._helpers.answered(name, stock, self.seats)) is None:
+            return
         top_up = self.prefill.pace.top_up
         for seat in np.flatnonzero((self.host == helper.number) & ~self.hosted).tolist():
             lacks = len(self.texts[seat].tokens) - helper.warm[seat]
@@ -224,20 +228,6 @@ class Placement:
         helper.clear(seat)
         if seat in self.texts and self.host[seat] == helper.number:
             self._unhost(seat)
-
-    def checked_on(self, helper: Helper, seats: list[int]) -> None:
-        """The helper made these seats' newest tokens, so it becomes the host of any whose host is now far behind."""
-        for seat in filter(self.texts.__contains__, seats):
-            length = helper.warm[seat] = len(self.texts[seat].tokens)
-            if (number := self.host[seat]) == helper.number:
-                continue
-            host = self._helpers.numbered(number)
-            if number == HOME and self.nearly_home(seat):
-                self.bring_home(seat)
-            elif host is None or (self.hosted[seat] and length - host.warm[seat] > self.prefill.pace.top_up):
-                self._send_away(seat, helper.number)
-                self.hosted[seat] = True
-        self.unserved[seats] = False
 
     def _rank(self, seat: int) -> Rank:
         return Rank.NEW if self.unadmitted[seat] else Rank.URGENT
@@ -253,6 +243,6 @@ class Placement:
         self.ready[seat], self.host[seat], self.hosted[seat], self.unserved[seat] = False, host, False, True
 
     def _leave_home(self, seat: int) -> None:
-        self.with_checks -= self._with_check.pop(seat, 0)
+        self._with_check.pop(seat, 0)
         self._queued.pop(seat, None)
         self.prefill.queue.remove(self.texts[seat])

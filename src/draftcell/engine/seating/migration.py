@@ -17,10 +17,9 @@ from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol.peer import Fetch, Fetched, Piece
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
+from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.table import TOKEN_BYTES, Table
-
-ANSWER_WITHIN_S = 1.0
 
 
 def answer(fetch: Fetch, table: Table, final: bool) -> Fetched:
@@ -71,7 +70,7 @@ class Migrations:
         origin = resume.from_cell
         if origin is None or origin == self._cell or not (holders := self._holders(origin)):
             return False
-        migration = Migration(next(self._numbers), connection, resume, now + ANSWER_WITHIN_S)
+        migration = Migration(next(self._numbers), connection, resume, now + ABSENT_S)
         self._migrations[migration.number] = self._by_connection[connection] = migration
         for name in holders:
             self._context.send(
