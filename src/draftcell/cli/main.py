@@ -7,6 +7,8 @@ import signal
 import sys
 
 INTERRUPTED = 130
+# With Python's usual ones, imports and simulations spend a tenth of their time searching live objects for garbage.
+GC_THRESHOLDS = 50_000, 10, 5
 
 
 def main() -> None:
@@ -14,7 +16,7 @@ def main() -> None:
     usual = signal.getsignal(signal.SIGINT)
     if usual is signal.default_int_handler:
         signal.signal(signal.SIGINT, _exit_now)
-    gc.disable()  # imports leave little garbage, and the search for it is slow
+    gc.set_threshold(*GC_THRESHOLDS)
     from draftcell.cli.commands import one_line_errors, parse
 
     if isinstance(sys.stdout, io.TextIOWrapper):
@@ -22,8 +24,7 @@ def main() -> None:
     try:
         with one_line_errors():
             command = parse()
-            gc.freeze()
-            gc.enable()
+            gc.freeze()  # or the exit would search all that was imported
             signal.signal(signal.SIGINT, usual)
             command()
     except KeyboardInterrupt:
