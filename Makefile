@@ -7,7 +7,8 @@ test-%: export OPENBLAS_NUM_THREADS = 1
 CORES = $(shell $(PYTHON) -c "import os; print(len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)))")
 # Tests that run in real time get a core for each of their processes.
 WORKERS = $(shell $(PYTHON) -c "print(max(1, $(CORES) // 6))")
-VIRTUAL = $(addprefix tests/,sim control checker core guess replication study fuzz/test_phone_messages.py fuzz/test_server_messages.py)
+VIRTUAL = $(addprefix tests/,sim control checker core guess replication study fuzz/test_phone_messages.py fuzz/test_server_messages.py \
+	uplink/test_pacing.py client/test_patience.py)
 
 .PHONY: demo test test-virtual test-real test-cluster test-unit test-models lint install install-models
 
@@ -19,6 +20,9 @@ test: .venv/dev
 	@$(MAKE) --no-print-directory --keep-going -j2 test-virtual test-real
 
 # Nothing in virtual time minds being slow, so these take the CPU that the others leave idle.
+# A heap in huge pages makes a large fleet about 8% quicker.
+test-virtual: export PYTHONMALLOC = malloc
+test-virtual: export GLIBC_TUNABLES = glibc.malloc.hugetlb=1
 test-virtual:
 	nice -n 19 $(BIN)/pytest -q -n $(CORES) --maxprocesses 12 --dist worksteal --timeout 900 -m "not cluster and not models" $(VIRTUAL)
 
