@@ -6,6 +6,7 @@ from itertools import pairwise
 import msgspec
 import pytest
 from simulated import RIDERS, Probe, events, flowing
+from warm import shared
 
 from draftcell.engine.lending.lender import Lender
 from draftcell.lab.scenario.spec import Scenario
@@ -63,7 +64,7 @@ def longest_wait_s(sim, since_s):
 @pytest.mark.parametrize("policy", ["flow", "lockstep", "loose", "cohorts"])
 @pytest.mark.parametrize("kind", ["kill", "pause"])
 def test_a_warm_standby_resumes_more_text_than_could_be_prefilled_in_time(kind, policy):
-    sim = running(50, policy=policy)
+    sim = shared(running, 50, policy=policy)
     assert live_s(sim) > 6
     repair = sim.faults.inject(kind)
     sim.run_for(5)
@@ -73,7 +74,7 @@ def test_a_warm_standby_resumes_more_text_than_could_be_prefilled_in_time(kind, 
 
 
 def test_the_warm_standby_takes_over_and_not_the_one_that_has_just_restarted():
-    sim = running(50)
+    sim = shared(running, 50)
     sim.faults.inject("kill", sim.machines["s1"])()
     sim.run_for(1.5)
     sim.run_until(sim.whole, 2, "s1 to be listed again")
@@ -111,7 +112,7 @@ def test_busy_neighbours_share_a_recovery_and_keep_only_part_of_the_text_warm():
 
 @pytest.mark.parametrize(("kind", "after_s"), [("kill", 1), ("pause", 1.5), ("kill", 6), ("pause", 6)])
 def test_a_helper_may_be_lost_during_a_recovery_or_after_it(kind, after_s):
-    sim = running(70, *[15] * 6, servers=7, lend=True)
+    sim = shared(running, 70, *[15] * 6, servers=7, lend=True)
     assert live_s(sim) > 8
     repairs = [sim.faults.inject("kill")]
     sim.run_for(after_s)
@@ -183,7 +184,7 @@ def test_a_prefix_is_prefilled_once_on_each_verifier():
 
 
 def test_after_a_power_cut_every_session_resumes_once_its_text_is_prefilled():
-    sim = running(50)
+    sim = shared(running, 50)
     cold_s = live_s(sim)
     sim.faults.inject("power_cut")()
     sim.run_for(1.5 * cold_s + 3)
@@ -274,7 +275,7 @@ def hosted_on_a_helper(**verifier):
 
 
 def test_a_long_text_on_one_helper_is_kept_warm_on_another_while_the_cache_at_home_is_full():
-    sim, host = hosted_on_a_helper()
+    sim, host = shared(hosted_on_a_helper)
     since_s = sim.now_s
     sim.faults.kill(host)
     sim.run_for(4)
@@ -327,7 +328,7 @@ def test_the_phones_that_a_stalling_primary_served_between_stalls_keep_their_two
 
 
 def test_a_helper_keeps_its_texts_through_a_jump_of_its_clock():
-    sim, host = hosted_on_a_helper()
+    sim, host = shared(hosted_on_a_helper)
     cache = host.node.resources.prefill.cache
     held = cache.held
     sim.faults.clock_jump(host)
@@ -350,7 +351,7 @@ def still_cold(**keys):
 @pytest.mark.parametrize("lend", [False, True])
 @pytest.mark.parametrize("kind", ["stutter", "slow_disk"])
 def test_an_ailing_primary_with_cold_standbys_keeps_every_wait(kind, lend):
-    sim = still_cold(lend=lend)
+    sim = shared(still_cold, lend=lend)
     old = sim.primary()
     repair = sim.faults.inject(kind)
     sim.run_until(lambda: sim.primary() is not old, 12, "a handover")
@@ -359,7 +360,7 @@ def test_an_ailing_primary_with_cold_standbys_keeps_every_wait(kind, lend):
 
 
 def test_a_primary_that_wakes_during_a_claim_shows_no_token_that_it_cannot_follow():
-    sim = still_cold()
+    sim = shared(still_cold)
     old, swaps = sim.primary(), sim.store.swaps
     sim.store.delay_s = 0.1
     wake = sim.faults.inject("pause")
@@ -370,7 +371,7 @@ def test_a_primary_that_wakes_during_a_claim_shows_no_token_that_it_cannot_follo
 
 
 def test_a_primary_that_keeps_stalling_and_has_no_successor_shows_its_tokens():
-    sim = still_cold()
+    sim = shared(still_cold)
     for machine in sim.members()[1:]:
         sim.faults.hang_verifier(machine)
     sim.faults.stutter(sim.primary())
