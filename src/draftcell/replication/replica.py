@@ -33,7 +33,7 @@ class Replica:
     @property
     def record(self) -> Record | None:
         """The newest record that this server has seen, whether from a primary or from the store."""
-        return newest_of(self.context.copy.record, self.election.newest if self.election else None)
+        return newest_of(self.context.copy.record, self.election.newest) if self.election else self.context.copy.record
 
     @property
     def spare(self) -> bool:
