@@ -145,3 +145,13 @@ def test_a_baseline_waits_for_no_draft_while_sessions_resume(policy):
     sim.faults.inject("drain")
     sim.run_until(lambda: sim.primary() is not old, 10, "a handover")
     assert [len(flowing(sim, for_s=1.7)) for _ in range(3)] == [3] * 3
+
+
+def test_a_primary_outlives_the_removal_of_its_cells_old_home():
+    sim = running(servers=5, lend=True, for_s=3)
+    sim.faults.inject("kill")
+    sim.run_for(2)
+    fleet, heir = sim.fleet, sim.primary()
+    sim.reload(replace(fleet, servers=fleet.servers[1:], cells=(replace(fleet.cells[0], home=heir.name),)))
+    assert len(flowing(sim)) == 6
+    sim.conclude()

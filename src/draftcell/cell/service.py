@@ -232,11 +232,12 @@ class Service:
     def _surroundings(self) -> Surroundings:
         fleet, loop, me = self._resources.fleet, self._resources.loop, self._context.me.name
         standbys = [member.name for member in self.primary.membership.record.standbys]
-        nearby = pool([server.name for server in fleet.servers], self._settings.home) if fleet.lend else []
+        home = self._context.candidates[0]  # by the fleet file as it is now
+        nearby = pool([server.name for server in fleet.servers], home) if fleet.lend else []
         lenders = [name for name in dict.fromkeys((*nearby, *standbys)) if name != me and fleet.lend]
         others_s = [other.placement.recovery_s for other in loop.schedulers if other is not self.scheduler]
         own = self._resources.lender.summary(self._context.cell, self._resources.checked(), self._resources.draining)
-        return Surroundings(standbys, lenders, me == self._settings.home, others_s, own, self.scheduler.running)
+        return Surroundings(standbys, lenders, me == home, others_s, own, self.scheduler.running)
 
     def _seats_elsewhere(self) -> int:
         return self._resources.sessions() - len(self.scheduler.seats)
