@@ -206,7 +206,7 @@ class Node:
 
     def _calm(self, now: float) -> bool:
         resources = self.resources
-        if resources.prefill.needed or resources.draining or not resources.loop.occupied():
+        if resources.prefill.needed or resources.draining or not resources.loop.pressed():
             return False
         return all(cell.calm(now) for cell in self.cells.values())
 

@@ -9,6 +9,7 @@ LEAST_LEAD_S = 0.001  # also the longest read that the lead covers; one that usu
 MOST_LEAD_S = 0.015
 LEAD_MARGIN = 0.3  # of the least lead
 LEAD_FADE, READ_SMOOTHING = 0.98, 0.1
+TOLERABLE_LATENESS = 0.03  # of the least lead, in the mean
 
 
 class Lookahead:
@@ -21,12 +22,17 @@ class Lookahead:
         self._read = read
         self._plan = plan
         self._lead_s = LEAST_LEAD_S
-        self._read_s = 0.0
+        self._read_s = self._late_s = self._ends_at = 0.0
         self._timer: Timer | None = None
+
+    @property
+    def behind(self) -> bool:
+        """The verifier has lately had to wait for this process."""
+        return self._late_s > TOLERABLE_LATENESS * LEAST_LEAD_S
 
     def before(self, ends_at: float) -> None:
         """Read and plan in time for a batch that starts then."""
-        plan_at = ends_at - self._lead_s
+        plan_at, self._ends_at = ends_at - self._lead_s, ends_at
         if self._read_s > LEAST_LEAD_S:
             self._call_at(plan_at - self._read_s, partial(self._read_ahead, plan_at))
         else:
@@ -37,9 +43,11 @@ class Lookahead:
         self._call_at(plan_at, partial(self._step, self._read))
 
     def _step(self, read: Callable[[], None], due_at: float) -> None:
+        ends_at = self._ends_at
         read()
         self._plan()
-        took_s = self._clock.time() - due_at + LEAD_MARGIN * LEAST_LEAD_S
+        took_s = (now := self._clock.time()) - due_at + LEAD_MARGIN * LEAST_LEAD_S
+        self._late_s += (1 - LEAD_FADE) * (min(max(now - ends_at, 0.0), LEAST_LEAD_S) - self._late_s)
         self._lead_s = min(max(LEAST_LEAD_S, self._lead_s * LEAD_FADE, took_s), MOST_LEAD_S)
 
     def _timed_read(self) -> None:

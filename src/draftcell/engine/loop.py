@@ -27,7 +27,7 @@ class BatchLoop:
         self._lender = lender
         self._clock = clock
         self._lookahead = Lookahead(clock, lambda: runner.batches == 1, self.catch_up, self._step)
-        self._held_until = self._borrowing_until = 0.0
+        self._held_until = self._borrowing_until = self._saved_at = 0.0
         self._catching_up = False
 
     def running(self) -> int:
@@ -36,6 +36,10 @@ class BatchLoop:
     def occupied(self) -> bool:
         """No batch will be planned before a timer fires, and there will be time then to take in what has come."""
         return (self._lookahead.at > 0 or self.runner.batches > 1) and self.runner.last_s > MOST_LEAD_S
+
+    def pressed(self) -> bool:
+        """The verifier has its work, and this process had better not be woken for little."""
+        return self.occupied() or (self.runner.batches > 0 and self._lookahead.behind)
 
     def next_read_at(self) -> float:
         """No turn will be given before this. It is 0 if that cannot be said."""
@@ -89,8 +93,11 @@ class BatchLoop:
         self.wake()
         if not idle:
             self._lookahead.before(self.runner.due_at)  # before the save, in case it is overdue
-        for scheduler in self.schedulers:
-            scheduler.save(now)
+        # A write costs a quarter of a short batch's work. So while that holds the verifier back, they share writes.
+        if not (self._lookahead.behind and now < self.runner.ends_at < self._saved_at + MOST_LEAD_S):
+            self._saved_at = now
+            for scheduler in self.schedulers:
+                scheduler.save(now)
         self._lender.answer(batch.guests, iter(for_guests))
 
     def _commit(self, cells: list[tuple[CellScheduler, list[Turn]]], verdicts: list[Verdict]) -> list[Verdict]:

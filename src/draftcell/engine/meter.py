@@ -71,6 +71,7 @@ class CellMeter:
         self.saves = Histogram(STEPS_S)
         self.full_at = -inf  # when a phone was last refused for lack of a seat
         self.worst_s: dict[str, float] = {}  # each phone's longest wait that has ended since the live view last looked
+        self._noted_s = array("d", [0.0]) * MAX_SEATS  # of those, by seat, which is quicker to look up
         self.served_at = array("d", [0.0]) * MAX_SEATS
         self.phones = [""] * MAX_SEATS
         self.length = array("d", [0.0]) * MAX_SEATS
@@ -83,7 +84,7 @@ class CellMeter:
         self.cached_prompt_tokens += tokens - uncached
 
     def started(self, seat: int, now: float, position: int) -> None:
-        self.served_at[seat], self.length[seat] = now, 0.0
+        self.served_at[seat], self.length[seat], self._noted_s[seat] = now, 0.0, 0.0
         self._asked_at[seat] = None if position else now
 
     def stopped(self, seat: int, now: float) -> None:
@@ -106,15 +107,16 @@ class CellMeter:
     def acknowledged(self, committed_at: float, outcomes: list[Outcome]) -> float:
         """The batch is saved, and its acks have gone out. Returns how long the save held them."""
         now, served_at, length, asked_at = self._clock.time(), self.served_at, self.length, self._asked_at
-        worst_s, phones, waits, firsts = self.worst_s, self.phones, [], []
+        noted_s, phones, waits, firsts = self._noted_s, self.phones, [], []
         tokens = drafts = drafted = accepted = 0
         for outcome in outcomes:
             seat, checked, gained = outcome.seat, outcome.checked, outcome.gained
             since = served_at[seat]
             served_at[seat] = now
             waits.append(wait_s := now - since)
-            if wait_s > worst_s.get(phones[seat], 0.0):
-                worst_s[phones[seat]] = wait_s
+            if wait_s > noted_s[seat]:
+                noted_s[seat] = wait_s
+                self.worst_s[phones[seat]] = max(wait_s, self.worst_s.get(phones[seat], 0.0))
             if since == asked_at[seat]:
                 firsts.append(wait_s)
             length[seat] += (checked - length[seat]) * LENGTH_FADE
@@ -140,7 +142,10 @@ class CellMeter:
 
     def deposed(self) -> None:
         self._doubtful.clear()
-        self.worst_s.clear()
+        self.forget_worst()
+
+    def forget_worst(self) -> None:
+        self.worst_s, self._noted_s = {}, array("d", [0.0]) * MAX_SEATS
 
     def _time(self, waits: list[float], firsts: list[float], save_s: float) -> None:
         counts = self.waits.counts

@@ -1,5 +1,7 @@
 """The running sessions of a cell that this server leads: drafts come in, sequences go to a batch, acks go out."""
 
+import numpy as np
+
 from draftcell.control.base import Controller, Outcome, Room
 from draftcell.control.estimates.crowd import Flags
 from draftcell.engine.acks import Acks
@@ -122,8 +124,8 @@ class CellScheduler:
 
     def longest_wait_s(self, now: float) -> float:
         """Since a running session's last ack went out."""
-        acked_at = self.meter.served_at
-        return now - min((acked_at[seat.number] for seat in self.seats.by_number.values() if seat.running), default=now)
+        acked_at = np.frombuffer(self.meter.served_at)[self.controller.active]
+        return now - float(acked_at.min()) if len(acked_at) else 0.0
 
     def checkable(self) -> Flags | None:
         """The seats that the policy may choose for a turn at home, or None for all."""

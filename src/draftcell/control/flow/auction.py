@@ -4,9 +4,11 @@ A bid changes only when a draft or a verdict comes. In between it is the higher 
 batch is picked with a few array operations however many phones wait.
 """
 
+from math import inf
+
 import numpy as np
 
-from draftcell.control.estimates.crowd import Floats, Ints, one_by_one
+from draftcell.control.estimates.crowd import Floats, one_by_one
 from draftcell.protocol.limits import MAX_SEATS
 
 RAMP = 2.0  # tokens a second
@@ -17,7 +19,7 @@ class Auction:
     """Owns every seat's bid."""
 
     def __init__(self) -> None:
-        self._sure_at = np.full(MAX_SEATS, np.inf)
+        self._sure_at: dict[int, float] = {}
         self._level = np.full(MAX_SEATS, -np.inf)
         self._slope = np.zeros(MAX_SEATS)
         self._ramp = np.full(MAX_SEATS, -np.inf)
@@ -31,13 +33,17 @@ class Auction:
 
     def win_from(self, seat: int, when: float) -> None:
         """Outbid all others from that time on, whatever it bids until then."""
-        self._sure_at[seat] = min(self._sure_at[seat], when)
+        self._sure_at[seat] = min(self._sure_at.get(seat, when), when)
 
-    def withdraw(self, seats: Ints | int) -> None:
-        self._level[seats] = self._ramp[seats] = -np.inf
-        self._sure_at[seats] = np.inf
+    def withdraw(self, seats: list[int]) -> None:
+        for seat in seats:
+            self._levels[seat] = self._ramps[seat] = -inf
+        for seat in self._sure_at.keys() & seats:
+            del self._sure_at[seat]
 
     def bids(self, now: float, price: float) -> Floats:
-        bids = np.maximum(self._level + self._slope * now, self._ramp + (price + RAMP * now))
-        sure: Floats = np.where(self._sure_at <= now, SURE + now - self._sure_at, bids)
-        return sure
+        bids: Floats = np.maximum(self._level + self._slope * now, self._ramp + (price + RAMP * now))
+        for seat, when in self._sure_at.items():
+            if when <= now:
+                bids[seat] = SURE + now - when
+        return bids

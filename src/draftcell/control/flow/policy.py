@@ -60,7 +60,7 @@ class Flow(Controller):
 
     def stop(self, seat: int, now: float) -> None:
         super().stop(seat, now)
-        self._auction.withdraw(seat)
+        self._auction.withdraw([seat])
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         super().drafted(seat, now, held, draft, size)
@@ -127,7 +127,7 @@ class Flow(Controller):
         return self._taken(now, super()._call(now, room)[0], room)
 
     def _taken(self, now: float, seats: Ints, room: Room) -> tuple[Ints, Ints]:
-        self._auction.withdraw(seats)
+        self._auction.withdraw(seats.tolist())
         self._picked[seats] = now, self.market.batches
         self._verifier[seats] = room.verifier
         return seats, np.minimum(self.held[seats], self._useful[seats])

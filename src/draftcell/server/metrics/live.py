@@ -124,7 +124,7 @@ class Live(logging.Handler):
         self._worst = {key: self._worst.get(key, deque(maxlen=WORST_SAMPLES)) for key in self._totals}
         for (number, epoch), new in self._totals.items():
             waits = _waits_s(cells[number])
-            cells[number].meter.worst_s.clear()
+            cells[number].meter.forget_worst()
             self._worst[number, epoch].append(waits)
             if (old := before.get((number, epoch))) is not None:
                 slots = (new.batches - old.batches) * self._node.resources.verifier.max_batch
