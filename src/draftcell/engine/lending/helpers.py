@@ -22,6 +22,7 @@ from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.running_hash import hash_of
 
 POOL = 32  # servers
+MISSED = 1 / 8
 CALM_POLLS_S = 16
 QUICK_POLL_S = HEARTBEAT_S / 2  # while a phone waits for the helper's prefill
 NOTHING = -NO_LIMIT
@@ -134,8 +135,9 @@ class Helpers:
                 helper.awaited_until, helper.poll_at = now + HEARTBEAT_S + self._two_trips_s(helper), -inf
 
     def heard_all(self, now: float) -> bool:
-        """Every helper has had the time to answer its first poll."""
-        return all(now >= helper.awaited_until for helper in self._followed.values())
+        """They have had the time to answer their first polls. A wide pool does not wait for the few that were lost."""
+        unheard = sum(now < helper.awaited_until for helper in self._followed.values())
+        return unheard <= MISSED * len(self._followed)
 
     def tick(self, now: float, elapsed_s: float, texts: Mapping[int, Text]) -> None:
         for helper in self._followed.values():
