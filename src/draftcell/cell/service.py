@@ -26,9 +26,7 @@ from draftcell.engine.seating import capacity
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer
 from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
-from draftcell.engine.seating.contests import Contests
 from draftcell.engine.seating.migration import Migrations
-from draftcell.engine.seating.progress import Progress
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
@@ -118,20 +116,11 @@ class Service:
         )
         outbox = Outbox(primary, clock, self._next_batch_at)
         self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
-        self.scheduler = CellScheduler(primary, table, controller, seats, outbox, resources.verifier, placement, meter)
+        self.scheduler = CellScheduler(primary, seats, outbox, resources.verifier, placement, meter)
         migrations = Migrations(context, primary.epoch, resources.holders)
         composer = Composer(table, resources.verifier.text, lambda: resources.listener.named, resources.generation)
-        self.session_manager: SessionManager = SessionManager(
-            self.scheduler,
-            table,
-            resources.verifier,
-            migrations,
-            Contests(links.__getitem__),
-            composer,
-            self.guard,
-            Capacity(controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.shape),
-        )
-        self._progress = Progress(seats, placement, self.helpers)
+        room = Capacity(controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.shape)
+        self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room)
         self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard.ready_for)
         self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
@@ -159,7 +148,7 @@ class Service:
                 resources.prefill.budget.claim(self._context.cell, 0, now)
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
-            self._progress.tick(now)
+            self.session_manager.starts.show_progress(self.helpers, now)
         sessions = resources.loop.running()
         packed = (
             resources.fleet.lend and self.scheduler.running and sessions > PACKED_BATCHES * resources.verifier.max_batch

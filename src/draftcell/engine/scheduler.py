@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from draftcell.control.base import Controller, Outcome, Room
+from draftcell.control.base import Outcome, Room
 from draftcell.control.estimates.crowd import Flags
 from draftcell.engine.acks import Acks
 from draftcell.engine.deadlines import Deadlines
@@ -17,9 +17,8 @@ from draftcell.models.base import NO_LIMIT, Job, Verdict, Verifier
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.phone import NO_DRAFT, Admit, Draft, Error, stamp
 from draftcell.replication.primary import Primary
-from draftcell.sessions.table import Session, Table
-
-UNSAVED_S = 1.0  # with a write held this long, more batches would only pile up
+from draftcell.replication.timing import ABSENT_S
+from draftcell.sessions.table import Session
 
 Turn = tuple[Seat, Job]
 
@@ -28,28 +27,19 @@ class CellScheduler:
     """Owns one cell's turns: it asks the controller whom to check, and is the only place where tokens are committed."""
 
     def __init__(
-        self,
-        primary: Primary,
-        table: Table,
-        controller: Controller,
-        seats: Seats,
-        outbox: Outbox,
-        verifier: Verifier,
-        placement: Placement,
-        meter: CellMeter,
+        self, primary: Primary, seats: Seats, outbox: Outbox, verifier: Verifier, placement: Placement, meter: CellMeter
     ) -> None:
         self.primary = primary
-        self.controller = controller
+        self.controller = seats.controller
         self.seats = seats
         self.outbox = outbox
         self.placement = placement
         self.running = 0  # sessions
         self.meter = meter
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
-        self.deadlines = Deadlines(controller, self._deadlines_bind)
+        self.deadlines = Deadlines(self.controller, self._deadlines_bind)
         self._acks = Acks(outbox)
-        self._table = table
-        self._verifier = verifier
+        self.verifier = verifier
 
     @property
     def at_home(self) -> int:
@@ -97,7 +87,7 @@ class CellScheduler:
         if self.placement.prefill.needed:
             self.placement.remove(seat.number, now)
         elif seat.session is not None:
-            self._verifier.forget(seat.session.id)
+            self.verifier.forget(seat.session.id)
 
     def replan(self, now: float) -> None:
         """Let the controller revise its lengths and shares, and put the shares in force."""
@@ -105,7 +95,7 @@ class CellScheduler:
         self.seats.follow_controller()
 
     def touch(self, session: Session) -> None:
-        session.touched = self._table.clock
+        session.touched = self.primary.table.clock
         self.outbox.add_piece(session.piece(len(session.tokens)))
 
     def drafted(self, seat: Seat, draft: Draft, size: int, now: float) -> None:
@@ -116,8 +106,8 @@ class CellScheduler:
             controller.drafted(number, now, held.steps, draft, size)
 
     def serving(self, now: float) -> bool:
-        """It has sessions, and their tokens could be saved."""
-        return self.running > 0 and self.primary.serving(now) and self.primary.held_s(now) <= UNSAVED_S
+        """It has sessions, and their tokens could be saved. Behind a stuck write, batches would only pile up."""
+        return self.running > 0 and self.primary.serving(now) and self.primary.held_s(now) <= ABSENT_S
 
     def ready(self, now: float) -> int:
         return self.controller.ready(now) if self.serving(now) else 0
@@ -164,7 +154,7 @@ class CellScheduler:
     def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict]) -> None:
         """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""
         outcomes, gained, finished, empty = [], [], [], turns[len(verdicts) :]
-        clock, add_piece, drafts = self._table.clock, self.outbox.add_piece, self.controller.drafts
+        clock, add_piece, drafts = self.primary.table.clock, self.outbox.add_piece, self.controller.drafts
         for (seat, job), verdict in zip(turns, verdicts, strict=False):
             session, tokens = seat.session, verdict.tokens
             if seat.job is not job or session is None:
@@ -233,7 +223,7 @@ class CellScheduler:
         """A verifier that cannot get past one request must not be given it for ever. Its tokens stay saved."""
         connection, session = seat.connection, seat.session
         waiting = seat.state is READY and session is not None and session.id == job.session
-        if waiting and connection is not None and (reason := self._verifier.objection(job.request)):
+        if waiting and connection is not None and (reason := self.verifier.objection(job.request)):
             self._acks.write(seat, NO_DRAFT, now, stamp(now))
             self.outbox.add_message(connection, Error(seat.ticket, "bad_request", reason))
             self.stop(seat, now)

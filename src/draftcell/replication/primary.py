@@ -58,6 +58,7 @@ class Primary:
     def __init__(self, context: Context, claim: Claim, serve: Serve, deposed: Callable[[str], object]) -> None:
         now, record = context.clock.time(), claim.record
         self.epoch = record.epoch
+        self.table = context.copy.table
         self.request = claim.request  # the last primary's, if it handed over
         self.membership = Membership(context, claim, self._relisted, deposed)
         self.in_sync = InSyncSet(context)
@@ -90,8 +91,7 @@ class Primary:
         """The service may have changed sessions since its last write. A standby's disk must have all that it holds."""
         self.membership.close()
         self._held.clear()
-        table = self._copy.table
-        self._copy.save([session.piece(0) for session in table.touched_since(table.clock - 1)])
+        self._copy.save([session.piece(0) for session in self.table.touched_since(self.table.clock - 1)])
 
     def serving(self, now: float) -> bool:
         return now - self.fresh_at < FRESH_S + self.round_trip_s
@@ -124,7 +124,7 @@ class Primary:
 
     def erase(self, erasures: Erasures) -> int:
         """Apply and write those that are new. Returns how many sessions went."""
-        if not (new := self._copy.table.new_erasures(erasures)):
+        if not (new := self.table.new_erasures(erasures)):
             return 0
         self._occupant.erasing(new, self._context.clock.time())
         gone, self._streams.erasures = self._copy.erase(new), new
@@ -168,9 +168,9 @@ class Primary:
         if known is not None and known.epoch >= self.epoch and known.primary != self._context.me:
             self._deposed(f"{sender.name} follows {known.primary.name} in epoch {known.epoch}")
             return
-        clock = self._copy.table.clock
+        clock = self.table.clock
         self._streams.receive(sender, message, now := self._context.clock.time())
-        if self._copy.table.clock > clock:
+        if self.table.clock > clock:
             self._second_at = now
 
     # From the streams.
@@ -198,7 +198,7 @@ class Primary:
         confirmed = quorum.confirmed(followers, membership.binding, self.in_sync.joining, self.in_sync.late)
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
             self._released, self.fresh_at, _, release = held.popleft()
-            self._context.service_time.note(self._copy.table, self.fresh_at)
+            self._context.service_time.note(self.table, self.fresh_at)
             if release is not None:
                 release()
 
@@ -238,7 +238,7 @@ class Primary:
 
     def _keep_time(self, now: float) -> None:
         """The cell's clock runs one second ahead of what is saved at most, so a deposed primary expires nothing."""
-        table, retention_s = self._copy.table, self._copy.retention_s
+        table, retention_s = self.table, self._copy.retention_s
         if now >= (due_at := self._second_at + 1) and self.serving(now) and self._released >= self._second_seq:
             self._second_at = max(due_at, now - HEARTBEAT_S)
             self._second_seq = self._streams.seq + 1
@@ -247,6 +247,6 @@ class Primary:
             self._expire(expired - expired % span_s(retention_s))
 
     def _expire(self, mark: int) -> None:
-        if mark > self._copy.table.mark:
+        if mark > self.table.mark:
             self._occupant.touch_seated()
-            self._copy.table.expire(mark)
+            self.table.expire(mark)

@@ -32,7 +32,7 @@ class Streams:
         self._context = context
         self._in_sync = primary.in_sync
         self._primary = primary
-        self._table = context.copy.table
+        self._table = primary.table
         self._syncs = 0
         self._disputes = Disputes(context.copy.in_step_epoch, context.differed)
 

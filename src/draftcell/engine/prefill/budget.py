@@ -15,10 +15,10 @@ import numpy as np
 from draftcell.engine.prefill.cache import WARM_PART, Cache
 from draftcell.engine.prefill.text import Rank, Text
 from draftcell.models.base import NO_LIMIT
+from draftcell.replication.timing import GIVE_UP_S
 
 NEW_PART = 0.9  # of the cache; the rest is for sessions that resume, and for replies that grow unevenly
 FULL_PART = 0.97
-CLAIM_KEPT_S = 2.0
 OWN_PART = 0.45  # that this server's own sessions can win back from a neighbour's claim
 
 
@@ -46,7 +46,7 @@ class CacheBudget:
         return self.room if now > until else min(max(int(NEW_PART * self._cache.limit) - wanted, 0), self.room)
 
     def claim(self, cell: int, tokens: int, now: float) -> None:
-        self._claims[cell] = tokens, now + CLAIM_KEPT_S
+        self._claims[cell] = tokens, now + GIVE_UP_S
 
     def too_long(self, text: Text) -> bool:
         return self._most(text) > NEW_PART * self._cache.limit
@@ -68,9 +68,9 @@ class CacheBudget:
             self._line.pop(text.entry.key, None)
             return True
         if new and peak <= min(OWN_PART * self._cache.limit, heirs_room):
-            self._wanted = peak, now + CLAIM_KEPT_S
+            self._wanted = peak, now + GIVE_UP_S
         if new and self._most(text) <= most:
-            self._line[text.entry.key] = text.missing() + text.longest, now + CLAIM_KEPT_S
+            self._line[text.entry.key] = text.missing() + text.longest, now + GIVE_UP_S
         return False
 
     def refresh(self, now: float) -> None:

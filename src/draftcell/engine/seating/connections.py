@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from itertools import count
 from math import inf
 from typing import Protocol
 
@@ -55,6 +56,7 @@ class PhoneListener:
         self._tokens = tokens
         self._verifier = verifier
         self._find = find
+        self._serials = count()
         self._stale: deque[PhoneConnection] = deque()  # they may have older prefixes
         self._offered_until = 0.0
 
@@ -112,7 +114,7 @@ class PhoneListener:
         if not connection.account.may_link(now):
             connection.close(limits.TOO_OFTEN)
         else:
-            connection.host = host
+            connection.host, connection.serial = host, next(self._serials)
             connection.account.linked(connection.offer(self.named), now)
             host.arrived(connection)
 
@@ -137,6 +139,7 @@ class PhoneConnection:
     _listener: PhoneListener
     _link: Link | None
     phone: str = ""
+    serial: int = 0  # rises with each link that says hello
     grant: Grant = field(default_factory=lambda: Grant("", 0))
     account: Account = field(default_factory=Account)  # a stranger's, until it has said hello
     host: Host | None = None

@@ -6,7 +6,6 @@ newer and its ticket is no lower. Any other link is pinged and then refused. A r
 ping was sent after it, so it is current. A link that was given up has only its backlog, and never answers.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -26,9 +25,7 @@ class Challenge:
 class Contests:
     """Owns the challenges to links that have asked for a seat that another link is using."""
 
-    def __init__(self, links: Callable[[str], list[PhoneConnection]]) -> None:
-        """`links` gives a phone's open links, in the order that they said hello."""
-        self._links = links
+    def __init__(self) -> None:
         self._challenges: dict[PhoneConnection, Challenge] = {}
 
     def asked(self, connection: PhoneConnection) -> None:
@@ -45,8 +42,7 @@ class Contests:
         if challenge is not None:
             won = challenge.answered and challenge.against == against
         else:
-            links = self._links(connection.phone)
-            won = ticket >= seat.ticket and links.index(connection) > links.index(holder)
+            won = ticket >= seat.ticket and connection.serial > holder.serial
         if not won:
             challenge = self._challenges[connection] = Challenge(against)
             connection.ping(partial(setattr, challenge, "ponged", True))

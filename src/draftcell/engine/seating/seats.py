@@ -25,7 +25,7 @@ class Seats:
         self.served_s = 0.0  # the serving clock: it stands still while the primary cannot serve
         self.ended = 0  # as of the last review, the seats whose replies need no more turns
         self.table = table
-        self._controller = controller
+        self.controller = controller
         self._free = list(reversed(range(MAX_SEATS)))
         self._unshared: dict[str, Seat] = {}  # in the order that they came
         self._wishes: Mapping[int, float] = {}
@@ -42,7 +42,7 @@ class Seats:
         """Keep a seat for a phone. It has no share until the next call of `share_out`."""
         seat = self.by_phone[phone] = Seat(self._free.pop(), phone, self.served_s + SEAT_KEPT_S)
         self.by_number[seat.number] = seat
-        self._controller.seat(seat.number, phone, now)
+        self.controller.seat(seat.number, phone, now)
         if len(self) - len(self._unshared) > MAX_ADMITTED:
             self._unshared[phone] = seat
         return seat
@@ -57,13 +57,13 @@ class Seats:
     def await_request(self, seat: Seat) -> None:
         seat.until = self.served_s + UPLOAD_WITHIN_S
         self._uploading.add(seat)
-        self._controller.asking(seat.number, True)
+        self.controller.asking(seat.number, True)
 
     def end_request(self, seat: Seat) -> None:
         if seat in self._uploading:
             seat.until = min(seat.until, self.served_s + SEAT_KEPT_S)
             self._uploading.remove(seat)
-            self._controller.asking(seat.number, False)
+            self.controller.asking(seat.number, False)
 
     def _give_floor(self, phone: str) -> None:
         if not self.table.add(phone):
@@ -73,7 +73,7 @@ class Seats:
         self.end_request(seat)
         del self.by_phone[seat.phone], self.by_number[seat.number]
         self._free.append(seat.number)
-        self._controller.unseat(seat.number, now)
+        self.controller.unseat(seat.number, now)
         self.table.remove(seat.phone)
         if self._unshared.pop(seat.phone, None) is None and self._unshared:
             self._give_floor(self._unshared.pop(next(iter(self._unshared))).phone)
@@ -102,13 +102,13 @@ class Seats:
         self._unshared = {phone: self.by_phone[phone] for phone in lacking[: len(self._unshared)]}
 
     def follow_controller(self) -> None:
-        if (wishes := self._controller.shares()) is not None:
-            self._controller.shares_take(self.table.delay_s)
+        if (wishes := self.controller.shares()) is not None:
+            self.controller.shares_take(self.table.delay_s)
             self._wishes = wishes
             self.share_out()
 
     def _excused_s(self, seat: Seat) -> float:
-        return self._controller.excused_s(seat.number) if seat.running or seat.lost_at is not None else 0.0
+        return self.controller.excused_s(seat.number) if seat.running or seat.lost_at is not None else 0.0
 
     def share_out(self, capacity: int = WHOLE_UPLINK) -> None:
         wishes = {phone: self._wishes.get(seat.number, 0.0) for phone, seat in self.by_phone.items()}
@@ -117,6 +117,6 @@ class Seats:
         returning = [phone for phone in self._returning if phone in wishes]
         if self.served_s < PROMISED_RESUME_S and self._inherited:
             wishes |= {phone: self._inherited.get(phone, 0) / WHOLE_UPLINK for phone in returning}
-        if self._uploading and 2 * len(self) <= self._controller.most_seats():
+        if self._uploading and 2 * len(self) <= self.controller.most_seats():
             capacity = min(capacity, WHOLE_UPLINK - JOINING_SHARE)
         self.table.replace(allot(wishes, returning, capacity))

@@ -15,7 +15,6 @@ from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
 from draftcell.engine.seating.vetting import Vetting
-from draftcell.models.base import Verifier
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.peer import Fetched, Head, Piece
 from draftcell.protocol.phone import (
@@ -32,7 +31,7 @@ from draftcell.protocol.phone import (
     encode,
 )
 from draftcell.replication.timing import HEARTBEAT_S, LIVE_S
-from draftcell.sessions.table import Erasures, Session, Table, owner
+from draftcell.sessions.table import Erasures, Session, owner
 
 NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 ERASED = "an operator has erased this phone's sessions"
@@ -44,32 +43,24 @@ class SessionManager:
     """Owns the requests that are waiting for an answer, and decides which session each seat holds."""
 
     def __init__(
-        self,
-        scheduler: CellScheduler,
-        table: Table,
-        verifier: Verifier,
-        migrations: Migrations,
-        contests: Contests,
-        composer: Composer,
-        guard: RecoveryGuard,
-        capacity: Capacity,
+        self, scheduler: CellScheduler, migrations: Migrations, composer: Composer, guard: RecoveryGuard, room: Capacity
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
         self.inherited = False  # the last primary's phones have been given their seats
-        self.starts = Starts(scheduler, guard, capacity)
+        self.starts = Starts(scheduler, guard, room)
         self.flush = scheduler.outbox.flush
         self._scheduler = scheduler
         self._seats = scheduler.seats
-        self._table = table
+        self._table = scheduler.primary.table
         self._migrations = migrations
-        self._contests = contests
+        self._contests = Contests()
         self._composer = composer
         self._guard = guard
-        self._admission = Admission(capacity)
+        self._admission = Admission(room)
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
-        self._vetting = Vetting(verifier)
+        self._vetting = Vetting(scheduler.verifier)
         self._closing = False
         self._review_at = 0.0
 

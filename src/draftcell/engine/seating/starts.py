@@ -8,11 +8,15 @@ from typing import NamedTuple
 import numpy as np
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S
+from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.seat import Seat
-from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
+from draftcell.protocol.padding import encode_ack
+from draftcell.protocol.phone import NO_DRAFT, Ack, Finish, stamp
+from draftcell.replication.timing import ABSENT_S
 
 
 class Start(NamedTuple):
@@ -32,6 +36,8 @@ class Starts:
         self._capacity = capacity
         self._starts: dict[Seat, Start] = {}
         self._starting = np.zeros(MAX_SEATS, dtype=bool)
+        self._lacked: dict[bytes, int] = {}  # by each of their texts, at the last look
+        self._look_at = 0.0
 
     def prepare(self, seat: Seat, waited_s: float, resumes: bool, now: float) -> Start:
         """Before the seat is vacated. A fault or a move earns a session more time for its first turn here."""
@@ -41,7 +47,7 @@ class Starts:
         else:
             excused_s = None if self.planned and expected else PROMISED_WAIT_S
         # Shares stay in force through a failover, so a phone that is expected back need hardly wait for its own.
-        return Start(now - waited_s, now + (RESERVE_S / 2 if expected and resumes else PROMISED_WAIT_S / 2), excused_s)
+        return Start(now - waited_s, now + (RESERVE_S / 2 if expected and resumes else ABSENT_S), excused_s)
 
     def begin(self, seat: Seat, start: Start, now: float) -> None:
         if not self._start(seat, start, now) and seat.session is not None:
@@ -73,6 +79,22 @@ class Starts:
         seats = [self._seats.by_number[number] for number in np.flatnonzero(self._starting & cached).tolist()]
         for seat in sorted(seats, key=lambda seat: self._starts[seat].since):
             self._start(seat, self._starts[seat], now)
+
+    def show_progress(self, helpers: Helpers, now: float) -> None:
+        """So a phone can tell a long prefill from a stuck cell. Texts share one line, so any one's progress counts."""
+        texts = self._scheduler.placement.texts
+        if now < self._look_at or not texts:
+            return
+        waiting = {seat: texts[n] for n, seat in self._seats.by_number.items() if seat in self._starts and n in texts}
+        before, self._lacked, self._look_at = self._lacked, {}, now + STATUS_EVERY_S
+        for seat, text in waiting.items():
+            warm = sum(int(helper.warm[seat.number]) for helper in helpers.all.values())
+            self._lacked[text.entry.key] = text.missing() - warm
+        if any(lacks < before.get(key, lacks) for key, lacks in self._lacked.items()):
+            for seat in waiting:
+                if seat.connection is not None:
+                    sign = Ack(seat.ticket, seat.sent, [], Finish.NOT_YET, stamp(now), NO_DRAFT)
+                    seat.connection.send(encode_ack(sign))
 
     def _start(self, seat: Seat, start: Start, now: float) -> bool:
         if seat.share_serial > self._seats.table.applied and now <= start.shaper_until:
