@@ -258,7 +258,7 @@ class RecoveryGuard:
         """A verifier that is leaving finishes what it can, and the rest moves at a pace that falls to nothing.
 
         So the others prefill while it is still at work, and not while it runs dry and restarts. All may move at once
-        to idle verifiers, or if too little is left to keep it busy, or if a primary is late in handing over.
+        to idle verifiers, or if a primary is late in handing over.
         """
         holdings, staying = self._holdings, self._holdings.staying
         stocks = [around.own, *(helper.stock for helper in holdings.helpers)]
@@ -266,8 +266,7 @@ class RecoveryGuard:
             columns, left_s = holdings.host == row, max(stocks[row].leaving_s, REFRESH_EVERY_S)
             lacking = holdings.planned[staying].min(axis=0) * columns
             late = not row and left_s < AIM * LEAVE_WITHIN_S and not self._ready(now)
-            dry = 2 * holdings.sessions[row] < self._placement.prefill.max_batch
-            spare = holdings.rates[staying & (holdings.idle | late | dry)].sum()
+            spare = holdings.rates[staying & (holdings.idle | late)].sum()
             tokens = max(lacking[copies.life_s > left_s].sum() / (AIM * left_s), spare) * elapsed_s - self._ahead
             # These will be checked where they go, so they may displace text that is only kept warm.
             self._ahead = max(copies.some(staying, columns, tokens, Rank.NEW) - tokens, 0.0)
