@@ -13,8 +13,8 @@ RECOVERING = Record(6, 10, A2, (Member("b", NO_PROCESS), Member("c", NO_PROCESS)
 LATER = Record(5, 10, A, (C,))
 
 
-def says(*, lost=True, whole=True, known=None, seats=0, healthy=True, cells=0):
-    return Witness(0, 0, known, lost, whole, Condition(healthy, False, seats, 0, cells=cells))
+def says(*, lost=True, whole=True, known=None, seats=0, healthy=True, cells=0, room=0, phones=0):
+    return Witness(0, 0, known, lost, whole, Condition(healthy, False, seats, phones, room, cells=cells))
 
 
 LOST, HEARS, WIPED = says(), says(lost=False), says(whole=False)
@@ -31,6 +31,8 @@ def verdict(me, answers, stored=RECORD, waited_s=0.0, **keys):
         (C, {B: says(seats=9), C: LOST}, {}, "cab", 0),
         (C, {B: says(healthy=False), C: says(seats=9)}, {}, "cab", 0),
         (C, {B: says(cells=1), C: says(seats=9)}, {}, "cab", 0),
+        (C, {B: says(cells=1, room=74, phones=150), C: says(cells=2, room=144)}, {}, "cab", 0),
+        (B, {B: says(cells=1, room=74, phones=60), C: says(cells=2, room=144)}, {}, "bac", 0),
         (B, {B: LOST, D: LOST}, {"stored": replace(RECORD, reserve=D), "waited_s": 0.11}, "bac", 0),
         (C, {B: LOST, C: LOST}, {"waited_s": 0.4}, "cab", 0),
         (B, {B: LOST, A2: LOST}, {}, "bac", 0),

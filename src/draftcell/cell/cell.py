@@ -118,15 +118,15 @@ class Cell:
         stalls, disk_s = resources.stalls, self.context.copy.stalled_s(now)
         healthy = runner.measured and not (runner.hung(now) or self.unreached or stalls.stalling)
         healthy = healthy and disk_s < rule.STALLED_S
-        room = 0 if runner.slow else resources.room()
         lag_s = max(stalls.lately_s(now), self._syncs.longest_s, disk_s)
         primary = self.replica.record.primary if self.replica.record else None
-        others = sum(cell.taking(missed=primary) for cell in self._cells.values() if cell is not self)
+        others = [cell for cell in self._cells.values() if cell is not self and cell.taking(missed=primary)]
+        room = 0 if runner.slow else resources.room(sum(len(cell.connections) for cell in others if not cell.serving))
         guest = resources.lender.texts.cells[self.settings.id]
         # A standby of the last release can use all of such a primary's helpers, and this one cannot.
         cold = (resources.prefill.needed and guest.cold) or (resources.fleet.lend and guest.old)
         return Condition(
-            healthy, resources.draining, resources.seats(), len(self.connections), room, cold, lag_s, others
+            healthy, resources.draining, resources.seats(), len(self.connections), room, cold, lag_s, len(others)
         )
 
     def status(self) -> CellStatus:

@@ -2,14 +2,13 @@
 
 from collections import deque
 from dataclasses import dataclass
-from math import ceil
 from statistics import median
 from typing import TYPE_CHECKING
 
 from draftcell.cell.handover.handover import Handover
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
-from draftcell.cell.handover.rule import Plight
+from draftcell.cell.handover.rule import Load, Plight
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.engine.lending.borrower import Borrower
@@ -75,9 +74,9 @@ class Resources:
         """Of those, the ones with a session."""
         return sum(scheduler.at_home for scheduler in self.loop.schedulers)
 
-    def room(self) -> int:
-        """For the sessions of a cell that moves here."""
-        return max(capacity.sessions(self.cost, after_loss=True) - self.sessions(), 0)
+    def room(self, expected: int) -> int:
+        """For the sessions of a cell that moves here, beside those that are expected."""
+        return max(capacity.sessions(self.cost, after_loss=True) - self.sessions() - expected, 0)
 
     def shape(self) -> tuple[int, int, bool]:
         return len(self.fleet.servers), len(self.fleet.cells), self.fleet.lend
@@ -195,8 +194,8 @@ class Service:
         if stalls.lost_s > delay_s:
             reason = "its process keeps stalling"
         cost, lag_s = self._resources.cost, max(delay_s, stalls.lost_s)
-        round_s = ceil(self.scheduler.at_home / cost.max_batch) * cost.batch_s()
-        return Plight(self.scheduler.running, wait_s, delay_s, lag_s, reason, cost.batch_s(), round_s)
+        load = Load(cost.max_batch, cost.batch_s(), self.scheduler.at_home, self._resources.checked())
+        return Plight(self.scheduler.running, wait_s, delay_s, lag_s, reason, load)
 
     def _owed(self) -> dict[str, float]:
         """The phones that are owed tokens, each with how long a padded draft may keep it silent."""

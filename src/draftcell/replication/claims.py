@@ -128,13 +128,9 @@ def _unconfirmed(poll: Poll, record: Record, witnesses: list[str]) -> str:
 
 def _outranked(poll: Poll, record: Record) -> str:
     """A better placed standby is given a moment to claim, and is passed over if it does not."""
-
-    def rank(member: Member) -> tuple[bool, bool, int, int, int]:
-        condition = poll.answers[member].condition
-        return not condition.willing, condition.cold, condition.cells, condition.seats, record.members.index(member)
-
-    own = poll.answers[poll.me].condition
-    best = min((member for member in poll.answers if member in record.members), key=rank)
+    heirs = {member: poll.answers[member].condition for member in record.members if member in poll.answers}
+    own, phones = heirs[poll.me], max(condition.phones for condition in heirs.values())
+    best = min(heirs, key=lambda member: heirs[member].rank(phones))
     if best != poll.me and poll.waited_s < (LATE_S if own.willing else ABSENT_S):
         return f"{best.name} is better placed to take over"
     unheard = poll.silent([member.name for member in record.standbys])
@@ -154,10 +150,11 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
         return f"every listed process is gone, and recovery needs the disk of {' or '.join(silent)}"
     latest = max(witness.clock for witness in disks.values())
 
-    def rank(member: Member) -> tuple[bool, bool, bool, int]:
-        """A disk that is far behind would have much to fetch before it could serve."""
-        disk = disks[member]
-        return not disk.whole, latest - disk.clock > GIVE_UP_S, disk.condition.draining, record.names.index(member.name)
+    def rank(member: Member) -> tuple[int, ...]:
+        """A disk that is far behind would have much to fetch. Cells go home, or else spread over those that are up."""
+        disk, away = disks[member], member.name != poll.candidates[0]
+        unfit = not disk.whole, latest - disk.clock > GIVE_UP_S, disk.condition.draining
+        return *unfit, away, disk.condition.cells, record.names.index(member.name)
 
     best = min(disks, key=rank)
     if best != poll.me and poll.waited_s < FRESH_S:

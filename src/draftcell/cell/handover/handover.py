@@ -13,15 +13,16 @@ from draftcell.cell.handover.lag import Delays
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Plight
 from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
+from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.protocol import peer
-from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
-from draftcell.replication.timing import ANSWER_S, SETTLE_S
+from draftcell.replication.timing import ANSWER_S
 
 CROWD = 1.02  # the growth in linked phones that counts as one
-PATIENCE_S = 3 * SETTLE_S  # before a drain goes ahead regardless, or a home server that did not act is asked again
+PATIENCE_S = 3 * PROMISED_RESUME_S  # before a drain goes ahead regardless, or a home that did not act is asked again
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 UNREACHED = "phones do not reach it"
@@ -36,8 +37,8 @@ class Handover:
         self.held = ""  # why a planned handover is not being made
         self.held_since = 0.0
         self.unsafe = False  # it would break the 2 s
-        self.closing = False  # to new sessions, so that a drain's move becomes quick enough
-        self.leaving = False  # it will be made as soon as no wait is longer than a round
+        self.closing = False  # to new sessions, so that it becomes quick enough
+        self.leaving = False  # it will be made as soon as the waits in progress are at their shortest
         self.reason = ""  # for which a standby is being asked to take the cell
         self._context = context
         self._primary = primary
@@ -58,15 +59,20 @@ class Handover:
     ) -> None:
         """`relays` names a standby for each reply that goes through one. `stopping` is the last call of a drain."""
         self.held_since = self.held_since if self.held else now
-        self.held, self.reason, self.unsafe, self.closing = "", "", False, self.closing and own.draining
-        self._cleared_at, self.leaving = self._cleared_at if self.leaving else now, False
+        closed, self.closing = self.closing, False
+        self._cleared_at = self._cleared_at if self.leaving else now
+        self.held, self.reason, self.unsafe, self.leaving = "", "", False, False
         self._draining_since = min(self._draining_since, now) if own.draining else inf
         phones, crowd_at = self._crowd
         self._crowd = (own.phones, now) if own.phones > CROWD * phones + 1 else (min(phones, own.phones), crowd_at)
         self._delays.note(now, plight.delay_s)
-        fit = self.successors.fit(now, home, plight.sessions)
+        fit = self.successors.fit(now, home, plight.sessions, own.phones)
+        for each in fit:
+            lag_s = max(each.condition.lag_s, self._delays.repeated_s)
+            each.gaps_s.append(rule.gap_s(plight.load.batch_s, each.round_trip_s, lag_s))
         if not (self._unplanned(fit, plight, now) or self._planned(fit, home, own, plight, relays, stopping, now)):
             self._awaited = "", False, inf
+        self.closing |= closed and (own.draining or self.leaving)  # or those who were refused would fill it again
 
     def _unplanned(self, fit: list[Successor], plight: Plight, now: float) -> bool:
         sought_at = max((each.joined_at for each in fit), default=-inf)
@@ -96,7 +102,7 @@ class Handover:
         if own.draining:
             self.held = "" if staying else "no standby is fit to take the cell"
             staying.sort(
-                key=lambda each: (each.passed_over_at, each.lacks(plight.sessions), not each.linked(own.phones, now))
+                key=lambda s: (s.passed_over_at, s.condition.lacks(plight.sessions) > 0, not s.linked(own.phones, now))
             )
             reason, wanted = DRAINING, staying
         elif now < self._cool_at:
@@ -109,15 +115,16 @@ class Handover:
         if not wanted:
             return False
         successor = wanted[0]
-        lag_s = max(successor.condition.lag_s, self._delays.repeated_s)
-        gap_s = rule.gap_s(plight.batch_s, successor.round_trip_s, lag_s)
-        self._prepare(successor, own, plight.sessions, plight.round_s + gap_s, now)
+        self._prepare(successor, own, plight, now)
         # A drain goes ahead in the end. If that could break a promise it waits for the last call, as a crash is worse.
-        if not self.held or (now > self._draining_since + PATIENCE_S and (stopping or not self.unsafe)):
-            self.leaving = True
-            if plight.wait_s <= plight.round_s + plight.batch_s or now > self._cleared_at + PROMISED_WAIT_S:
+        forced = now > self._draining_since + PATIENCE_S and (stopping or not self.unsafe)
+        if forced or not self.held:
+            self.leaving, overdue = True, now > self._cleared_at + PROMISED_WAIT_S
+            if (forced and overdue) or rule.timely(plight, successor.gap_s, overdue):
                 self._cleared_at = -inf
                 self._ask(successor, reason, 0.0, now)
+            else:
+                self.closing |= overdue
             return True
         unready = len(wanted) > 1 and successor.unready(plight.sessions, now)
         return bool(unready) and self._await(successor, STRAGGLERS_S, now)
@@ -127,19 +134,22 @@ class Handover:
         since = max(home.follower.in_step_at, home.follower.late_at, self._crowd[1])
         return now >= max(since + STRAGGLERS_S, home.passed_over_at + PATIENCE_S)
 
-    def _prepare(self, successor: Successor, own: Condition, sessions: int, wait_s: float, now: float) -> None:
+    def _prepare(self, successor: Successor, own: Condition, plight: Plight, now: float) -> None:
         """Ask the successor to get ready, and note anything for which the move would not keep every promise."""
-        name, theirs = successor.name, successor.condition
-        self.unsafe = sessions > 0 and wait_s > PROMISED_WAIT_S
-        self.closing |= own.draining and self.unsafe  # until the move, or those who were refused would fill it again
+        name, theirs, gap_s = successor.name, successor.condition, successor.gap_s
+        sessions, load = plight.sessions, plight.load
+        crowded = theirs.lacks(sessions) > 0
+        wait_s = load._replace(all=max(load.all, crowded * (theirs.seats + load.own))).longest_wait_s(gap_s)
+        self.unsafe = sessions > 0 and plight.wait_s < PROMISED_WAIT_S < wait_s
+        self.closing = self.unsafe and (own.draining or (gap_s < LONGEST_WAIT_S and not crowded))
         if self._primary.membership.trouble:
             self.held = f"the record store fails: {self._primary.membership.trouble}"
         elif self.unsafe:
             trip = f"with a round trip of {successor.round_trip_s * 1000:.0f} ms to {name}"
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
-        elif not own.draining and successor.lacks(sessions) and theirs.seats + sessions > own.seats:
+        elif not own.draining and crowded and theirs.seats + sessions > own.seats:
             self.held = f"{name} has no room for its sessions"
-        if own.draining or not self.held:
+        if own.draining or self.closing or not self.held:
             self.successors.prepare(successor, self._reach.sample, planned=True)
             if not self._warm(name, now):
                 self.unsafe = sessions > 0

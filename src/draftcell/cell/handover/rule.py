@@ -5,16 +5,32 @@ would do better. Long waits alone prove nothing: a crowd, a cold cache or a faul
 the cell. So both servers are judged by their **lag**, which is what the machine adds to a wait, whatever its load.
 """
 
+from math import ceil
 from typing import NamedTuple
 
-from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
-from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, SETTLE_S
+from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S
 
-MOVE_S = ANSWER_S  # what a move itself adds to a wait: the swap, the merge and the phones' resumes
-TOO_LONG_S = PROMISED_WAIT_S - MOVE_S
+TOO_LONG_S = PROMISED_WAIT_S - ANSWER_S  # a move itself adds that much: the swap, the merge and the phones' resumes
 STALLED_S = TOO_LONG_S / 2  # a delay that is enough for a primary to be failing
 LONGEST_COOLDOWN_S = 600.0
+
+
+class Load(NamedTuple):
+    """The turns that one verifier gives."""
+
+    slots: int = 1
+    batch_s: float = 0.0
+    own: int = 0  # to this cell's sessions
+    all: int = 0  # to those of every cell
+
+    def round_s(self, sessions: int) -> float:
+        return ceil(sessions / self.slots) * self.batch_s
+
+    def longest_wait_s(self, gap_s: float) -> float:
+        """Through a well timed planned move. Some of its gap passes while other cells would have had their turns."""
+        return max(self.round_s(self.own) + gap_s, self.round_s(self.all) + gap_s * self.own / max(self.all, 1))
 
 
 class Plight(NamedTuple):
@@ -25,8 +41,7 @@ class Plight(NamedTuple):
     delay_s: float = 0.0  # the hold-up that is going on, or that keeps coming back
     lag_s: float = 0.0  # that, or all the time lately in which the process was not run
     reason: str = ""
-    batch_s: float = 0.0
-    round_s: float = 0.0  # the least in which every session could have a turn
+    load: Load = Load()
     unreached: bool = False  # most phones are silent, and cannot ask for a relay
 
 
@@ -37,7 +52,7 @@ def failing(own: Plight) -> bool:
 
 def better(own_lag_s: float, their_lag_s: float) -> bool:
     """By more than the move costs. A standby has less to do than it would as the primary, so its lag counts twice."""
-    return own_lag_s > 2 * their_lag_s + MOVE_S
+    return own_lag_s > 2 * their_lag_s + ANSWER_S
 
 
 def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool) -> bool:
@@ -48,8 +63,8 @@ def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool)
     if own.unreached and reached and not cooling:
         return True
     stopped = own.delay_s > TOO_LONG_S
-    admitted = (successor.room or 0) >= own.sessions
-    return failing(own) and better(own.lag_s, successor.lag_s) and (stopped or (admitted and not cooling))
+    may = stopped or not (cooling or successor.lacks(own.sessions))
+    return may and failing(own) and better(own.lag_s, successor.lag_s)
 
 
 def next_cooldown_s(cooldown_s: float, led_s: float, doubling: bool) -> float:
@@ -58,7 +73,7 @@ def next_cooldown_s(cooldown_s: float, led_s: float, doubling: bool) -> float:
     A drain, the return home and a move that could not wait for the cooldown only carry it along.
     """
     carried_s = cooldown_s if led_s < cooldown_s + LONGEST_COOLDOWN_S / 10 else 0.0
-    return min(max(2 * carried_s, SETTLE_S), LONGEST_COOLDOWN_S) if doubling else carried_s
+    return min(max(2 * carried_s, PROMISED_RESUME_S), LONGEST_COOLDOWN_S) if doubling else carried_s
 
 
 def gap_s(batch_s: float, round_trip_s: float, lag_s: float) -> float:
@@ -67,3 +82,9 @@ def gap_s(batch_s: float, round_trip_s: float, lag_s: float) -> float:
     It takes five round trips between servers, three saves that may lag, two batches, the swap and the resumes.
     """
     return 5 * round_trip_s + 3 * lag_s + 2 * batch_s + 2 * HEARTBEAT_S
+
+
+def timely(own: Plight, gap_s: float, overdue: bool) -> bool:
+    """A planned move is made when waits are at their shortest. If that is `overdue`, it need only break none."""
+    shortest = own.wait_s + gap_s <= own.load.longest_wait_s(gap_s) + own.load.batch_s
+    return (shortest or overdue) and not own.wait_s < PROMISED_WAIT_S < own.wait_s + gap_s

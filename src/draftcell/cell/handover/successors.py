@@ -1,9 +1,12 @@
 """The standbys that could take a primary's cell, and what each has said of its readiness."""
 
+from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
+from statistics import median
 
+from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Condition, Prepare, Prepared
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower
@@ -11,7 +14,8 @@ from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ABSENT_S, LATE_S
 
 STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
-FIRST_LINK_S = 8.0
+FIRST_LINK_S = PROMISED_RESUME_S + STRAGGLERS_S
+GAPS_KEPT = 30
 
 
 @dataclass
@@ -20,10 +24,11 @@ class Successor:
 
     follower: Follower
     condition: Condition
-    most_phones: int  # that have been linked to it at once
+    most_links: int  # that phones have had to it and to the primary at once
     most_at: float
     linked_at: float  # when it last had a phone's link, or nobody was being served
     round_trip_s: float = 0.0
+    gaps_s: deque[float] = field(default_factory=lambda: deque(maxlen=GAPS_KEPT))  # that a planned move would have had
     joined_at: float = -inf  # when a phone last linked up with it
     answered_at: float = -inf
     waiting_for: str = ""
@@ -35,9 +40,10 @@ class Successor:
     def name(self) -> str:
         return self.follower.name
 
-    def lacks(self, sessions: int) -> bool:
-        """Room for them, by the admission test."""
-        return (self.condition.room or 0) < sessions
+    @property
+    def gap_s(self) -> float:
+        """A move that waits to fit must not be made on one lucky estimate."""
+        return max(self.gaps_s[-1], median(self.gaps_s))
 
     def linked(self, phones: int, now: float) -> bool:
         """Phones that have a spare link to it resume in a round trip. The others must dial."""
@@ -65,32 +71,27 @@ class Successors:
         self._primary = primary
         self._by_name: dict[str, Successor] = {}
 
-    def fit(self, now: float, home: str, sessions: int) -> list[Successor]:
+    def fit(self, now: float, home: str, sessions: int, phones: int) -> list[Successor]:
         """Those that are healthy and in step, best first. One that was passed over goes behind the others."""
         before, self._by_name, in_sync = self._by_name, {}, self._primary.in_sync
         for member in self._primary.membership.record.standbys:
             follower = in_sync.of(member)
             if follower is None or (condition := follower.condition) is None:
                 continue
-            successor = before.get(member.name) or Successor(follower, condition, condition.phones, now, now)
+            successor = before.get(member.name) or Successor(follower, condition, 0, now, now)
             if condition.phones > successor.condition.phones:
                 successor.joined_at = now
-            if condition.phones > successor.most_phones:
-                successor.most_phones, successor.most_at = condition.phones, now
+            if condition.phones + phones > successor.most_links:
+                successor.most_links, successor.most_at = condition.phones + phones, now
             if condition.phones or not sessions:
                 successor.linked_at = now
             successor.follower, successor.condition = follower, condition
             successor.round_trip_s = self._context.round_trip_s(member.name)
             self._by_name[member.name] = successor
 
-        def rank(each: Successor) -> tuple[float, bool, bool, bool, int, int]:
-            said = each.condition
-            return each.passed_over_at, said.draining, said.cold, each.name != home, said.cells, said.seats
-
-        in_step = (
-            each for each in self._by_name.values() if each.follower.confirming and each.name not in in_sync.late
-        )
-        return sorted((each for each in in_step if each.condition.healthy), key=rank)
+        in_step = (each for each in self.listed() if each.follower.confirming and each.name not in in_sync.late)
+        healthy = (each for each in in_step if each.condition.healthy)
+        return sorted(healthy, key=lambda each: (each.passed_over_at, each.condition.rank(sessions, each.name == home)))
 
     def listed(self) -> list[Successor]:
         return list(self._by_name.values())

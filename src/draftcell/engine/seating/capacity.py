@@ -3,7 +3,7 @@
 A verifier keeps them while one bare turn for everyone fits in the longest wait, with a part left for prefill. A batch
 is timed from end to end, so this process's own delays count. With a server lost, the survivors carry its sessions, and
 may spend half of the reserve, since that is the fault that it is kept for. The same count says how many sessions a
-successor or a helper has room for.
+successor or a helper has room for. One that resumes may spend the rest, since a refusal is sure to break a promise.
 """
 
 from collections.abc import Callable
@@ -18,7 +18,7 @@ KEPT_BACK = 50  # one seat in this many, for riders who come from other cells
 MARGIN_S = (1 - TURNS_PART) * RESERVE_S  # a batch this near its end is as good as over
 
 
-def sessions(cost: VerifierCost, after_loss: bool = False) -> int:
+def sessions(cost: VerifierCost, after_loss: bool = False, resuming: bool = False) -> int:
     """How many sessions a verifier can give their turns in time.
 
     No batch is assumed to hold more than the largest yet run, so a cold burst cannot outrun the measurement. Where one
@@ -29,7 +29,7 @@ def sessions(cost: VerifierCost, after_loss: bool = False) -> int:
     while size > 1 and cost.batch_s(sequences=size) > max(LONGEST_WAIT_S / 2, cost.batch_s(sequences=1) / TURNS_PART):
         size -= 1
     batch_s = cost.batch_s(sequences=size)
-    round_s = TURNS_PART * (LONGEST_WAIT_S + after_loss * RESERVE_S / 2)
+    round_s = TURNS_PART * (LONGEST_WAIT_S + (after_loss + resuming) * RESERVE_S / 2)
     reserve_left = (PROMISED_WAIT_S - MARGIN_S - batch_s) / (RESERVE_S - 2 * MARGIN_S)
     batches = max(int(round_s / batch_s), 1)
     slots = size - (cost.prefill_s > 0 and batches > 1)  # one is for prefill
@@ -63,15 +63,16 @@ class Capacity:
 
     def for_new(self) -> int:
         servers, cells, lend = self._fleet()
-        after_loss, elsewhere = sessions(self._cost, after_loss=True), self._elsewhere()
-        seats = min(sessions(self._cost), int(after_loss * surviving(servers, cells, lend)), after_loss - elsewhere)
+        calm, after_loss, elsewhere = sessions(self._cost), sessions(self._cost, after_loss=True), self._elsewhere()
+        shared = after_loss if lend else calm  # an heir that nobody helps keeps the reserve for riders who resume
+        seats = min(calm, int(after_loss * surviving(servers, cells, lend)), shared - elsewhere)
         seats = min(seats, self._controller.most_seats(), self._controller.seats_at_floor())
         return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
 
     def for_resumes(self) -> int:
         """Tokens need no uplink, so this may be more than the uplink has shares for."""
         by_uplink = self._controller.most_seats() * MAX_SEATS // MAX_ADMITTED
-        return min(by_uplink, sessions(self._cost, after_loss=True) - self._elsewhere())
+        return min(by_uplink, sessions(self._cost, after_loss=True, resuming=True) - self._elsewhere())
 
     def in_time(self, seated: int, now: float) -> bool:
         """A new session waits for the running batch and then a round. If that is long, admit it as the batch ends.

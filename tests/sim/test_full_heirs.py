@@ -1,0 +1,73 @@
+"""Servers that have inherited all that their verifiers can carry, with no lending."""
+
+import pytest
+from simulated import events, running
+
+from draftcell.lab.sim.machine import Hardware
+
+SLOW = {"max_batch": 4, "fixed_ms": 100, "servers": 4}  # 28 seats a cell, and 56 on an heir
+
+
+def crowds(*counts, reply_tokens=3000):
+    return [{"cell": cell, "count": count, "reply_tokens": reply_tokens} for cell, count in enumerate(counts)]
+
+
+def test_riders_who_move_into_a_full_heir_are_served():
+    sim = running(*crowds(28, 28, 28, 28), **SLOW)
+    sim.faults.inject("kill")
+    sim.run_for(4)
+    leaving = next(cell for cell in (3, 2, 1) if sim.primary(cell) is not sim.primary(0))
+    for phone in range(28 * leaving, 28 * leaving + 10):
+        sim.move(phone, 0)
+    sim.conclude()
+
+
+def test_an_heir_keeps_that_room_from_new_sessions():
+    sim = running(*crowds(40, 40, 40, 40, reply_tokens=[5, 25]), **SLOW)
+    sim.faults.inject("kill")
+    sim.run_for(15)
+    assert 40 <= sim.primary().node.resources.checked() < 48
+
+
+def test_after_a_power_cut_the_cells_spread_over_the_servers_that_are_up():
+    sim = running(3, 3, 3, 3, servers=4, standbys=3)
+    repairs = [sim.faults.inject("power_loss", machine) for machine in sim.machines.values()]
+    for repair in repairs[2:]:
+        repair()
+    sim.run_until(lambda: all(map(sim.serving, range(4))), 5, "every cell to be served")
+    assert sorted(sim.primary(cell).name for cell in range(4)) == ["s2", "s2", "s3", "s3"]
+
+
+def test_after_a_power_cut_a_cell_goes_straight_home():
+    sim = running(3, 3, 3)
+    restart = sim.faults.inject("kill")
+    sim.run_for(2)
+    restart()
+    sim.run_until(sim.whole, 4, "the home server to stand by")
+    assert sim.primary().name != "s0"
+    sim.faults.inject("power_cut")()
+    sim.run_until(lambda: sim.serving() and sim.whole(), 4, "the recovery")
+    assert sim.at_home()
+
+
+@pytest.mark.parametrize("down_s", [3.3, 3.6])
+def test_a_cell_leaves_a_full_heir_in_time(down_s):
+    fleet = SLOW | {"hardware": Hardware(sync_s=0.05, record_s=0.1), "station_round_trip_ms": 40}
+    sim = running(*[crowd | {"join_s": [0, 3]} for crowd in crowds(40, 40, 28, 28, reply_tokens=[10, 60])], **fleet)
+    restart = sim.faults.inject("kill")
+    sim.run_for(down_s)
+    restart()
+    sim.settle()
+    assert sim.conclude().waits.longest_without_fault_s < 1.7
+
+
+def test_a_full_cell_is_thinned_so_that_it_can_go_home():
+    riders = {"count": 60, "reply_tokens": [10, 40]}
+    sim = running(riders, max_batch=4, fixed_ms=100, station_round_trip_ms=120)
+    restart = sim.faults.inject("kill")
+    sim.run_for(3)
+    restart()
+    sim.settle()
+    admitted = len(events(sim, "admit"))
+    sim.conclude()
+    assert len(events(sim, "admit")) > admitted
