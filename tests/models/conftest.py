@@ -4,6 +4,11 @@ import pytest
 from model_tools import SMOL, Bench, need_models, save_tiny_model
 
 
+def pytest_collection_modifyitems(items):
+    """Real cells go last, or in a fresh clone each of their servers would compile the kernels."""
+    items.sort(key=lambda item: bool(item.get_closest_marker("models") and item.get_closest_marker("cluster")))
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     if item.get_closest_marker("models"):
