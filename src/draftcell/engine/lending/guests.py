@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.prefill.text import Rank, Text
+from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import Verdict
 from draftcell.protocol.limits import MAX_SEATS, STATUS_EVERY_S
 from draftcell.protocol.peer import Excerpt, Warm
@@ -26,7 +26,7 @@ class GuestCell:
     So a successor claims to be idle, which makes that primary send it all the text, and is ready when little is queued.
     """
 
-    texts: dict[bytes, Text] = field(default_factory=dict)
+    texts: dict[bytes, CachedText] = field(default_factory=dict)
     poll: int = 0
     swept: int = 0  # the count of sweeps at that poll
     cold: bool = True
@@ -51,7 +51,7 @@ class GuestTexts:
         self._queue = prefill.queue
         self._sweeps, self._sweep_at = 0, 0.0
 
-    def extend(self, cell: int, excerpt: Excerpt, now: float) -> Text | None:
+    def extend(self, cell: int, excerpt: Excerpt, now: float) -> CachedText | None:
         """None if the excerpt does not join on to what is here. A text that is not the primary's is forgotten."""
         texts = self.cells[cell].texts
         text = texts.get(excerpt.session)
@@ -71,7 +71,7 @@ class GuestTexts:
             return None
         return text
 
-    def checked(self, cell: int, text: Text, position: int, verdict: Verdict, now: float) -> None:
+    def checked(self, cell: int, text: CachedText, position: int, verdict: Verdict, now: float) -> None:
         """A verdict joins only the text that it was computed from, which may have been forgotten during its batch."""
         if verdict.finish:
             self.forget(cell, text.entry.key, now)
@@ -101,7 +101,7 @@ class GuestTexts:
             for session, text in guest.texts.items()
         }
 
-    def keep(self, cell: int, text: Text, now: float) -> None:
+    def keep(self, cell: int, text: CachedText, now: float) -> None:
         """This server has stopped leading the cell. What it has cached is of use to the next primary."""
         self.cells[cell].cold = False
         excerpt = Excerpt(text.entry.key, text.request, 0, text.tokens.tobytes(), hash_of(text.tokens))

@@ -12,7 +12,7 @@ from typing import cast
 import numpy as np
 
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
-from draftcell.engine.prefill.text import Rank, Text
+from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import NO_LIMIT, Job
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Excerpt, Loan, Stock, Warm
@@ -68,7 +68,7 @@ class Helper:
         if cold != self.cold:
             self.cold, self.poll_at = cold, -inf
 
-    def forget(self, text: Text, seat: int) -> None:
+    def forget(self, text: CachedText, seat: int) -> None:
         """It is to drop the text, at once if it would otherwise prefill it for nothing."""
         self.unwanted[text.entry.key] = None
         if self.rank[seat] <= Rank.NEW:
@@ -139,7 +139,7 @@ class Helpers:
         unheard = sum(now < helper.awaited_until for helper in self._followed.values())
         return unheard <= MISSED * len(self._followed)
 
-    def tick(self, now: float, elapsed_s: float, texts: Mapping[int, Text]) -> None:
+    def tick(self, now: float, elapsed_s: float, texts: Mapping[int, CachedText]) -> None:
         for helper in self._followed.values():
             if not helper.poll:
                 if helper.orders or now >= helper.poll_at or (self.hurried and now > helper.polled_at + QUICK_POLL_S):
@@ -169,7 +169,7 @@ class Helpers:
                 helper.clear(seat)
             helper.stock, helper.poll_at, helper.awaited_until = NO_STOCK, helper.polled_at + REFRESH_EVERY_S, -inf
 
-    def _poll(self, helper: Helper, texts: Mapping[int, Text], now: float) -> None:
+    def _poll(self, helper: Helper, texts: Mapping[int, CachedText], now: float) -> None:
         orders = []
         for seat, (rank, deadline) in helper.orders.items():
             text = texts[seat]

@@ -17,7 +17,7 @@ from draftcell.engine.lending.guests import LIVE_S, GuestTexts
 from draftcell.engine.lending.offers import Offers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.prefill.text import Rank, Text
+from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import Job, Verdict
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
@@ -38,7 +38,7 @@ class Guests:
     server: str
     cell: int
     serial: int
-    loans: list[tuple[Text, Job] | None]
+    loans: list[tuple[CachedText, Job] | None]
     until: float
     due_at: float = inf
 
@@ -106,7 +106,7 @@ class Lender:
     def borrowed(self, server: str, borrow: Borrow, led: Container[int | None] | None = None) -> None:
         """Without lending, only sessions that began in a cell which this server has `led` ever since are checked."""
         now = self._clock.time()
-        loans: list[tuple[Text, Job] | None] = []
+        loans: list[tuple[CachedText, Job] | None] = []
         for loan in borrow.loans:
             text = self.texts.extend(borrow.cell, excerpt := loan.excerpt, now)
             if text is None or not (led is None or text.entry.began_in in led):
@@ -174,7 +174,7 @@ class Lender:
                 self.answer([group], iter(()))
         return taken
 
-    def _lacks(self, text: Text, job: Job, most_prefill: int) -> bool:
+    def _lacks(self, text: CachedText, job: Job, most_prefill: int) -> bool:
         if text not in self._prefill.cache.texts or job.position > len(text.tokens):
             return True
         return self._prefill.needed and bool(text.shared_missing() or text.own_missing() > most_prefill)

@@ -13,7 +13,7 @@ from math import ceil, inf
 import numpy as np
 
 from draftcell.engine.prefill.cache import WARM_PART, Cache
-from draftcell.engine.prefill.text import Rank, Text
+from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import NO_LIMIT
 from draftcell.replication.timing import GIVE_UP_S
 
@@ -48,10 +48,10 @@ class CacheBudget:
     def claim(self, cell: int, tokens: int, now: float) -> None:
         self._claims[cell] = tokens, now + GIVE_UP_S
 
-    def too_long(self, text: Text) -> bool:
+    def too_long(self, text: CachedText) -> bool:
         return self._most(text) > NEW_PART * self._cache.limit
 
-    def admits(self, text: Text, new: bool, heirs_room: float, now: float) -> bool:
+    def admits(self, text: CachedText, new: bool, heirs_room: float, now: float) -> bool:
         """`heirs_room` is what the verifiers that would inherit this one's sessions can hold."""
         limit = most = FULL_PART * self._cache.limit
         if new:
@@ -81,11 +81,11 @@ class CacheBudget:
         warm = int(sum(max(text.entry.held, self._key_tokens) for text in kept))
         self.free = max(int(WARM_PART * self._cache.limit) - self.peak - warm, 0)
 
-    def _ahead(self, text: Text) -> int:
+    def _ahead(self, text: CachedText) -> int:
         before = takewhile(lambda item: item[0] != text.entry.key, self._line.items())
         return max((tokens for _, (tokens, _) in before), default=0)
 
-    def _most(self, text: Text) -> int:
+    def _most(self, text: CachedText) -> int:
         return max(text.prompt_tokens + text.longest, ceil((1 + len(text.shared)) * self._key_tokens))
 
     def _forecast(self, now: float) -> tuple[int, int]:

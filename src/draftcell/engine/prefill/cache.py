@@ -4,7 +4,7 @@ from array import array
 from dataclasses import dataclass, field
 from math import inf
 
-from draftcell.engine.prefill.text import Entry, Rank, Text
+from draftcell.engine.prefill.text import CachedText, Entry, Rank
 from draftcell.models.base import Job, Verdict, Verifier
 from draftcell.protocol.phone import Request
 from draftcell.sessions.table import TOKEN_BYTES, TOKEN_TYPE
@@ -44,13 +44,13 @@ class Cache:
         self.most_keys = verifier.cache_sequences
         self.held = 0
         self.token_s = 0.0  # what it costs to prefill a dropped token again
-        self.texts: dict[Text, None] = {}
+        self.texts: dict[CachedText, None] = {}
         self._verifier = verifier
         self._entries: dict[bytes, Entry] = {}
         self._holding: set[Entry] = set()  # each takes one of the verifier's sequences
         self._reserved = 0
 
-    def open(self, session: bytes, request: Request, tokens: "array[int] | None" = None) -> Text:
+    def open(self, session: bytes, request: Request, tokens: "array[int] | None" = None) -> CachedText:
         entry, request = self._entries.get(session), request.laid_out()
         if entry is None:
             *shared, own = self._verifier.parts(session, request)
@@ -59,12 +59,17 @@ class Cache:
             entry = self._add(session, own.tokens, entry)
         # Two copies of a request can differ in which blocks are shared, and the entry hangs from the first one's.
         request = entry.texts[0].request if entry.texts else request
-        text = Text(entry, request, array(TOKEN_TYPE) if tokens is None else tokens, self._verifier.context_tokens)
+        parts = [entry]
+        while parts[0].parent is not None:
+            parts.insert(0, parts[0].parent)
+        prompt_tokens, reply = sum(part.tokens for part in parts), array(TOKEN_TYPE) if tokens is None else tokens
+        longest = min(request.max_tokens, self._verifier.context_tokens - prompt_tokens)
+        text = CachedText(entry, parts[:-1], request, reply, prompt_tokens, longest)
         entry.texts.append(text)
         self.texts[text] = None
         return text
 
-    def close(self, text: Text, now: float) -> None:
+    def close(self, text: CachedText, now: float) -> None:
         del self.texts[text]
         text.entry.texts.remove(text)
         if not text.entry.texts:
@@ -83,7 +88,7 @@ class Cache:
             if not (entry.children or entry.texts) and (not entry.held or now > entry.used_at + UNUSED_KEPT_S):
                 self._remove(entry)
 
-    def check(self, text: Text, job: Job, most_prefill: int, space: Space) -> bool:
+    def check(self, text: CachedText, job: Job, most_prefill: int, space: Space) -> bool:
         """Put a check in the batch, with the prefill of whatever its text lacks. False if it does not fit."""
         entry = text.entry
         if not space.slots or entry.key in space.keys:
@@ -104,7 +109,7 @@ class Cache:
         space.reserved += yields
         return space.add(job)
 
-    def prefill(self, text: Text, most: int, space: Space) -> list[Job]:
+    def prefill(self, text: CachedText, most: int, space: Space) -> list[Job]:
         """Put up to `most` of the tokens that a text lacks in the batch, in order."""
         jobs = []
         if text.entry.key not in space.keys:
@@ -139,7 +144,7 @@ class Cache:
                 entry.job = None
                 self.held += len(verdict.tokens)
 
-    def _follow(self, text: Text) -> None:
+    def _follow(self, text: CachedText) -> None:
         """Holders share a session's entry, and a length cannot say that theirs is the reply which it was made from."""
         entry, reply = text.entry, text.tokens.tobytes()
         if not entry.reply.startswith(reply):
@@ -167,7 +172,7 @@ class Cache:
         for text in entry.texts:
             text.checked_at = 0.0
 
-    def _make_room(self, tokens: int, entry: Entry, text: Text, rank: Rank, space: Space) -> bool:
+    def _make_room(self, tokens: int, entry: Entry, text: CachedText, rank: Rank, space: Space) -> bool:
         """For more tokens under one of the text's entries."""
         part, holding = 1 if rank < Rank.NEEDED else WARM_PART, self._holding
         most_held = int(part * self.limit) - self._reserved - tokens
@@ -181,7 +186,7 @@ class Cache:
             holding.add(entry)
         return fits
 
-    def _victims(self, keep: Text, rank: Rank, space: Space) -> list[tuple[int, Entry]]:
+    def _victims(self, keep: CachedText, rank: Rank, space: Space) -> list[tuple[int, Entry]]:
         """What may be dropped for a text of this rank, the least worth keeping first, and no part before its users.
 
         A text that is checked here goes only for one whose phone is waiting, and only once it has had a turn.

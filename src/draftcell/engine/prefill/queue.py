@@ -4,7 +4,7 @@ from itertools import islice
 from operator import attrgetter
 
 from draftcell.engine.prefill.cache import Cache, Space
-from draftcell.engine.prefill.text import Rank, Text
+from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import NO_LIMIT, Job
 
 
@@ -15,18 +15,18 @@ class PrefillQueue:
     """
 
     def __init__(self, cache: Cache) -> None:
-        self.waiting: dict[Rank, dict[Text, None]] = {rank: {} for rank in Rank}
+        self.waiting: dict[Rank, dict[CachedText, None]] = {rank: {} for rank in Rank}
         self._cache = cache
 
-    def add(self, text: Text, rank: Rank, deadline: float = 0.0) -> None:
+    def add(self, text: CachedText, rank: Rank, deadline: float = 0.0) -> None:
         self.remove(text)
         text.rank, text.deadline = rank, deadline
         self.waiting[rank][text] = None
 
-    def remove(self, text: Text) -> None:
+    def remove(self, text: CachedText) -> None:
         self.waiting[text.rank].pop(text, None)
 
-    def holds(self, text: Text) -> bool:
+    def holds(self, text: CachedText) -> bool:
         return text in self.waiting[text.rank]
 
     def tokens(self, rank: Rank, enough: int = NO_LIMIT) -> int:

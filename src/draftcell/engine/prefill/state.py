@@ -5,7 +5,7 @@ from draftcell.engine.prefill.budget import CacheBudget
 from draftcell.engine.prefill.cache import Cache, Space
 from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.engine.prefill.queue import PrefillQueue
-from draftcell.engine.prefill.text import Rank, Text
+from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import Job, Verifier
 
 REFRESH_EVERY_S = 0.25
@@ -24,7 +24,7 @@ class Prefill:
         self.pace = PrefillPace(cost, verifier.max_batch_tokens)
         self._refresh_at = 0.0
 
-    def check(self, text: Text, job: Job, most_prefill: int, space: Space) -> bool:
+    def check(self, text: CachedText, job: Job, most_prefill: int, space: Space) -> bool:
         """Put a check in the batch. False if it does not fit."""
         return self.cache.check(text, job, most_prefill, space) if self.needed else space.add(job)
 
@@ -39,7 +39,7 @@ class Prefill:
         tokens = sum(self.queue.tokens(rank, most) for rank in (Rank.URGENT, Rank.NEW) if waiting[rank])
         return sum(len(waiting[rank]) for rank in PRESSING), tokens / self.pace.tokens(1)
 
-    def close(self, text: Text, now: float) -> None:
+    def close(self, text: CachedText, now: float) -> None:
         self.queue.remove(text)
         self.cache.close(text, now)
 

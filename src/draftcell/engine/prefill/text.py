@@ -2,6 +2,7 @@
 
 from array import array
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from enum import IntEnum
 
 from draftcell.models.base import Job
@@ -18,58 +19,38 @@ class Rank(IntEnum):
     NONE = 4
 
 
+@dataclass(slots=True, eq=False)
 class Entry:
     """What the verifier holds under one key: a shared part, or a session's own text."""
 
-    __slots__ = ("began_in", "children", "held", "job", "key", "parent", "reply", "texts", "tokens", "used_at")
-
-    def __init__(self, key: bytes, tokens: int, parent: "Entry | None") -> None:
-        self.key = key
-        self.tokens = tokens  # not counting a reply
-        self.parent = parent
-        self.held = 0  # once the batches that have been planned have prefilled
-        self.reply = b""  # the tokens from which it holds what it does of a reply
-        self.began_in: int | None = None  # the cell that this server led when the session began there
-        self.children = 0
-        self.texts: list[Text] = []
-        self.job: Job | None = None  # the check whose tokens will join those held
-        self.used_at = 0.0
+    key: bytes
+    tokens: int  # not counting a reply
+    parent: "Entry | None"
+    held: int = 0  # once the batches that have been planned have prefilled
+    reply: bytes = b""  # the tokens from which it holds what it does of a reply
+    began_in: int | None = None  # the cell that this server led when the session began there
+    children: int = 0
+    texts: "list[CachedText]" = field(default_factory=list)
+    job: Job | None = None  # the check whose tokens will join those held
+    used_at: float = 0.0
 
 
-class Text:
+@dataclass(slots=True, eq=False)
+class CachedText:
     """One holder's claim on a session's entry: a seat of this server, or a neighbour's cell."""
 
-    __slots__ = (
-        "checked_at",
-        "deadline",
-        "entry",
-        "live_until",
-        "longest",
-        "prefilled",
-        "prompt_tokens",
-        "rank",
-        "request",
-        "shared",
-        "swept",
-        "tokens",
-    )
-
-    def __init__(self, entry: Entry, request: Request, tokens: "array[int]", context_tokens: int) -> None:
-        self.entry = entry
-        self.request = request
-        self.tokens = tokens  # the reply, which its holder extends
-        self.shared: list[Entry] = []  # in order
-        while entry.parent is not None:
-            entry = entry.parent
-            self.shared.insert(0, entry)
-        self.prompt_tokens = self.entry.tokens + sum(part.tokens for part in self.shared)
-        self.longest = min(request.max_tokens, context_tokens - self.prompt_tokens)  # that the reply can become
-        self.rank = Rank.NONE
-        self.deadline = 0.0
-        self.prefilled: Callable[[], object] | None = None  # told when the queue has cached all of it
-        self.live_until = 0.0  # it is checked on this verifier
-        self.swept = 0  # a guest's: the count of sweeps when its cell last sent any of it
-        self.checked_at = 0.0  # 0 if it has had no turn since it was last dropped
+    entry: Entry
+    shared: list[Entry]  # the parts before it, in order
+    request: Request
+    tokens: "array[int]"  # the reply, which its holder extends
+    prompt_tokens: int
+    longest: int  # that the reply can become
+    rank: Rank = Rank.NONE
+    deadline: float = 0.0
+    prefilled: Callable[[], object] | None = None  # told when the queue has cached all of it
+    live_until: float = 0.0  # it is checked on this verifier
+    swept: int = 0  # a guest's: the count of sweeps when its cell last sent any of it
+    checked_at: float = 0.0  # 0 if it has had no turn since it was last dropped
 
     def own_missing(self) -> int:
         missing = self.entry.tokens + len(self.tokens) - self.entry.held

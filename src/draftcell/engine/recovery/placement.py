@@ -15,7 +15,7 @@ from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.prefill.text import Rank, Text
+from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.engine.recovery.bounds import hosting
 from draftcell.models.base import NO_LIMIT, Job
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
@@ -31,7 +31,7 @@ class Placement:
     def __init__(
         self, cell: int, prefill: Prefill, helpers: Helpers, left_s: Callable[[float], tuple[Ints, Floats]]
     ) -> None:
-        self.texts: dict[int, Text] = {}
+        self.texts: dict[int, CachedText] = {}
         self.seats: dict[bytes, int] = {}  # by session
         self.host = np.full(MAX_SEATS, HOME)
         self.ready = np.ones(MAX_SEATS, dtype=bool)  # can be checked at home
@@ -49,7 +49,7 @@ class Placement:
         self._left_s = left_s
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
-        self._queued: dict[int, Text] = {}
+        self._queued: dict[int, CachedText] = {}
         self._prefilled: list[int] = []
 
     @property
@@ -64,7 +64,7 @@ class Placement:
     def holds(self, seat: int, session: Session) -> bool:
         return self.seats.get(session.id) == seat and self.texts[seat].tokens is session.tokens
 
-    def add(self, seat: int, session: Session, new: bool, now: float) -> Text:
+    def add(self, seat: int, session: Session, new: bool, now: float) -> CachedText:
         text = self.prefill.cache.open(session.id, session.head.request, session.tokens)
         text.prefilled = lambda: self._prefilled.append(seat)
         self.remove(seat, now)
@@ -92,7 +92,7 @@ class Placement:
         else:
             self._unhost(seat)
 
-    def destination(self, text: Text) -> Helper | None:
+    def destination(self, text: CachedText) -> Helper | None:
         """Where a new session should start. None stands for home, as for a text too long to be only on one helper."""
         pace = self.prefill.pace
         if not self.emptiest or text.entry.tokens > pace.tokens(hosting(pace.batch_s, pace.chunk_s)[1] / 2):
