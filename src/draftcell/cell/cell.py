@@ -277,7 +277,6 @@ class Cell:
 
     def _begin(self, primary: Primary) -> Occupant:
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
-        self.service.session_manager.starts.planned = primary.request is not None and not primary.request.unhealthy
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
         for phone in self.connections:
             self._locate(phone)
@@ -285,7 +284,7 @@ class Cell:
 
     def _end(self) -> None:
         if self.service is not None:
-            cut_off = self.service.relayed() if self._relayed else {}
+            cut_off = self.service.relayed()
             self.unreached = self.service.handover.reason == UNREACHED
             self.service.close()
             self.meter.deposed()

@@ -72,7 +72,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     draining: bool
     seats: int  # in the cells that it leads
     phones: int  # of this cell, that have a link to it
-    room: int | None = None  # further sessions that it could serve in time, beside any that it is about to inherit
+    room: int = 0  # further sessions that it could serve in time, beside any that it is about to inherit
     cold: bool = False  # another standby's cache holds much more of the cell's text
     lag_s: float = 0.0  # the most that its host or its disk has lately added to a wait
     cells: int = 0  # others that it leads, or is about to inherit
@@ -83,7 +83,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
 
     def lacks(self, sessions: int) -> int:
         """For how many of them it has no room, by the admission test."""
-        return max(sessions - (self.room or 0), 0)
+        return max(sessions - self.room, 0)
 
     def rank(self, sessions: int, home: bool = False) -> tuple[int, ...]:
         """Among the heirs to a cell, the least is best."""

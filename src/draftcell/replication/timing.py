@@ -13,5 +13,4 @@ ABSENT_S = PROMISED_WAIT_S / 2  # a server that says nothing for this long is no
 FRESH_S = PROMISED_WAIT_S - ANSWER_S  # an older confirmation no longer shows who leads the cell
 LIVE_S = int(PROMISED_WAIT_S)  # of a cell's clock, within which the sessions being served were nearly all touched
 GIVE_UP_S = PROMISED_WAIT_S  # on a stream or a link, which then starts afresh
-SETTLE_S = PROMISED_RESUME_S
 AUDIT_S = PROMISED_RESUME_S  # between looks at things that no phone is waiting for

@@ -29,7 +29,8 @@ class Starts:
     """Owns the seats that are starting. A crowd may wait for its prefill, so only those that are cached are visited."""
 
     def __init__(self, scheduler: CellScheduler, guard: RecoveryGuard, capacity: Capacity) -> None:
-        self.planned = False  # the cell came here by a planned handover, which earns no extra time
+        request = scheduler.primary.request
+        self._planned = request is not None and not request.unhealthy  # such a handover earns no extra time
         self._scheduler = scheduler
         self._seats = scheduler.seats
         self._guard = guard
@@ -45,7 +46,7 @@ class Starts:
         if seat.session is not None or not waited_s:
             excused_s = None if seat.running else 0.0
         else:
-            excused_s = None if self.planned and expected else PROMISED_WAIT_S
+            excused_s = None if self._planned and expected else PROMISED_WAIT_S
         # Shares stay in force through a failover, so a phone that is expected back need hardly wait for its own.
         return Start(now - waited_s, now + (RESERVE_S / 2 if expected and resumes else ABSENT_S), excused_s)
 
