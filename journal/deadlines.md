@@ -78,3 +78,19 @@ turn (60cc29a). My first version of that still made 1.2 million of a run's 2.6 m
 CPU found both: four of six seeds failed, then two, then none of eight.
 
 I had planned to give new requests a budget of CPU as well. It was not needed.
+
+## The last tenth of a second in `assistant`
+
+The simulator gave 0.94 s for the longest wait, and real processes 1.16 to 1.38 s, always at a return home. I had put that down to the heir's CPU. The batches' own record showed two other causes.
+
+| Real processes, on a busy machine | Longest wait at each return home |
+| --- | --- |
+| Before | 1.16, 0.97 s |
+| Few drafts while over a batch of sessions want a turn at once (7f15e06) | 0.96, 1.18; 0.99, 1.28, 1.18, 1.01 s |
+| **And a check may always prefill as much as a slot costs** | **Under 0.96 s, four times** |
+
+- **The last round was not quick.** Everyone was due, but drafts were limited only by the longest wait, so a round took 0.55 s in place of 0.39. The handover waited 2 s for a short one that never came, and then went ahead.
+- **Eight hundred texts queued for a token or two each.** An heir lacks the last turn of every text. Checks could prefill only a fixed amount in all, so the rest waited for the queue's eight slots a batch, and came out in no
+  useful order. A slot costs as much as four prefilled tokens, so the queue could never be the cheaper way.
+
+The first change also shortened the slowest resume after a pause, from 1.22 s to between 1.02 and 1.17 s. Half a second of that is the silence and the election, and the rest is one round.

@@ -192,17 +192,20 @@ class Placement:
 
     def nearly_home(self, seat: int) -> bool:
         """Its next check at home could prefill all that it lacks, beside what the others' checks must."""
-        missing, pace = self.texts[seat].missing(), self.prefill.pace
-        others = self.with_checks - self._with_check.get(seat, 0)
-        return not missing or (missing <= pace.top_up and others + missing <= pace.with_checks)
+        return self.texts[seat].missing() <= self._allowance(seat, self.prefill.pace.top_up)
+
+    def _allowance(self, seat: int, most: int) -> float:
+        """For its next check to prefill. The queue would spend a slot on it, so that much is always allowed."""
+        pace, others = self.prefill.pace, self.with_checks - self._with_check.get(seat, 0)
+        return min(max(pace.with_checks - others, pace.slot_tokens), most)
 
     def bring_home(self, seat: int) -> None:
         text, queue, rank = self.texts[seat], self.prefill.queue, self._rank(seat)
         self._with_check.pop(seat, 0)
-        lacking, pace = text.own_missing(), self.prefill.pace
+        lacking = text.own_missing()
         # While phones wait for the queue, a check prefills only a little, or it would pass those that are due sooner.
-        most = min(pace.with_checks - self.with_checks, pace.top_up if queue.waiting[Rank.URGENT] else NO_LIMIT)
-        ready = not text.shared_missing() and lacking <= max(most, 0)
+        most = self.prefill.pace.top_up if queue.waiting[Rank.URGENT] else NO_LIMIT
+        ready = not text.shared_missing() and lacking <= self._allowance(seat, most)
         if ready:
             self._leave_home(seat)
             text.rank = rank
