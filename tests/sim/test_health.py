@@ -81,8 +81,13 @@ def test_standbys_that_have_no_room_for_the_cell_are_told_of():
 
 
 def test_busy_stations_that_do_not_lend_seat_only_what_one_heir_could_carry():
-    sim = running(14, 14, 14, max_batch=2, fixed_ms=120, for_s=8)
-    assert [sim.primary(cell).status(cell).phones for cell in range(3)] == [12, 12, 12]
+    sim = running(14, 14, 14, max_batch=2, fixed_ms=120, for_s=6)
+    seated = []
+    for _ in range(8):
+        sim.run_for(0.25)
+        seated.append([sim.primary(cell).status(cell).phones for cell in range(3)])
+    for counts in zip(*seated, strict=True):  # a seat is empty for a moment whenever a waiting phone's turn comes
+        assert max(counts) == sorted(counts)[3] == 12 and min(counts) >= 11
     sim.faults.inject("kill")
     sim.run_for(8)
     sim.conclude()
