@@ -41,18 +41,18 @@ def test_every_phone_holds_a_share_on_which_it_could_reconnect_in_time(policy, m
     control = measured(channels, mbit_s, tls, policy)
     bytes_s = control.share[:700] * channels * mbit_s * 1e6 / 8
     assert (reconnect_bytes / bytes_s).max() < 3.5
-    assert 700 <= control.most_seats() < 850
+    assert 700 <= control.reserves.most_seats < 850
 
 
 @pytest.mark.parametrize("tls", [False, True])
 def test_an_ample_uplink_has_all_its_seats(tls):
     control = measured(np.linspace(0.07, 1, MAX_ADMITTED), 40, tls)
-    assert control.most_seats() == MAX_ADMITTED
+    assert control.reserves.most_seats == MAX_ADMITTED
     assert control.share == pytest.approx(FLOOR)
 
 
 def test_a_phone_that_feigns_a_dead_channel_takes_few_seats():
-    assert measured(np.r_[0.0005, np.ones(499)], 40).most_seats() >= MAX_ADMITTED - 30
+    assert measured(np.r_[0.0005, np.ones(499)], 40).reserves.most_seats >= MAX_ADMITTED - 30
 
 
 @pytest.mark.timeout(900)  # a thousand phones for minutes of virtual time

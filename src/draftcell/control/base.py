@@ -137,26 +137,10 @@ class Controller:
         self.estimates.heard(seat, now, alive, size)
         self.uploads.heard(seat, now)
 
-    def saved(self, seconds: float) -> None:
-        """A batch's acks were held for this long after they were stamped."""
-        self.estimates.links.saved(seconds)
-
-    def shares_take(self, seconds: float) -> None:
-        """A change of shares takes effect this long after it is asked for."""
-        self.estimates.links.shaper_s = seconds
-
-    def thin(self) -> bool:
-        """Whether the floor share is too little for a usual phone to reconnect in time."""
-        return self.reserves.thin
-
     def asking(self, seat: int, asking: bool) -> None:
         """The phone, which has no session under way, has begun or ended the upload of a long request."""
         self.uploads.asking[seat] = asking
         self._shares_changed = True
-
-    def most_seats(self) -> int:
-        """How many phones the uplink can keep the promises for, given those that are seated."""
-        return self.reserves.most_seats
 
     def seats_at_floor(self) -> int:
         """How many phones may be seated, if the operator wants each of them to have the rate floor."""

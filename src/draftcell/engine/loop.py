@@ -93,12 +93,12 @@ class BatchLoop:
         self.wake()
         if not idle:
             self._lookahead.before(self.runner.due_at)  # before the save, in case it is overdue
+        self._lender.answer(batch.guests, iter(for_guests))
         # A write costs a quarter of a short batch's work. So while that holds the verifier back, they share writes.
         if not (self._lookahead.behind and now < self.runner.ends_at < self._saved_at + MOST_LEAD_S):
             self._saved_at = now
             for scheduler in self.schedulers:
                 scheduler.save(now)
-        self._lender.answer(batch.guests, iter(for_guests))
 
     def _commit(self, cells: list[tuple[CellScheduler, list[Turn]]], verdicts: list[Verdict]) -> list[Verdict]:
         """Returns the verdicts that are left over."""

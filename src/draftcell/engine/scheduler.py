@@ -178,7 +178,8 @@ class CellScheduler:
                 seat.settle()
         if outcomes:
             self.deadlines.served([seat.number for seat in gained])
-            self.outbox.when_saved(lambda: self.controller.saved(self.meter.acknowledged(now, outcomes)))
+            saved = self.controller.estimates.links.saved
+            self.outbox.when_saved(lambda: saved(self.meter.acknowledged(now, outcomes)))
             self._acks.gained(gained, self.controller.verified(now, outcomes), now)
         for seat, session in finished:
             self._finish(seat, session, now)

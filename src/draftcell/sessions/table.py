@@ -139,7 +139,8 @@ class Table:
             if self.erased(piece.head.phone, piece.touched):
                 return True
             session = self.open(piece.session, piece.head)
-        if session.contradicts(piece):
+        follows = piece.start == len(session.tokens) and session.hashed == (piece.start, piece.before)  # as is usual
+        if not follows and session.contradicts(piece):
             if piece.start or not piece.overrules:
                 return False
             session.tokens, session.hashed = array(TOKEN_TYPE), (0, EMPTY)  # a new array, as caches refer to the old
@@ -148,7 +149,8 @@ class Table:
             return False
         if tokens := piece.tokens[overlap * TOKEN_BYTES :]:
             session.tokens.frombytes(tokens)
-            session.finish = piece.finish
+            session.finish, length = piece.finish, len(session.tokens)
+            session.hashed = length, hash_of(tokens, session.hashed[1]) if follows else session.hash_at(length)
         if piece.touched > session.touched:
             session.touched = piece.touched
         return True

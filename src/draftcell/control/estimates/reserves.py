@@ -25,7 +25,7 @@ class Reserves:
         # A weaker phone could not reconnect in time on the largest share, or open its first link on none.
         self.weakest_channel = self._perfect_share / LARGEST_SHARE
         self._newcomer = float(np.clip(self._perfect_share / CAUTIOUS_CHANNEL, FLOOR, LARGEST_SHARE))
-        self.thin = self._newcomer > FLOOR
+        self.thin = self._newcomer > FLOOR  # the floor share is too little for a usual phone to reconnect in time
         self._seated_share = 1 - SLACK * self.thin
         self.most_seats = _whole_seats(self._seated_share / self._newcomer)
 

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from draftcell.control.estimates.crowd import Floats
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.trees import chances
 from draftcell.sessions.drafts import HeldDraft
@@ -14,6 +13,12 @@ TRUSTS = [(power, scale) for power in POWERS for scale in SCALES]
 POWER_SPREAD, SCALE_SPREAD, MOST_SURPRISE = 0.35, 0.07, 4.0  # of the prior, which is centred on an honest phone
 MEMORY_TRIALS = 2000.0
 SAMPLE_TRIALS = 16  # taken from each seat that has as many; a fast phone has more than it takes to know it
+
+# A row for each trial as a held draft notes it, and a column for each trust.
+_RIGHT = np.array([chances(*trust) for trust in TRUSTS]).T.clip(1e-3, 0.98)
+_LIKELIHOODS = np.log(np.ascontiguousarray(np.concatenate([1 - _RIGHT, _RIGHT])))
+_SURPRISES = (np.log(np.add(TRUSTS, (1e-3, 0))) / (POWER_SPREAD, SCALE_SPREAD)) ** 2 / 2
+_PRIOR = -np.minimum(_SURPRISES, MOST_SURPRISE).sum(axis=1)
 
 
 class Trust:
@@ -48,20 +53,3 @@ class Trust:
 
     def _set(self, seat: int, trust: tuple[float, float]) -> None:
         self.trusts[seat], self._drafts[seat].chances = trust, chances(*trust)
-
-
-def _likelihoods() -> Floats:
-    """A row for each trial as a held draft notes it, and a column for each trust."""
-    right = np.array([chances(*trust) for trust in TRUSTS]).T.clip(1e-3, 0.98)
-    table: Floats = np.log(np.ascontiguousarray(np.concatenate([1 - right, right])))
-    return table
-
-
-def _prior() -> Floats:
-    power, scale = np.array(TRUSTS).T
-    surprises = (np.log(power + 1e-3) / POWER_SPREAD) ** 2 / 2, (np.log(scale) / SCALE_SPREAD) ** 2 / 2
-    prior: Floats = -np.minimum(surprises, MOST_SURPRISE).sum(axis=0)
-    return prior
-
-
-_LIKELIHOODS, _PRIOR = _likelihoods(), _prior()

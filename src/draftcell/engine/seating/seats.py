@@ -103,7 +103,7 @@ class Seats:
 
     def follow_controller(self) -> None:
         if (wishes := self.controller.shares()) is not None:
-            self.controller.shares_take(self.table.delay_s)
+            self.controller.estimates.links.shaper_s = self.table.delay_s
             self._wishes = wishes
             self.share_out()
 
@@ -117,6 +117,6 @@ class Seats:
         returning = [phone for phone in self._returning if phone in wishes]
         if self.served_s < PROMISED_RESUME_S and self._inherited:
             wishes |= {phone: self._inherited.get(phone, 0) / WHOLE_UPLINK for phone in returning}
-        if self._uploading and 2 * len(self) <= self.controller.most_seats():
+        if self._uploading and 2 * len(self) <= self.controller.reserves.most_seats:
             capacity = min(capacity, WHOLE_UPLINK - JOINING_SHARE)
         self.table.replace(allot(wishes, returning, capacity))

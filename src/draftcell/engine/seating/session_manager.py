@@ -51,6 +51,7 @@ class SessionManager:
         self.flush = scheduler.outbox.flush
         self._scheduler = scheduler
         self._seats = scheduler.seats
+        self._reserves = scheduler.controller.reserves
         self._table = scheduler.primary.table
         self._migrations = migrations
         self._contests = Contests()
@@ -76,7 +77,7 @@ class SessionManager:
         elif isinstance(message, Alive):
             if seat is not None and seat.running:
                 self._scheduler.controller.alive(seat.number, now, message, size)
-            elif message.stamp is None and connection not in self._uploading and self._scheduler.controller.thin():
+            elif message.stamp is None and connection not in self._uploading and self._reserves.thin:
                 self._announced[connection] = None
         elif isinstance(message, Ask | Resume):
             self._withdraw(connection)
@@ -189,9 +190,7 @@ class SessionManager:
         for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
             # Most of those phones have given up their seats, and a thin uplink has no shares to spare for them.
             long_over = session.finish and session.touched < clock - LIVE_S
-            most_seats = (
-                self._scheduler.controller.most_seats() if long_over else MAX_ADMITTED if session.finish else MAX_SEATS
-            )
+            most_seats = self._reserves.most_seats if long_over else MAX_ADMITTED if session.finish else MAX_SEATS
             if session.head.phone not in seats.by_phone and len(seats) < most_seats:
                 seat = seats.reserve(session.head.phone, now)
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
