@@ -46,6 +46,34 @@ def test_a_server_does_not_use_its_folder_after_closing_it(tmp_path, name):
             assert server.wait(30) == 0, fleet.log("lingering")
 
 
+SLOW_TO_START = """
+import asyncio
+from draftcell.cli.main import main
+from draftcell.server import process
+
+async def wait(node):
+    while not (node.cells[0].service and node.cells[0].serving):
+        await asyncio.sleep(0.05)
+    print("leading", flush=True)
+    await asyncio.sleep(1)
+
+process._until_placed = wait
+main()
+"""
+
+
+def test_a_server_that_leads_before_its_start_is_over_still_drains_and_reloads(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        fleet.kill("a")
+        options = "--fleet", fleet.file, "--name", "a", "--data", tmp_path / "a"
+        server = fleet.children.start("slow", sys.executable, "-c", SLOW_TO_START, "serve", *options).process
+        until(lambda: "leading" in fleet.log("slow"))
+        server.send_signal(signal.SIGHUP)
+        server.send_signal(signal.SIGTERM)
+        assert server.wait(30) == 0, fleet.log("slow")
+        assert "a handed over, as it is draining" in fleet.log("b") + fleet.log("c")
+
+
 def test_a_stopping_server_asks_systemd_for_more_time(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)  # a socket's path must be short
     monkeypatch.setenv("NOTIFY_SOCKET", "notify")

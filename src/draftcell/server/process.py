@@ -18,7 +18,7 @@ from draftcell.history import History
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import is_loopback
-from draftcell.net.process import crash
+from draftcell.net.process import crash, stop_signal
 from draftcell.net.security import Security
 from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.net.wheel import Wheel
@@ -82,6 +82,7 @@ async def run_server(launch: Launch) -> None:
     if not (fleet.tls or fleet.plaintext or is_loopback(host)):
         raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
     asyncio.get_running_loop().set_exception_handler(crash)
+    early = {signal.SIGHUP: stop_signal(signal.SIGHUP)}  # signals that are kept until the start is over
     async with contextlib.AsyncExitStack() as stack:
         clock = Wheel(CLOCK_SLOT_S)
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(fleet)
@@ -95,6 +96,7 @@ async def run_server(launch: Launch) -> None:
         app = admin_app(node, security.credentials, reloader.reload, phones.pid)
         access = PeerAccess(launch.name, security.credentials)
         peers = partial(listen, tls=security.server_tls, authorized=access.allows)
+        early[signal.SIGTERM] = stop_signal(signal.SIGTERM)  # since it may lead a cell from here on
         try:
             stack.callback(security.add(await peers(host, server.peer_port, node.accept_peer)).close)
             await stack.enter_async_context(admin_port(app, host, server.admin_port, security))
@@ -105,7 +107,7 @@ async def run_server(launch: Launch) -> None:
         await phones.open(node.resources.fleet, node.accept_phone, node.resources.loop)
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
         _tune_interpreter()
-        await _until_stopped(node, reloader, binding)
+        await _until_stopped(node, reloader, binding, [number for number in early if early[number].is_set()])
 
 
 async def _build_node(
@@ -172,7 +174,7 @@ def _tune_interpreter() -> None:
     gc.set_threshold(20_000, 50, 100)
 
 
-async def _until_stopped(node: Node, reloader: Reloader, binding: Binding) -> None:
+async def _until_stopped(node: Node, reloader: Reloader, binding: Binding, missed: list[signal.Signals]) -> None:
     """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once.
 
     After a switch of the model there is nothing to drain, and no server that could take it.
@@ -199,6 +201,8 @@ async def _until_stopped(node: Node, reloader: Reloader, binding: Binding) -> No
     loop.add_signal_handler(signal.SIGHUP, lambda: loop.create_task(reload()))
     loop.add_signal_handler(signal.SIGTERM, drain)
     loop.add_signal_handler(signal.SIGINT, stop.set)
+    for number in missed:
+        signal.raise_signal(number)
     while not stop.is_set():
         if stopping is not None:
             if node.drained() or stopping.overdue(loop.time()):
