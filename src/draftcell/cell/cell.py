@@ -71,7 +71,7 @@ class Cell:
             service.tick(now, elapsed_s)
             if now >= self._consider_at:
                 self._consider_at = now + HEARTBEAT_S
-                service.consider_handover(now, self.settings.home, self.condition(), bool(self._relayed))
+                service.consider_handover(now, self.condition(), bool(self._relayed))
         if self.unreached and reach.answering(self.connections, (), now):
             self.unreached = False  # the links have outlasted the cut, so no phone will arrive
         standing = (self.replica.record, self.serving)

@@ -120,7 +120,7 @@ class Service:
         composer = Composer(table, resources.verifier.text, lambda: resources.listener.named, resources.generation)
         room = Capacity(controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.shape)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room)
-        self.reach = Reach(links, self._owed, self._asking_s, primary.epoch, clock.time())
+        self.reach = Reach(links, self._drafting_s, self._asking_s, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard.ready_for)
         self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)])
@@ -168,16 +168,14 @@ class Service:
         links = (seat.connection for seat in self.scheduler.seats.by_number.values() if seat.running)
         return {link.phone: link.relayed for link in links if link is not None and link.relayed}
 
-    def consider_handover(self, now: float, home: str, own: Condition, relayed: bool) -> None:
-        if self.session_manager.open:
-            self.reach.look(now)
-        else:
+    def consider_handover(self, now: float, own: Condition, relayed: bool) -> None:
+        if not self.session_manager.open:
             self.reach.reset(now)
         relays = list(self.relayed().values()) if relayed else []
-        self.handover.consider(now, home, own, self._plight(now), relays, self._resources.stopping)
+        self.handover.consider(now, own, self._plight(now, relays))
         self.scheduler.deadlines.leaving = self.handover.leaving
 
-    def _plight(self, now: float) -> Plight:
+    def _plight(self, now: float, relays: list[str]) -> Plight:
         """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""
         runner, stalls = self._resources.loop.runner, self._resources.stalls
         wait_s, awake_s = self.scheduler.longest_wait_s(now), now - stalls.woke_at
@@ -195,15 +193,17 @@ class Service:
             reason = "its process keeps stalling"
         cost, lag_s = self._resources.cost, max(delay_s, stalls.lost_s)
         load = Load(cost.max_batch, cost.batch_s(), self.scheduler.at_home, self._resources.checked())
-        return Plight(self.scheduler.running, wait_s, delay_s, lag_s, reason, load)
+        seated = (phone for phone, seat in self.scheduler.seats.by_phone.items() if seat.interrupted or seat.connection)
+        phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
+        unreached, stopping = self.reach.cut_off(now, seated, phones_there), self._resources.stopping
+        return Plight(self.scheduler.running, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping)
 
-    def _owed(self) -> dict[str, float]:
-        """The phones that are owed tokens, each with how long a padded draft may keep it silent."""
-        owed = [seat for seat in self.scheduler.seats.by_number.values() if seat.running or seat.interrupted]
-        if not self._settings.bytes_per_draft_token:
-            return {seat.phone: 0.0 for seat in owed}
-        on_floor_s, shares = self.scheduler.controller.excused_s, self.shares.shares
-        return {s.phone: on_floor_s(s.number) * FLOOR_SHARE / (shares.get(s.phone) or FLOOR_SHARE) for s in owed}
+    def _drafting_s(self, phone: str) -> float | None:
+        """How long a padded draft may keep it silent, if it is owed tokens."""
+        if (seat := self.scheduler.seats.by_phone.get(phone)) is None or not (seat.running or seat.interrupted):
+            return None
+        on_floor_s = self.scheduler.controller.excused_s(seat.number) if self._settings.bytes_per_draft_token else 0.0
+        return on_floor_s * FLOOR_SHARE / (self.shares.shares.get(phone) or FLOOR_SHARE)
 
     def _asking_s(self) -> float:
         """How long the median recent prompt takes to upload on a perfect channel. 0 if there is none."""

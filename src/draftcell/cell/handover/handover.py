@@ -4,12 +4,10 @@ An unplanned handover follows `rule.py`, and is asked for at once. A planned one
 to be rid of relays. It earns no extra time, so the successor is first asked to get ready.
 """
 
-from collections import Counter
 from collections.abc import Callable
 from math import inf
 
 from draftcell.cell.handover import rule
-from draftcell.cell.handover.lag import Delays
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Plight
 from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
@@ -49,15 +47,11 @@ class Handover:
         self._cooldown_s = min(request.cooldown_s, rule.LONGEST_COOLDOWN_S) if request else 0.0
         self._cool_at = now + self._cooldown_s if request and request.forced else -inf
         self._awaited = ("", False, inf)  # who should act, whether it was asked to take the cell, and since when
-        self._delays = Delays()
         self._cleared_at = inf  # since when nothing else has stood in a planned move's way
         self._draining_since = inf
         self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
 
-    def consider(
-        self, now: float, home: str, own: Condition, plight: Plight, relays: list[str], stopping: bool
-    ) -> None:
-        """`relays` names a standby for each reply that goes through one. `stopping` is the last call of a drain."""
+    def consider(self, now: float, own: Condition, plight: Plight) -> None:
         self.held_since = self.held_since if self.held else now
         closed, self.closing = self.closing, False
         self._cleared_at = self._cleared_at if self.leaving else now
@@ -65,59 +59,40 @@ class Handover:
         self._draining_since = min(self._draining_since, now) if own.draining else inf
         phones, crowd_at = self._crowd
         self._crowd = (own.phones, now) if own.phones > CROWD * phones + 1 else (min(phones, own.phones), crowd_at)
-        self._delays.note(now, plight.delay_s)
-        fit = self.successors.fit(now, home, plight.sessions, own.phones)
-        for each in fit:
-            lag_s = max(each.condition.lag_s, self._delays.repeated_s)
-            each.gaps_s.append(rule.gap_s(plight.load.batch_s, each.round_trip_s, lag_s))
-        if not (self._unplanned(fit, plight, now) or self._planned(fit, home, own, plight, relays, stopping, now)):
+        fit = self.successors.fit(now, own.phones, plight)
+        if not (self._unplanned(fit, plight, now) or self._planned(fit, own, plight, now)):
             self._awaited = "", False, inf
         self.closing |= closed and (own.draining or self.leaving)  # or those who were refused would fill it again
 
     def _unplanned(self, fit: list[Successor], plight: Plight, now: float) -> bool:
-        sought_at = max((each.joined_at for each in fit), default=-inf)
-        if self._reach.cut_off(now, sought_at, max((each.condition.phones for each in fit), default=0)):
-            plight = plight._replace(unreached=True)
-            for successor in fit:
-                self.successors.prepare(successor, self._reach.sample, planned=False)
         for successor in fit:
+            if plight.unreached:
+                self._poll(successor, planned=False)
             if rule.should_move(plight, successor.condition, reached := successor.reached(now), now < self._cool_at):
                 reason, lag_s = (UNREACHED, 0.0) if plight.unreached and reached else (plight.reason, plight.lag_s)
                 self._ask(successor, reason, lag_s, now)
                 return True
         return False
 
-    def _planned(
-        self,
-        fit: list[Successor],
-        home: str,
-        own: Condition,
-        plight: Plight,
-        relays: list[str],
-        stopping: bool,
-        now: float,
-    ) -> bool:
+    def _planned(self, fit: list[Successor], own: Condition, plight: Plight, now: float) -> bool:
         """True while a successor is awaited."""
         staying = [each for each in fit if not each.condition.draining]
         if own.draining:
             self.held = "" if staying else "no standby is fit to take the cell"
-            staying.sort(
-                key=lambda s: (s.passed_over_at, s.condition.lacks(plight.sessions) > 0, not s.linked(own.phones, now))
-            )
+            staying.sort(key=lambda s: (s.passed_over_at, s.condition.lacks(plight.sessions) > 0, not s.linked))
             reason, wanted = DRAINING, staying
         elif now < self._cool_at:
             return False
-        elif 2 * len(relays) > plight.sessions:
-            used = Counter(relays)
-            reason, wanted = UNREACHED, sorted(staying, key=lambda each: (each.passed_over_at, -used[each.name]))
+        elif 2 * len(plight.relays) > plight.sessions:
+            reason, wanted = UNREACHED, sorted(staying, key=lambda s: (s.passed_over_at, -plight.relays.count(s.name)))
         else:
-            reason, wanted = HOMEWARD, [each for each in staying if each.name == home and self._settled(each, now)]
+            reason, wanted = HOMEWARD, [each for each in staying if self._settled(each, now)]
         if not wanted:
             return False
         successor = wanted[0]
         self._prepare(successor, own, plight, now)
         # A drain goes ahead in the end. If that could break a promise it waits for the last call, as a crash is worse.
-        forced = now > self._draining_since + PATIENCE_S and (stopping or not self.unsafe)
+        forced = now > self._draining_since + PATIENCE_S and (plight.stopping or not self.unsafe)
         if forced or not self.held:
             self.leaving, overdue = True, now > self._cleared_at + PROMISED_WAIT_S
             if (forced and overdue) or rule.timely(plight, successor.gap_s, overdue):
@@ -130,9 +105,10 @@ class Handover:
         return bool(unready) and self._await(successor, STRAGGLERS_S, now)
 
     def _settled(self, home: Successor, now: float) -> bool:
-        """It has kept up for a while, and phones are not still arriving."""
+        """It is the home server, it has kept up for a while, and phones are not still arriving."""
         since = max(home.follower.in_step_at, home.follower.late_at, self._crowd[1])
-        return now >= max(since + STRAGGLERS_S, home.passed_over_at + PATIENCE_S)
+        at = max(since + STRAGGLERS_S, home.passed_over_at + PATIENCE_S)
+        return home.name == self._context.candidates[0] and now >= at
 
     def _prepare(self, successor: Successor, own: Condition, plight: Plight, now: float) -> None:
         """Ask the successor to get ready, and note anything for which the move would not keep every promise."""
@@ -150,19 +126,23 @@ class Handover:
         elif not own.draining and crowded and theirs.seats + sessions > own.seats:
             self.held = f"{name} has no room for its sessions"
         if own.draining or self.closing or not self.held:
-            self.successors.prepare(successor, self._reach.sample, planned=True)
+            self._poll(successor, planned=True)
             if not self._warm(name, now):
                 self.unsafe = sessions > 0
                 self.held = self.held or f"the sessions are still being prefilled for {name}"
-        if not successor.linked(own.phones, now):
+        if not successor.linked:
             self.held = self.held or f"phones are still opening spare links to {name}"
         self.held = self.held or successor.unready(sessions, now)
+
+    def _poll(self, successor: Successor, planned: bool) -> None:
+        step = self._context.cell, self._primary.epoch, successor.follower.sync
+        self._context.send(successor.name, peer.Prepare(*step, list(self._reach.sample), planned))
 
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
         context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at
         cooldown_s = rule.next_cooldown_s(self._cooldown_s, now - self._began_at, doubling=forced and not cooling)
-        step = context.cell, self._primary.epoch, successor.follower.sync
         unhealthy = lag_s > 0 or not context.condition().healthy
+        step = self._context.cell, self._primary.epoch, successor.follower.sync
         context.send(successor.name, peer.Handover(*step, reason, unhealthy, lag_s, cooldown_s, forced or cooling))
         self.reason = reason
         self._await(successor, ANSWER_S + 2 * successor.round_trip_s, now)

@@ -5,30 +5,28 @@ from math import inf
 
 from draftcell.ports import Clock
 from draftcell.protocol.limits import PROMISED_WAIT_S
-from draftcell.replication.timing import LATE_S
+from draftcell.replication.timing import ABSENT_S, LATE_S
 
-WINDOW_S = PROMISED_WAIT_S
 TIMER_S = 0.002  # any timer may be this late
 
 
 class Delays:
-    """Owns the delays that ended within the window."""
+    """Owns the delays that ended within the last 2 s."""
 
     def __init__(self) -> None:
         self.longest_s = self.repeated_s = self.total_s = 0.0
-        self._ends: deque[float] = deque()
-        self._seconds: deque[float] = deque()
+        self._ended: deque[tuple[float, float]] = deque()  # when, and how long each was
 
     def note(self, now: float, seconds: float) -> None:
         """Call it at every tick."""
+        ended, since = self._ended, now - PROMISED_WAIT_S
         if seconds > 0:
-            self._ends.append(now)
-            self._seconds.append(min(seconds, WINDOW_S))
-        if seconds > 0 or (self._ends and self._ends[0] < now - WINDOW_S):
-            while self._ends and self._ends[0] < now - WINDOW_S:
-                del self._ends[0], self._seconds[0]
-            *_, self.repeated_s, self.longest_s = sorted([0.0, 0.0, *self._seconds])
-            self.total_s = sum(self._seconds)
+            ended.append((now, min(seconds, PROMISED_WAIT_S)))
+        if seconds > 0 or (ended and ended[0][0] < since):
+            while ended and ended[0][0] < since:
+                ended.popleft()
+            lengths_s = sorted([0.0, 0.0, *(each for _, each in ended)])
+            self.repeated_s, self.longest_s, self.total_s = *lengths_s[-2:], sum(lengths_s)
 
 
 class Stalls(Delays):
@@ -50,7 +48,7 @@ class Stalls(Delays):
 
     @property
     def stalling(self) -> bool:
-        return self.lost_s > WINDOW_S / 2 or self.repeated_s > LATE_S
+        return self.lost_s > ABSENT_S or self.repeated_s > LATE_S
 
     def tick(self, now: float, next_at: float) -> None:
         cpu_s = self._clock.cpu_s()

@@ -5,6 +5,7 @@ would do better. Long waits alone prove nothing: a crowd, a cold cache or a faul
 the cell. So both servers are judged by their **lag**, which is what the machine adds to a wait, whatever its load.
 """
 
+from collections.abc import Sequence
 from math import ceil
 from typing import NamedTuple
 
@@ -43,6 +44,8 @@ class Plight(NamedTuple):
     reason: str = ""
     load: Load = Load()
     unreached: bool = False  # most phones are silent, and cannot ask for a relay
+    relays: Sequence[str] = ()  # a standby for each reply that goes through one
+    stopping: bool = False  # a drain has had its last call
 
 
 def failing(own: Plight) -> bool:

@@ -1,20 +1,20 @@
 """The standbys that could take a primary's cell, and what each has said of its readiness."""
 
 from collections import deque
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 from math import inf
 from statistics import median
 
+from draftcell.cell.handover import rule
+from draftcell.cell.handover.lag import Delays
 from draftcell.protocol.limits import PROMISED_RESUME_S
-from draftcell.protocol.peer import Condition, Prepare, Prepared
+from draftcell.protocol.peer import Condition, Prepared
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower
 from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ABSENT_S, LATE_S
 
 STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
-FIRST_LINK_S = PROMISED_RESUME_S + STRAGGLERS_S
 GAPS_KEPT = 30
 
 
@@ -24,16 +24,14 @@ class Successor:
 
     follower: Follower
     condition: Condition
-    most_links: int  # that phones have had to it and to the primary at once
-    most_at: float
     linked_at: float  # when it last had a phone's link, or nobody was being served
+    most_links: tuple[int, float]  # that phones have had to it and to the primary at once, and when
+    linked: bool = False  # the phones that keep spare links have them, and so will resume in a round trip
     round_trip_s: float = 0.0
     gaps_s: deque[float] = field(default_factory=lambda: deque(maxlen=GAPS_KEPT))  # that a planned move would have had
-    joined_at: float = -inf  # when a phone last linked up with it
     answered_at: float = -inf
     waiting_for: str = ""
-    reached_from: float = inf  # the span in which it has kept saying that the phones reach it
-    reached_to: float = -inf
+    reached_from: float = inf  # since when its answers have kept saying that the phones reach it
     passed_over_at: float = -inf
 
     @property
@@ -45,20 +43,15 @@ class Successor:
         """A move that waits to fit must not be made on one lucky estimate."""
         return max(self.gaps_s[-1], median(self.gaps_s))
 
-    def linked(self, phones: int, now: float) -> bool:
-        """Phones that have a spare link to it resume in a round trip. The others must dial."""
-        patience_s = STRAGGLERS_S if self.condition.phones else FIRST_LINK_S
-        return self.condition.phones >= phones or now - self.most_at > patience_s
-
-    def reached(self, now: float, for_s: float = LATE_S) -> bool:
+    def reached(self, now: float) -> bool:
         """The phones have been answering it for a while, so they are not just coming back to every server together."""
-        return now - self.reached_to < ABSENT_S and self.reached_to - self.reached_from >= for_s
+        return now - self.answered_at < ABSENT_S and self.answered_at - self.reached_from >= LATE_S
 
     def unready(self, sessions: int, now: float) -> str:
         """What it still lacks for a planned handover, if anything."""
         if now - self.answered_at > ABSENT_S:
             return f"{self.name} has not said that it is ready"
-        if sessions and (not self.reached(now, for_s=0) or 2 * self.condition.phones < sessions):
+        if sessions and (self.reached_from == inf or 2 * self.condition.phones < sessions):
             return f"most phones do not reach {self.name}"
         return self.waiting_for and f"{self.name} is not ready: {self.waiting_for}"
 
@@ -67,45 +60,36 @@ class Successors:
     """Owns one `Successor` for each listed standby."""
 
     def __init__(self, context: Context, primary: Primary) -> None:
+        self.listed: list[Successor] = []
         self._context = context
         self._primary = primary
-        self._by_name: dict[str, Successor] = {}
+        self._delays = Delays()
 
-    def fit(self, now: float, home: str, sessions: int, phones: int) -> list[Successor]:
+    def fit(self, now: float, phones: int, plight: rule.Plight) -> list[Successor]:
         """Those that are healthy and in step, best first. One that was passed over goes behind the others."""
-        before, self._by_name, in_sync = self._by_name, {}, self._primary.in_sync
+        before, self.listed, in_sync = {each.name: each for each in self.listed}, [], self._primary.in_sync
+        self._delays.note(now, plight.delay_s)
         for member in self._primary.membership.record.standbys:
             follower = in_sync.of(member)
-            if follower is None or (condition := follower.condition) is None:
+            if follower is None or (said := follower.condition) is None:
                 continue
-            successor = before.get(member.name) or Successor(follower, condition, 0, now, now)
-            if condition.phones > successor.condition.phones:
-                successor.joined_at = now
-            if condition.phones + phones > successor.most_links:
-                successor.most_links, successor.most_at = condition.phones + phones, now
-            if condition.phones or not sessions:
-                successor.linked_at = now
-            successor.follower, successor.condition = follower, condition
-            successor.round_trip_s = self._context.round_trip_s(member.name)
-            self._by_name[member.name] = successor
-
-        in_step = (each for each in self.listed() if each.follower.confirming and each.name not in in_sync.late)
-        healthy = (each for each in in_step if each.condition.healthy)
-        return sorted(healthy, key=lambda each: (each.passed_over_at, each.condition.rank(sessions, each.name == home)))
-
-    def listed(self) -> list[Successor]:
-        return list(self._by_name.values())
-
-    def prepare(self, successor: Successor, phones: Sequence[str], planned: bool) -> None:
-        step = self._context.cell, self._primary.epoch, successor.follower.sync
-        self._context.send(successor.name, Prepare(*step, list(phones), planned))
+            self.listed.append(each := before.get(member.name) or Successor(follower, said, now, (0, now)))
+            each.follower, each.condition, each.round_trip_s = follower, said, self._context.round_trip_s(member.name)
+            if said.phones + phones > each.most_links[0]:
+                each.most_links = said.phones + phones, now
+            patience_s = STRAGGLERS_S + (0 if said.phones else PROMISED_RESUME_S)
+            each.linked = said.phones >= phones or now > each.most_links[1] + patience_s
+            if said.phones or not plight.sessions:
+                each.linked_at = now
+            lag_s = max(said.lag_s, self._delays.repeated_s)
+            each.gaps_s.append(rule.gap_s(plight.load.batch_s, each.round_trip_s, lag_s))
+        home = self._context.candidates[0]
+        fit = [s for s in self.listed if s.follower.confirming and s.condition.healthy and s.name not in in_sync.late]
+        return sorted(fit, key=lambda s: (s.passed_over_at, s.condition.rank(plight.sessions, s.name == home)))
 
     def prepared(self, name: str, answer: Prepared, now: float) -> None:
-        successor = self._by_name.get(name)
-        if successor is None or (answer.epoch, answer.sync) != (self._primary.epoch, successor.follower.sync):
-            return
-        successor.answered_at, successor.waiting_for = now, answer.waiting_for
-        if answer.reached:
-            if not successor.reached(now, for_s=0):
-                successor.reached_from = now
-            successor.reached_to = now
+        for each in self.listed:
+            if (name, answer.epoch, answer.sync) == (each.name, self._primary.epoch, each.follower.sync):
+                since = each.reached_from if now - each.answered_at < ABSENT_S else inf
+                each.reached_from = min(since, now) if answer.reached else inf
+                each.answered_at, each.waiting_for = now, answer.waiting_for

@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 
 from draftcell.cell.cell import Cell
-from draftcell.cell.handover.lag import WINDOW_S
 from draftcell.cell.handover.rule import STALLED_S
 from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Peers
@@ -29,7 +28,7 @@ def of_server(resources: Resources, probes: Probes, now: float) -> Iterator[Conc
     if resources.loop.runner.hung(now):
         yield Concern("verifier", "the verifier has hung")
     if resources.stalls.stalling:
-        lost = min(resources.stalls.total_s / WINDOW_S, 1)
+        lost = min(resources.stalls.total_s / PROMISED_WAIT_S, 1)
         yield Concern("stalls", f"the process is not running for {lost:.0%} of the time")
     if resources.loop.runner.slow:
         yield Concern("stalls", "the verifier's last batches took over twice as long as usual")
@@ -98,7 +97,7 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
 
 
 def _of_successors(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
-    number, sessions, successors = cell.settings.id, service.scheduler.running, service.handover.successors.listed()
+    number, sessions, successors = cell.settings.id, service.scheduler.running, service.handover.successors.listed
     in_step, wanted = len(cell.status().standbys), cell.standbys_wanted
     if in_step < wanted:
         yield Concern("standbys", f"cell {number} has {in_step} of {wanted} standbys", number)
