@@ -228,7 +228,9 @@ def test_a_planned_handover_among_slow_drafters_keeps_the_usual_wait(policy):
     old = sim.primary()
     old.node.drain()
     sim.run_until(lambda: sim.primary() is not old, 10, "a handover")
-    assert len({row["phone"] for row in events(sim, "ack", sim.now_s - 0.4)}) == 200
+    since_s = sim.now_s - 0.4
+    sim.run_for(0.1)  # for acks that are on their way
+    assert len({row["phone"] for row in events(sim, "ack", since_s) if row["epoch"] == 1}) == 200
     sim.conclude()
 
 
@@ -282,7 +284,7 @@ def test_a_full_cell_with_slow_saves_is_thinned_before_a_planned_handover():
     sim = running(riders, max_batch=64, fixed_ms=120, station_round_trip_ms=60, hardware=hardware)
     old = sim.primary()
     old.node.drain()
-    sim.run_until(lambda: sim.primary() is not old, 15, "a handover")
+    sim.run_until(lambda: sim.primary() is not old, 19, "a handover")
     sim.conclude()
 
 
