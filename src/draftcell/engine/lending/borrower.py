@@ -82,10 +82,10 @@ class Borrower:
             for name in self._asked:
                 self._context.send(name, Need(self._context.cell))
         placement, most = self._scheduler.placement, max(max_batch // 2, 1)
-        if placement.spilled and self._scheduler.serving(now):
+        if placement.spilled:
             for helper, turns in self._overflow.due(elapsed_s, most):
                 self._lend(helper, Room(turns, helper.number, 0, due=True), now)
-        elif placement.texts and placement.hosted.any() and self._scheduler.serving(now):
+        elif placement.texts and placement.hosted.any():
             self._send_due(most, now)
 
     def offered(self, lender: str, offer: Offer, now: float) -> None:
@@ -121,7 +121,8 @@ class Borrower:
 
     def _lend(self, helper: Helper, room: Room, now: float, offer: Offer | None = None) -> None:
         waits_s = self._scheduler.controller.waits_s(now) if room.due else None
-        if turns := self._scheduler.take(now, room):
+        # The process may have been paused since `now`, and deposed meanwhile.
+        if self._scheduler.serving(self._context.clock.time()) and (turns := self._scheduler.take(now, room)):
             waited_s = 0.0 if waits_s is None else float(waits_s[[seat.number for seat, _ in turns]].max())
             self._serial += 1
             hosted = self._scheduler.placement.prefill.needed
