@@ -175,7 +175,7 @@ class RecoveryGuard:
         copies = Copies(placement, holdings, self._life_s(holdings, elapsed_s), now)
         staying, (_, exposed_s) = holdings.staying, hosting(pace.batch_s, pace.chunk_s)
         parts = np.zeros(len(staying))
-        self._drain(copies, around, now, elapsed_s)
+        self._drain(copies, now, elapsed_s)
         if holdings.host.any() and staying.any():
             holders = np.where(holdings.leaving[holdings.host], 0, holdings.host)
             parts = copies.spare_each(holders, staying, AIM * exposed_s)
@@ -254,16 +254,15 @@ class RecoveryGuard:
             )
         copies.release(heirs, 1 + narrow)
 
-    def _drain(self, copies: Copies, around: Surroundings, now: float, elapsed_s: float) -> None:
+    def _drain(self, copies: Copies, now: float, elapsed_s: float) -> None:
         """A verifier that is leaving finishes what it can, and the rest moves at a pace that falls to nothing.
 
         So the others prefill while it is still at work, and not while it runs dry and restarts. All may move at once
         to idle verifiers, or if a primary is late in handing over.
         """
         holdings, staying = self._holdings, self._holdings.staying
-        stocks = [around.own, *(helper.stock for helper in holdings.helpers)]
         for row in np.flatnonzero(holdings.leaving).tolist() if staying.any() else ():
-            columns, left_s = holdings.host == row, max(stocks[row].leaving_s, REFRESH_EVERY_S)
+            columns, left_s = holdings.host == row, max(holdings.leaving_s[row], REFRESH_EVERY_S)
             lacking = holdings.planned[staying].min(axis=0) * columns
             late = not row and left_s < AIM * LEAVE_WITHIN_S and not self._ready(now)
             spare = holdings.rates[staying & (holdings.idle | late)].sum()
