@@ -17,7 +17,6 @@ from draftcell.engine.recovery.placement import NOWHERE, Placement
 WORK_WEIGHT = 3  # a text goes where more of it is warm, unless that verifier's queue is much the longest
 TURNS = 4  # that a session takes from its host's prefill during a recovery
 NEARLY_WHOLE = 4  # top-ups, which is one batch's time
-FULL_BATCHES = 2  # of sessions, that keep a verifier at work
 NEVER = 1e6
 
 
@@ -34,10 +33,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     ordered = (host == 0) | (holdings.rank[host, columns] <= Rank.NEW)
     staying = holdings.staying
     nearest = cold[staying].min(axis=0, initial=NEVER)
-    full, movable = FULL_BATCHES * placement.prefill.max_batch, holdings.leaving[host] & (nearest < holdings.whole)
-    scarce = 2 * (holdings.sessions[staying] > full).sum() > staying.sum()
-    kept = (np.bincount(host[movable] % len(cold), minlength=len(cold)) <= full) & (holdings.leaving_s > 0) & scarce
-    drawn = movable & ~kept[host] & (nearest <= NEARLY_WHOLE * pace.top_up)
+    drawn = holdings.leaving[host] & (nearest <= NEARLY_WHOLE * pace.top_up) & (nearest < holdings.whole)
     loose = (host == NOWHERE) | (waiting & (~ordered | ((nearest <= little) & holdings.admitted))) | drawn
     if not (loose.any() or waiting.any()):
         return
