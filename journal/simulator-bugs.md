@@ -228,7 +228,7 @@ The watch saw it only because the reserve was a write behind at that moment. Oth
 
 ## Ten thousand seeds at 837f352
 
-Seeds 60000000 to 60009999 made 192,689 faults. None gave a wrong or lost token, and seven failed on time or progress. They are neither traced nor fixed.
+Seeds 60000000 to 60009999 made 192,689 faults. None gave a wrong or lost token, and seven failed on time or progress. The next section traces them.
 
 | Seed | Fleet | Failure |
 | --- | --- | --- |
@@ -240,3 +240,27 @@ Seeds 60000000 to 60009999 made 192,689 faults. None gave a wrong or lost token,
 | 60009924 | `third` | A resume took 15.5 s |
 
 Just before, 801 seeds at 0d22d4e had found one crash: a successor whose first claim landed late counted itself absent (d3fef88). Then 739 at ec1781a found nothing, which was too few to show a rate of seven in 10,000.
+
+## Those seven, and what came with them
+
+The scripts are in `tests/sim/test_found_later.py` and `test_stopping.py`, and each fails at 5d0f4b5.
+
+| Seed | The rule that allowed it | Change |
+| --- | --- | --- |
+| 60009924 | **A cell stood still for good.** A nearly full cache gives long replies only the turns that are due, and under a baseline none ever is. A round of `naive` waited for those replies, and so the short one that would have freed the cache had no turn either. The broken links, which I suspected, played no part. | Deadlines bind a baseline while the cache holds replies back (9e6a7a1). |
+| 60001937 | Under `naive`, a session was admitted 4.9 s after a power cut and moved home at once. Its first token waited for a round, and the checker counts that wait as a resume. | Deadlines bind a baseline for the first 7 s of a later epoch (d2ebfca). |
+| 60000625 | In a drain's last 10 s, a cell was handed over whatever that cost. A cold standby turned up with 0.4 s left. | That time stands still while a move would break the 2 s (b9f5bb4). It does not start again from 10 s, which once made a cell late home. |
+| 60001693, 60006034, 60006105, 72001240 | A full cell's round and a move's gap came to about 2 s. Only a drain refused new sessions to get below that, so the cell either never went home, or went on the one noisy sample that said it could. | [Planned moves](handover.md) (3a08067) |
+| 72700007 | **A primary crashed** when a reload removed the server that had been its cell's home as the epoch began. 837f352 has the fault too. | The pool is centred on the current home (aa47c5b). |
+| 72600984 | The harness. A stale swap landed between two restores of the store, and stayed the "latest" record, so a healthy cell never counted as whole. | A restore of a newer record makes it the latest (640d13e). |
+
+60001937 took three attempts.
+
+| Option | Outcome |
+| --- | --- |
+| Give every session's first turn a deadline, under any policy | Built. Goodput in the simulated `rush-hour` did not change under `naive` or `fifo`. But with heavy drafts each such turn ordered another upload, and `fifo`'s longest wait went from under 15 s to 21 s. That bends a baseline. |
+| Do not count a session as resuming if the later epoch admitted it | Built (ec8a643) and taken back (57465fa). It was stricter for `flow` but looser for baselines, and the checker must follow the benchmark's rule to the letter. |
+| **Deadlines only just after a change of primary** | Chosen. A cell that stays where it is runs its baseline as before. |
+
+The watch now requires a primary's own disk to hold whatever it acknowledges (d75f6b8). Two standbys dropped in one split can still claim on a rolled-back record, and that was left. The new primary's survey
+already makes a phone wait while two servers are unheard, so no reply ends in an error. To make the record true as well, nearly every takeover would have to name the old primary's disk, since a claim does not wait to hear from the other candidates.
