@@ -420,3 +420,26 @@ def test_a_stream_of_new_prompts_on_its_heir_does_not_keep_a_cells_first_session
     plan |= {"phones": [RIDERS | short, RIDERS | stream]}
     sim = Trial(msgspec.convert(plan, Scenario), ControlSettings(), Hardware(), seed=1)
     sim.run_until(lambda: any(row["phone"] < 3 for row in events(sim, "admit")), 18, "a first session", step_s=0.5)
+
+
+def test_a_phone_that_was_away_finds_its_text_still_cached():
+    sim = running(1, for_s=12, group=LONG_TEXT)
+    repair = sim.faults.inject("drop_phones")
+    sim.run_for(15)
+    assert not service(sim).scheduler.seats
+    since_s = sim.now_s
+    repair()
+    sim.run_until(lambda: any(row["tokens"] for row in events(sim, "ack", since_s)), 1.5, "a token")
+    sim.conclude()
+
+
+def test_but_that_text_gives_way_to_a_phone_that_is_here():
+    sim = running(1, for_s=12, group=LONG_TEXT, cache_tokens=8000)
+    sim.riders[0].phone.vanish()
+    sim.run_for(15)
+    cache = sim.primary().node.resources.prefill.cache
+    assert cache.held > 2000
+    probe = Probe(sim)
+    probe.send(wire.Ask(1, wire.Request("x" * 24_000, 1, 10)))
+    probe.wait_for(wire.Admit, within_s=10)
+    assert probe.finish()

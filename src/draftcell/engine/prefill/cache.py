@@ -12,7 +12,7 @@ from draftcell.sessions.table import TOKEN_BYTES, TOKEN_TYPE
 WARM_PART = 0.93  # of the cache, that text which is not checked here may fill it to
 EVICT_MORE = 0.01  # of the cache, so that a full one is not searched for every job
 MOST_PREFIXES = 64  # that are reported
-UNUSED_KEPT_S = 300.0  # a shared part waits this long for the next request that begins with it
+UNUSED_KEPT_S = 300.0  # a shared part waits this long for its next request, and a session's text for its phone
 
 
 @dataclass
@@ -58,7 +58,7 @@ class Cache:
                 entry = self._entries.get(part.key) or self._add(part.key, part.tokens, entry)
             entry = self._add(session, own.tokens, entry)
         # Two copies of a request can differ in which blocks are shared, and the entry hangs from the first one's.
-        request = entry.texts[0].request if entry.texts else request
+        request = entry.request = entry.request or request
         parts = [entry]
         while parts[0].parent is not None:
             parts.insert(0, parts[0].parent)
@@ -73,17 +73,18 @@ class Cache:
         del self.texts[text]
         text.entry.texts.remove(text)
         if not text.entry.texts:
-            self._remove(text.entry)
-            for part in text.shared:
+            for part in (*text.shared, text.entry):
                 part.used_at = now
+            if not text.entry.awaited:
+                self._remove(text.entry)
 
     def prefixes(self) -> list[bytes]:
         """The shared parts that begin a text and are held whole, the most used first. They outlast their sessions."""
-        firsts = [e for e in self._entries.values() if e.parent is None and not e.texts and e.held >= e.tokens]
+        firsts = [e for e in self._entries.values() if e.parent is None and not e.request and e.held >= e.tokens]
         return [entry.key for entry in sorted(firsts, key=lambda entry: -entry.children)[:MOST_PREFIXES]]
 
     def sweep(self, now: float) -> None:
-        """Forget the shared parts that nothing uses."""
+        """Forget the entries that nothing uses."""
         for entry in reversed(list(self._entries.values())):
             if not (entry.children or entry.texts) and (not entry.held or now > entry.used_at + UNUSED_KEPT_S):
                 self._remove(entry)
@@ -105,7 +106,7 @@ class Cache:
         job.request, job.cached, job.prefill = text.request, length - lacking, lacking
         self.held += length - entry.held
         self._reserved += yields
-        entry.held, entry.job, text.checked_at = length, job, space.now
+        entry.held, entry.job, entry.awaited, text.checked_at = length, job, False, space.now
         space.reserved += yields
         return space.add(job)
 

@@ -33,6 +33,8 @@ class Entry:
     texts: "list[CachedText]" = field(default_factory=list)
     job: Job | None = None  # the check whose tokens will join those held
     used_at: float = 0.0
+    request: Request | None = None  # a session's, as it was when the entry was made
+    awaited: bool = False  # its phone fell silent, so it outlasts its texts until its room is needed
 
 
 @dataclass(slots=True, eq=False)

@@ -129,6 +129,8 @@ class SessionManager:
             for seat in seats.review(now):
                 if seat.running and seat.connection is not None:
                     self._refuse(seat.connection, seat.ticket, (0, "the phone was silent, and its seat was freed"), now)
+                if (seat.running or seat.interrupted) and (text := self._scheduler.placement.texts.get(seat.number)):
+                    text.entry.awaited = True
                 self._free(seat, now)
 
     def adopted(self, pieces: list[Piece], now: float) -> None:
