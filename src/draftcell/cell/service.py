@@ -6,7 +6,7 @@ from statistics import median
 from typing import TYPE_CHECKING
 
 from draftcell.cell.handover.handover import Handover
-from draftcell.cell.handover.lag import Delays, Stalls
+from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Load, Plight
 from draftcell.control.estimates.cost import VerifierCost
@@ -121,7 +121,6 @@ class Service:
         room = Capacity(controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.shape)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room)
         self.reach = Reach(links, self._drafting_s, self._asking_s, clock.time())
-        self._holdups = Delays()
         self.handover = Handover(context, primary, self.reach, self.guard.ready_for)
         self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)])
@@ -186,9 +185,7 @@ class Service:
             "its verifier has hung": min(now - runner.ends_at, awake_s) * runner.hung(now, stalls.woke_at),
             "its verifier has become slow": wait_s / 2 * runner.slow,
             "its disk has stalled": min(disk_s, awake_s),
-            "its standbys confirm its writes late": self._holdups.recurring_s(
-                now, min(held_s, awake_s) * (held_s > 2 * disk_s)
-            ),
+            "its standbys confirm its writes late": min(held_s, awake_s) * (held_s > 2 * disk_s),
         }
         reason = max(delays_s, key=delays_s.__getitem__)
         delay_s = delays_s[reason]

@@ -16,7 +16,6 @@ class Delays:
     def __init__(self) -> None:
         self.longest_s = self.repeated_s = self.total_s = 0.0
         self._ended: deque[tuple[float, float]] = deque()  # when, and how long each was
-        self._going_s = 0.0
 
     def note(self, now: float, seconds: float) -> None:
         """Call it at every tick."""
@@ -28,12 +27,6 @@ class Delays:
                 ended.popleft()
             lengths_s = sorted([0.0, 0.0, *(each for _, each in ended)])
             self.repeated_s, self.longest_s, self.total_s = *lengths_s[-2:], sum(lengths_s)
-
-    def recurring_s(self, now: float, going_s: float) -> float:
-        """As much of a delay on the links as has come before. A request to move would only queue behind this one."""
-        self.note(now, self._going_s - going_s)
-        self._going_s = going_s
-        return min(going_s, self.total_s)
 
 
 class Stalls(Delays):
