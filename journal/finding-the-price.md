@@ -32,7 +32,21 @@ All in the simulator, one seed. The first column is the first 36 s of `faults`, 
 - **A plain higher gain** turns noise into a price that is too high, since falls are not multiplied. Trees bid from the price and have nothing else to anchor them, and `ranked` lost 3%.
 
 The last row is three lines. Steady goodput is unchanged within 0.3% on `rush-hour`, `token-cost`, `ranked`, `ranked-token-cost` and `slow-verifier`. Its cost is that the price overshoots while
-a crowd is still joining, which took 3% from `ranked`'s second 5 s and from `train-arrives`.
+a crowd is still joining, which took 3% from `ranked`'s second 5 s.
+
+## It lost 8% where prefill takes the verifier
+
+I had tried no fleet. During a recovery or a train, turns are scarce for a few seconds, and the price ran up to 4.2 where 1.25 was fair. It then took 4 s to fall, with no draft worth checking.
+The old rule had the same fault on a smaller scale, and reached 2.2. So a rise is now scaled by a power of the part of the verifier's time that is not prefill.
+
+| Simulated, one seed | `train-moves` | `helper-lost` | `train-arrives` |
+| --- | --- | --- | --- |
+| No gain, as before | 4,096 | 4,168 | 1,883 |
+| The gain (dfc6745) | 3,790 | | 1,829 |
+| No gain once a gap is over 0.25 | 3,846 | | |
+| No gain while prefill has over a fifth | 4,039 | | |
+| Scaled by the third power | 4,073 | 4,350 | 1,894 |
+| **By the sixth** | **4,239** | **4,428** | **1,830** |
 
 ## Two things that it uncovered
 

@@ -8,7 +8,7 @@ from draftcell.control.flow.floor import RateFloor
 from draftcell.control.flow.options import Choice, Terms
 
 PRICE_MEMORY_S = 1.0
-MOST_GAIN = 6
+MOST_GAIN = PREFILL_DOUBT = 6
 SUPPLY_MEMORY_S = 0.8
 LARGEST_RISE = 1.5  # what a batch of overdue phones counts for, above the price
 DEAREST_SLOT = 20.0
@@ -112,7 +112,9 @@ class Market:
         step = min(elapsed_s / PRICE_MEMORY_S, 0.7) * (self._cutoffs / self._batches - self.slot_price)
         # Bids are made from the price, so one that is far too low shows only in a small rise that keeps coming.
         self._gain = min(self._gain + 1, MOST_GAIN) if step > 0 else 1
-        self.slot_price = min(self.slot_price + self._gain * step, DEAREST_SLOT)
+        if step > 0:  # a shortage that prefill causes passes with it
+            step *= self._gain * (1 - self._prefilling) ** PREFILL_DOUBT
+        self.slot_price = min(self.slot_price + step, DEAREST_SLOT)
         weight = min(elapsed_s / SUPPLY_MEMORY_S, 0.5)
         self.slots_s += weight * (self._slots / elapsed_s - self.slots_s)
         self.home_slots_s += weight * (self._home_slots / elapsed_s - self.home_slots_s)
