@@ -155,3 +155,14 @@ def test_a_primary_outlives_the_removal_of_its_cells_old_home():
     sim.reload(replace(fleet, servers=fleet.servers[1:], cells=(replace(fleet.cells[0], home=heir.name),)))
     assert len(flowing(sim)) == 6
     sim.conclude()
+
+
+def test_the_seats_of_riders_who_have_left_do_not_hold_up_a_drain():
+    sim = running({"count": 5, "reply_tokens": 3000}, {"cell": 1, "count": 1})
+    for phone in range(1, 5):
+        sim.move(phone, 1)
+    sim.run_for(1)
+    old = sim.primary()
+    sim.faults.inject("drain")
+    sim.run_until(lambda: sim.primary() is not old, 2, "a handover")
+    sim.conclude()

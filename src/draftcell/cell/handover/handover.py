@@ -136,7 +136,8 @@ class Handover:
 
     def _poll(self, successor: Successor, planned: bool) -> None:
         step = self._context.cell, self._primary.epoch, successor.follower.sync
-        self._context.send(successor.name, peer.Prepare(*step, list(self._reach.sample), planned))
+        phones = self._reach.linked() if planned else list(self._reach.sample)
+        self._context.send(successor.name, peer.Prepare(*step, phones, planned))
 
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
         context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at

@@ -59,6 +59,10 @@ class Reach:
         """Phones have no reason to speak to a primary that is not serving."""
         self.heard_at, self.sample = now, {}
 
+    def linked(self) -> list[str]:
+        """Of the sample. A planned move cannot lose the others, such as riders who left and still have seats."""
+        return [phone for phone in self.sample if phone in self._links]
+
     def cut_off(self, now: float, seated: Iterable[str], phones_there: int) -> bool:
         """The phones may only have gone, which a standby's pings will show. One has links to `phones_there`."""
         links, phones = self._links, list(islice(seated, SAMPLE_PHONES))
