@@ -80,6 +80,16 @@ def test_standbys_that_have_no_room_for_the_cell_are_told_of():
     assert "no standby has room" in state(sim).note
 
 
+def test_stations_that_lend_need_no_standby_with_room_for_a_whole_cell():
+    sim = running(14, 14, 14, 14, servers=4, lend=True, max_batch=2, fixed_ms=120, for_s=8)
+    service = sim.primary().node.cells[0].service
+    assert max(each.condition.room for each in service.handover.successors.listed) < service.scheduler.running
+    assert "room" not in causes(sim)
+    sim.faults.inject("kill")
+    sim.run_for(8)
+    sim.conclude()
+
+
 def test_busy_stations_that_do_not_lend_seat_only_what_one_heir_could_carry():
     sim = running(14, 14, 14, max_batch=2, fixed_ms=120, for_s=6)
     seated = []
