@@ -109,17 +109,17 @@ class Market:
         if not self._batches or elapsed_s <= 0:
             return
         self._settled_at, self._elapsed_s = self._last_at, min(elapsed_s, LONGEST_WAIT_S)
+        weight = min(elapsed_s / SUPPLY_MEMORY_S, 0.5)
+        self.slots_s += weight * (self._slots / elapsed_s - self.slots_s)
+        self.home_slots_s += weight * (self._home_slots / elapsed_s - self.home_slots_s)
+        self._prefilling += weight * (min((cost.prefill_s - self._prefill_s) / elapsed_s, 1.0) - self._prefilling)
+        self._prefill_s = cost.prefill_s
         step = min(elapsed_s / PRICE_MEMORY_S, 0.7) * (self._cutoffs / self._batches - self.slot_price)
         # Bids are made from the price, so one that is far too low shows only in a small rise that keeps coming.
         self._gain = min(self._gain + 1, MOST_GAIN) if step > 0 else 1
         if step > 0:  # a shortage that prefill causes passes with it
             step *= self._gain * (1 - self._prefilling) ** PREFILL_DOUBT
         self.slot_price = min(self.slot_price + step, DEAREST_SLOT)
-        weight = min(elapsed_s / SUPPLY_MEMORY_S, 0.5)
-        self.slots_s += weight * (self._slots / elapsed_s - self.slots_s)
-        self.home_slots_s += weight * (self._home_slots / elapsed_s - self.home_slots_s)
-        self._prefilling += weight * (min((cost.prefill_s - self._prefill_s) / elapsed_s, 1.0) - self._prefilling)
-        self._prefill_s = cost.prefill_s
         self.lending = self._batches > self._home_batches
         self._size += SMOOTHING * (self._slots / self._batches - self._size)
         # A second of the verifier is worth the slots that it could have held, and the phones' time.
