@@ -1,6 +1,5 @@
 """A test that runs on a shared fleet can fail, and leaves no trace on the next."""
 
-import os
 import subprocess
 import sys
 from pathlib import Path
@@ -30,7 +29,7 @@ def test_patches(monkeypatch): shared(make)
 
 def test_each_verdict_reaches_the_report(tmp_path):
     (tmp_path / "test_inner.py").write_text(TESTS)
-    env = os.environ | {"PYTHONPATH": str(Path(__file__).parents[1]), "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
+    env = {"PYTHONPATH": str(Path(__file__).parents[1]), "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
     done = subprocess.run([sys.executable, "-m", "pytest", "-p", "warm"], cwd=tmp_path, env=env, capture_output=True)
     for said in ("4 failed, 2 passed", "assert [] == 'another'", "IndexError", "process died", "a patch could"):
         assert said in done.stdout.decode()
