@@ -2,6 +2,7 @@
 
 import pytest
 from simulated import Probe, running, target
+from warm import shared
 
 from draftcell.protocol import phone as wire
 
@@ -15,7 +16,7 @@ EMOJI_STOPS = tuple(chr(0x1F680 + n) * 64 for n in range(8))
     ids=["letters", "emoji", "stop strings", "long replies"],
 )
 def test_a_phone_stores_no_more_than_its_stated_bytes_a_second(prompt, stop, max_tokens):
-    sim = running(1, fixed_ms=1, for_s=2)
+    sim = shared(running, 1, fixed_ms=1, for_s=2)
     probe, stored_bytes, seed, ends_s = Probe(sim), 0, 0, sim.now_s + FOR_S
     while sim.now_s < ends_s:
         seed += 1

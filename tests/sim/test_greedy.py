@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 from simulated import Probe, epochs, longest_gap_s, scenario, tokens_s
+from warm import shared
 
 from draftcell.lab.phones.greedy import Greedy
 from draftcell.lab.scenario.spec import draw_phones
@@ -40,7 +41,7 @@ def sent_bytes(sim, kind):
 
 @pytest.mark.parametrize("habit", ["blocks", "prompts", "switches"])
 def test_its_prefill_takes_a_small_part_of_the_verifier(habit):
-    sim, riders = busy_cell(), range(RIDERS)
+    sim, riders = shared(busy_cell), range(RIDERS)
     before, since_s, phone = tokens_s(sim, riders), sim.now_s, greedy(sim, habit)
     sim.run_for(10)
     assert tokens_s(sim, riders, for_s=15) > 0.8 * before  # it has a tenth for prefill, and a rider's turns
@@ -63,7 +64,7 @@ def test_its_quotes_take_a_small_part_of_the_server(monkeypatch):
 
 
 def test_it_cannot_have_the_named_prefixes_sent_again_and_again():
-    sim = busy_cell()
+    sim = shared(busy_cell)
     sim.reload(replace(sim.fleet, prefixes=NAMED))
     sim.run_for(2)
     offers = sent_bytes(sim, wire.Prefixes)
@@ -76,7 +77,7 @@ def test_it_cannot_have_the_named_prefixes_sent_again_and_again():
 
 
 def test_changed_prefixes_reach_every_link_gradually_and_one_that_asks_at_once():
-    sim = busy_cell()
+    sim = shared(busy_cell)
     probes = [Probe(sim, name=f"idle-{number}", prefixes=0) for number in range(200)]
     sim.run_for(3)
     offers = sent_bytes(sim, wire.Prefixes)
