@@ -81,7 +81,7 @@ REPLAYS = {  # by seeds: the script, and the edits that undo the fix
     ),
     "908": (
         found.test_a_recovery_lists_nobody_until_its_own_disk_has_the_merge,
-        [(Primary._steer, "self._copy.synced >= self._merged_write", "True")],
+        [(Primary._steer, "self._copy.synced >= self._inheritance.written", "True")],
     ),
     "939": (
         found.test_standbys_that_gave_way_do_not_take_over_when_the_record_is_rolled_back,
