@@ -59,7 +59,7 @@ REPLAYS = {  # by seeds: the script, and the edits that undo the fix
     ),
     "161": (
         test_a_clock_that_is_taken_from_a_standby_begins_a_new_second,
-        [(Primary.receive, "self._copy.table.clock > clock", "False")],
+        [(Primary.receive, "self.table.clock > clock", "False")],
     ),
     "521 1085": (
         test_checker.test_a_rider_who_moves_before_being_admitted_belongs_to_the_new_cell,
@@ -67,7 +67,7 @@ REPLAYS = {  # by seeds: the script, and the edits that undo the fix
     ),
     "640": (
         found.test_a_deposed_primary_saves_what_it_had_yet_to_write,
-        [(Primary.close, "table.touched_since(table.clock - 1)", "()")],
+        [(Primary.close, "self.table.touched_since(self.table.clock - 1)", "()")],
     ),
     "704 1771": (
         found.test_a_recovery_on_an_empty_disk_expires_nothing,
