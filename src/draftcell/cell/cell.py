@@ -155,7 +155,7 @@ class Cell:
             phones=len(service.scheduler.seats) if service else 0,
             sessions=len(self.context.copy.table),
             goodput_tokens_s=service.goodput_tokens_s() if service else 0.0,
-            floor_tokens_s=round(service.scheduler.controller.floor_tokens_s(), 2) if service else None,
+            floor_tokens_s=round(service.scheduler.controller.floor.tokens_s, 2) if service else None,
         )
 
     # From the other servers.

@@ -18,6 +18,7 @@ from draftcell.control.estimates.phones import Estimates
 from draftcell.control.estimates.reserves import Reserves
 from draftcell.control.estimates.trust import Trust
 from draftcell.control.estimates.uploads import Uploads
+from draftcell.control.flow.floor import RateFloor
 from draftcell.guess.guesses import Guesses, Source
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import NO_DRAFT, Alive, Draft, Order, TreeOrder
@@ -69,6 +70,7 @@ class Controller:
         self.guesses.corpus = corpus
         self.reserves = Reserves(self.uplink, self.estimates, tls)
         self.uploads = Uploads(self.uplink, self.estimates, self.reserves)
+        self.floor = RateFloor(settings, self.uplink.padded)  # only `flow` moves it
         self.seated = np.zeros(MAX_SEATS, dtype=bool)
         self.active = np.zeros(MAX_SEATS, dtype=bool)  # has a session under way
         self.waiting = np.zeros(MAX_SEATS, dtype=bool)  # active, and in no batch
@@ -141,13 +143,6 @@ class Controller:
         """The phone, which has no session under way, has begun or ended the upload of a long request."""
         self.uploads.asking[seat] = asking
         self._shares_changed = True
-
-    def seats_at_floor(self) -> int:
-        """How many phones may be seated, if the operator wants each of them to have the rate floor."""
-        return MAX_SEATS
-
-    def floor_tokens_s(self) -> float:
-        return self.settings.least_floor_tokens_s
 
     def excused_s(self, seat: int) -> float:
         """How much longer than usual the phone may be silent, since its message may still be on the way."""

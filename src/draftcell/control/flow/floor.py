@@ -33,9 +33,9 @@ class RateFloor:
     def __init__(self, settings: ControlSettings, padded: bool) -> None:
         self.tokens_s = settings.least_floor_tokens_s
         self.starved = False  # turns are so few that nearly every phone is behind the floor
-        self.seats = 1 if settings.admit_to_floor and settings.floor_tokens_s != 0 else MAX_SEATS
         self._named = settings.floor_tokens_s
-        self._limits_seats = settings.admit_to_floor
+        self._limits_seats = settings.admit_to_floor and settings.policy == "flow"
+        self.seats = 1 if self._limits_seats and self._named != 0 else MAX_SEATS
         self._padded = padded
 
     def review(

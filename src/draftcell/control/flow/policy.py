@@ -15,7 +15,6 @@ from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S
 from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, fill_uplink
 from draftcell.control.flow.auction import SURE, Auction
 from draftcell.control.flow.bidder import Bidder
-from draftcell.control.flow.floor import RateFloor
 from draftcell.control.flow.grants import Grants
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.options import Options
@@ -39,7 +38,7 @@ class Flow(Controller):
     """Owns the market, the auction and a bidder for each seat."""
 
     def _set_up(self) -> None:
-        self.market = Market(self.cost, RateFloor(self.settings, self.uplink.padded), self.uplink.padded)
+        self.market = Market(self.cost, self.floor, self.uplink.padded)
         self._auction = Auction()
         self.bidders: dict[int, Bidder] = {}
         self._grants = Grants(self.uplink, self.estimates.crowd, self.estimates.links)
@@ -85,12 +84,6 @@ class Flow(Controller):
 
     def pace_s(self) -> tuple[float, float]:
         return self.market.pace_s, LONGEST_WAIT_S
-
-    def floor_tokens_s(self) -> float:
-        return self.market.floor.tokens_s
-
-    def seats_at_floor(self) -> int:
-        return self.market.floor.seats
 
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
         if outcomes:

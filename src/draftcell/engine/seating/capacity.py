@@ -66,7 +66,7 @@ class Capacity:
         calm, after_loss, elsewhere = sessions(self._cost), sessions(self._cost, after_loss=True), self._elsewhere()
         shared = after_loss if lend else calm  # an heir that nobody helps keeps the reserve for riders who resume
         seats = min(calm, int(after_loss * surviving(servers, cells, lend)), shared - elsewhere)
-        seats = min(seats, self._controller.reserves.most_seats, self._controller.seats_at_floor())
+        seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats)
         return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
 
     def for_resumes(self) -> int:

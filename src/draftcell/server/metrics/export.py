@@ -159,7 +159,7 @@ def _leading(cell: Cell, labels: Labels) -> Iterator[Reading]:
     seats, shares = service.scheduler.seats.by_number.values(), service.shares.shares.values()
     unstarted = [s for s in seats if not s.running and s.connection and s.session and not s.session.finish]
     yield "seats", labels, len(seats)
-    yield "floor_tokens_per_second", labels, service.scheduler.controller.floor_tokens_s()
+    yield "floor_tokens_per_second", labels, service.scheduler.controller.floor.tokens_s
     yield "guessed_tokens_per_turn", labels, service.scheduler.controller.guesses.tokens
     yield "num_requests_running", labels, service.scheduler.running
     yield "num_requests_waiting", labels, len(unstarted)
