@@ -95,7 +95,7 @@ class Borrower:
         helper = self._helpers.named(lender)
         helper.offered_at, helper.offered_slots = now, offer.slots
         placement = self._scheduler.placement
-        cached = placement.hosted_on(helper) if placement.prefill.needed else None
+        cached = helper.lendable | placement.hosted_on(helper) if placement.prefill.needed else None
         self._lend(helper, Room(offer.slots, helper.number, offer.drafted_tokens, cached), now, offer)
 
     def lent(self, lent: Lent) -> None:
@@ -125,8 +125,8 @@ class Borrower:
         if self._scheduler.serving(self._context.clock.time()) and (turns := self._scheduler.take(now, room)):
             waited_s = 0.0 if waits_s is None else float(waits_s[[seat.number for seat, _ in turns]].max())
             self._serial += 1
-            hosted = self._scheduler.placement.prefill.needed
-            loans = [helper.loan(seat.number, job, hosted) for seat, job in turns]
+            hosted = (self._scheduler.placement.host == helper.number).item
+            loans = [helper.loan(seat.number, job, hosted(seat.number)) for seat, job in turns]
             hashes = [loan.excerpt.whole for loan in loans]
             within_s = min(2 * offer.within_s + RESERVE_S / 4, RESERVE_S) if offer else 2 * RESERVE_S
             self._out[self._serial] = Out(helper, turns, hashes, now, now + within_s, room.due)
@@ -136,11 +136,13 @@ class Borrower:
     def _settle(self, serial: int, verdicts: list[Verdict]) -> None:
         """An empty verdict means that the lender lacks the text. One that is left out means that it had no room."""
         out = self._out.pop(serial)
-        helper, placement = out.lender, self._scheduler.placement
+        helper, checked = out.lender, []
         for (seat, job), verdict in zip(out.turns, verdicts, strict=False):
             if seat.job is job and verdict.tokens:
-                length = helper.warm[seat.number] = job.position + len(verdict.tokens)
-                helper.known[seat.number], placement.unserved[seat.number] = (job.session, length), False
+                helper.known[seat.number] = job.session, job.position + len(verdict.tokens)
+                checked.append(seat.number)
             elif seat.job is job:
-                placement.lacking(helper, seat.number)
+                self._scheduler.placement.lacking(helper, seat.number)
         self._loop.lent(self._scheduler, out.turns, verdicts, out.due)
+        if self._scheduler.placement.texts:
+            self._scheduler.placement.checked_on(helper, checked)

@@ -45,6 +45,7 @@ class Helper:
         self.warm = np.full(MAX_SEATS, NOTHING)  # the reply's length less the tokens that its cache lacks
         self.ordered = np.full(MAX_SEATS, NOTHING)  # the reply's length as it is in its queue
         self.rank = np.full(MAX_SEATS, int(Rank.NONE))
+        self.lendable = np.zeros(MAX_SEATS, dtype=bool)  # may take the slots that it offers, whoever their host is
         self.orders: dict[int, tuple[Rank, float]] = {}  # for the next poll, with their deadlines
         self.unwanted: dict[bytes, None] = {}
         self.cold = False  # another standby would make a much quicker primary
@@ -61,6 +62,11 @@ class Helper:
     def up(self) -> bool:
         return self.stock.tokens_s > 0
 
+    @property
+    def idle(self) -> bool:
+        """It has no riders, and is not filling its batches with this cell's turns."""
+        return self.stock.idle and self.offered_at < self.polled_at - LATE_S
+
     def order(self, seat: int, length: int, rank: Rank, deadline: float) -> None:
         self.orders[seat], self.ordered[seat], self.rank[seat] = (rank, deadline), length, rank
 
@@ -76,7 +82,7 @@ class Helper:
         self.clear(seat)
 
     def clear(self, seat: int) -> None:
-        self.warm[seat], self.rank[seat] = NOTHING, Rank.NONE
+        self.warm[seat], self.rank[seat], self.lendable[seat] = NOTHING, Rank.NONE, False
         self.orders.pop(seat, None)
         self.known.pop(seat, None)
 

@@ -184,7 +184,7 @@ class RecoveryGuard:
         self._invite(staying & (parts < 1) & (holdings.overload_s() == 0), around, now)
 
     def _invite(self, rows: Flags, around: Surroundings, now: float) -> None:
-        """These helpers may take new sessions. A packed cell starts them where slots are offered.
+        """These helpers may take on more sessions, through slots that they offer or as new ones start.
 
         An inherited cell's new sessions even out the pool, and so start at its home once that is back.
         """
@@ -195,8 +195,10 @@ class RecoveryGuard:
         for row, helper in enumerate(holdings.helpers, start=1):
             if helper.sessions and not sessions[row]:
                 helper.poll_at = now  # it may be waiting to stop
-            helper.sessions = sessions[row]
+            helper.sessions, helper.lendable[:] = sessions[row], False
             slots = helper.offered_slots * (now < helper.offered_at + PROMISED_WAIT_S)
+            if rows[row] and slots:
+                helper.lendable[holdings.seats] = holdings.cold[row] <= placement.prefill.pace.top_up
             wanted = helper.sessions < FULL_BATCHES * slots and around.own.sessions > self._full()
             if rows[row] and (wanted or helper.stock.sessions + helper.sessions < most):
                 placement.emptiest.append(helper)

@@ -24,7 +24,7 @@ class Holdings:
         self.urgent, self.room, self.free = np.array([(s.urgent_tokens, s.room, s.free) for s in stocks], float).T
         self.leaving: Flags = np.array([stock.leaving for stock in stocks])
         self.leaving_s: Floats = np.array([stock.leaving_s for stock in stocks])
-        self.idle: Flags = np.array([False, *(helper.stock.idle for helper in helpers)])
+        self.idle: Flags = np.array([False, *(helper.idle for helper in helpers)])
         self.checkers: Flags = np.array([True, *(h.stock.hashes and h.name in lenders for h in helpers)])
         self.staying: Flags = self.checkers & ~self.leaving
 

@@ -232,6 +232,20 @@ class Placement:
         if seat in self.texts and self.host[seat] == helper.number:
             self._unhost(seat)
 
+    def checked_on(self, helper: Helper, seats: list[int]) -> None:
+        """The helper made these seats' newest tokens, so it becomes the host of any whose host is now far behind."""
+        for seat in filter(self.texts.__contains__, seats):
+            length = helper.warm[seat] = len(self.texts[seat].tokens)
+            if (number := self.host[seat]) == helper.number:
+                continue
+            host = self._helpers.numbered.get(number)
+            if number == HOME and self.nearly_home(seat):
+                self.bring_home(seat)
+            elif host is None or (self.hosted[seat] and length - host.warm[seat] > self.prefill.pace.top_up):
+                self._send_away(seat, helper.number)
+                self.hosted[seat] = True
+        self.unserved[seats] = False
+
     def _rank(self, seat: int) -> Rank:
         return Rank.NEW if self.unadmitted[seat] else Rank.URGENT
 
