@@ -72,8 +72,7 @@ def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadlin
     sim.run_for(2)
     assert cached.longest_wait_s(sim, since_s) < 1.8
     assert not events(sim, "refuse", since_s)
-    # With one cache gone, the others are too full to keep warm what the heir's two cells need.
-    assert newcomer.all(wire.Admit) or not cached.service(sim).guard._holdings.free[1:].clip(0).any()
+    assert newcomer.all(wire.Admit)
     restart()
     newcomer.wait_for(wire.Admit, within_s=5)
     assert not newcomer.all(wire.Refuse)
