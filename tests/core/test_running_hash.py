@@ -1,11 +1,12 @@
 from array import array
 
 import pytest
+from msgspec.structs import replace
 
 from draftcell.protocol.peer import Head
 from draftcell.protocol.phone import Finish, Request
 from draftcell.sessions.running_hash import EMPTY, hash_at, hash_of
-from draftcell.sessions.table import Session
+from draftcell.sessions.table import Session, Table
 
 
 def test_the_hash_is_crc32_of_little_endian_tokens():
@@ -23,3 +24,16 @@ def test_a_session_gives_the_hash_of_any_position_in_any_order_as_it_grows():
     for token, position in enumerate([0, 2, 1, 4, 99, 6, 6, 3, 9]):
         session.tokens.append(100 + token)
         assert session.hash_at(position) == hash_at(session.tokens, position)
+
+
+def test_a_copy_follows_piece_by_piece_and_refuses_one_from_another_text():
+    session, copy = Session(b"s", Head("phone", Request("hi", 1, 99)), array("I"), Finish.NOT_YET, 0), Table(None)
+    for gained in ([1], [2, 3], [], [4], [5, 6, 7]):
+        start = len(session.tokens)
+        session.tokens.extend(gained)
+        piece = session.piece(start)
+        if start:
+            assert piece.before == hash_at(session.tokens, start)
+            assert not copy.merge(replace(piece, before=piece.before ^ 1))
+        assert copy.merge(piece) and copy.merge(piece)
+        assert copy.get(b"s").version == session.version == (0, len(session.tokens), hash_of(session.tokens))
