@@ -64,6 +64,17 @@ class Copies:
             self.cover(rows & (np.arange(len(rows)) != row), holders == row, seconds, shared[row])
         return parts
 
+    def release(self, rows: Flags, copies: int) -> None:
+        """Free crowded caches of texts that so many others have more of. Every handover leaves such copies."""
+        holdings = self._holdings
+        crowded = rows & ~holdings.idle & (holdings.free < PREFILL_S * holdings.rates)
+        if crowded.any() and rows.sum() > copies:
+            kept = np.partition(holdings.cold[rows], copies - 1, axis=0)[copies - 1]
+            surplus = (holdings.cold > kept) & (holdings.cold < holdings.whole) & (holdings.rank == Rank.NONE)
+            for row, column in np.argwhere(surplus & crowded[:, None]).tolist():
+                if holdings.host[column] != row:
+                    holdings.helpers[row - 1].forget(self._placement.texts[seat := int(holdings.seats[column])], seat)
+
     def _allowed(self, rank: Rank) -> Floats:
         allowed: Floats = self._allowance + self._passed * (rank == Rank.NEW)
         return allowed

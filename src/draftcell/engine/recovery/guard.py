@@ -248,11 +248,13 @@ class RecoveryGuard:
         copies.cover(heirs, every, min(bound_s, left_s))
         # Two losses are allowed for in all, so one that has already happened counts.
         whole = 2 < len(rates) == len(around.lenders)
-        if whole and holdings.whole.sum() / len(rates) > exposed_s * (rates.sum() - rates.max()):
+        narrow = whole and holdings.whole.sum() / len(rates) > exposed_s * (rates.sum() - rates.max())
+        if narrow:
             planned = np.where(heirs[:, None], holdings.planned, holdings.whole)
             copies.spare_each(
                 np.where(planned.min(axis=0) < holdings.whole, planned.argmin(axis=0), NOWHERE), heirs, exposed_s
             )
+        copies.release(heirs, 1 + narrow)
 
     def _drain(self, copies: Copies, now: float, elapsed_s: float) -> None:
         """A verifier that is leaving finishes what it can, and the rest moves at a pace that falls to nothing.
