@@ -127,3 +127,16 @@ def test_drains_among_full_and_slow_verifiers_keep_every_wait(cells):
         repair()
     sim.run_for(25)
     sim.conclude()
+
+
+def test_short_texts_go_back_to_helpers_that_were_out_of_reach_for_a_moment():
+    quick = {"per_sequence_ms": 0.05, "per_token_ms": 0.1, "prefill_token_ms": 0.1, "max_batch": 8, "fixed_ms": 100}
+    sim = cached.running(70, 30, 30, 4, 4, 4, servers=6, lend=True, for_s=6, group={"join_s": [0, 3]}, **quick)
+    sim.faults.inject("kill")
+    sim.run_for(2)
+    assert cached.service(sim).scheduler.placement.away > 15
+    helpers, since_s = cached.service(sim).helpers, sim.now_s
+    for name in helpers.all:
+        helpers.lost(name)
+    sim.run_for(4)
+    assert cached.longest_wait_s(sim, since_s) < 2
