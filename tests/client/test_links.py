@@ -19,8 +19,8 @@ def ack(world, tokens, finish=0, url=A):
     world.receive(url, message | {"tokens": tokens, "finish": finish})
 
 
-def admitted(servers=SERVERS, known=SERVERS):
-    world = World(known)
+def admitted(servers=SERVERS):
+    world = World()
     world.ask(REQUEST)
     world.check_dials(A, 0)
     status(world, A, serving=True, servers=servers)
@@ -166,11 +166,12 @@ def test_a_denied_spare_does_not_end_the_reply_or_waste_the_uplink():
 
 
 def test_a_server_that_fell_silent_is_dialled_at_once_when_it_wins_an_epoch():
-    world = admitted([A, B], known=[A, B])
+    world = admitted([A, B])
     world.mute(A)
     world.check_dials(B, 1300)
     world.wait(1800)
     assert not world.links[A].open
+    world.check_dials(C, 0)
     status(world, B, epoch=2, servers=[A, B])
     world.check_dials(A, 0)
 

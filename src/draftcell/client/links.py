@@ -402,27 +402,29 @@ class Links:
         due = {url: self._redial_at.get(url, 0.0) for url in urls if url not in lines}
         if not due:
             return due
-        free_at = max((line.heard_at + self._alone_s(line) for line in lines.values() if not line.status), default=0.0)
+        opening = [line for line in lines.values() if not line.status]
         advised = self.any_open
         # When the radio comes back, the first dial takes the uplink. So guesses follow a failure of the likeliest.
         next_try = due.get(self._members[0], 0.0)
         for url, at in due.items():
             if not advised and self._likeliest_failed_at < at < next_try < self._likeliest_failed_at + REDIAL_S:
                 at = next_try
+            free_at = max((line.heard_at + self._alone_s(line, url) for line in opening), default=0.0)
             urgent = searching and (url == self._members[0] or not advised)
             due[url] = max(at, free_at, 0.0 if urgent else min(max(wanted_at, self._unhurried_at), first_spare_at))
         return due
 
-    def _alone_s(self, line: Line) -> float:
-        """How long an opening link has the uplink to itself.
+    def _alone_s(self, line: Line, url: str) -> float:
+        """How long an opening link keeps the uplink from a dial to that server.
 
         Two servers may be paused, and the third must still be reached in time. So with no primary, a dial to a server
-        that none has named first is a guess, and is not waited out.
+        that none has named first is a guess. It is not waited out, and gives way at once to a new epoch's winner.
         """
         if self._crawling:
             return OPEN_WITHIN_S
         guess = self.primary is None and not (self.known_epoch and line.url == self._members[0])
-        return min(self._handshake_s, self._guess_s if guess else inf)
+        winner = url == self._members[0] and self.known_epoch > line.dialled_in
+        return min(self._handshake_s, (0.0 if winner else self._guess_s) if guess else inf)
 
     def _hold_off(self, seconds: float, spread_s: float = 0.0) -> None:
         self._unhurried_at = self._clock.time() + self._about(seconds) + self._jitter.uniform(0, spread_s)
