@@ -284,7 +284,7 @@ def test_a_full_cell_with_slow_saves_is_thinned_before_a_planned_handover():
     sim = running(riders, max_batch=64, fixed_ms=120, station_round_trip_ms=60, hardware=hardware)
     old = sim.primary()
     old.node.drain()
-    sim.run_until(lambda: sim.primary() is not old, 19, "a handover")
+    sim.run_until(lambda: sim.primary() is not old, 15, "a handover")
     sim.conclude()
 
 

@@ -95,7 +95,7 @@ class Handover:
         forced = now > self._draining_since + PATIENCE_S and (plight.stopping or not self.unsafe)
         if forced or not self.held:
             self.leaving, overdue = True, now > self._cleared_at + PROMISED_WAIT_S
-            if (forced and overdue) or rule.timely(plight, successor.gap_s, overdue):
+            if (forced and overdue) or rule.timely(plight, max(successor.gap_s, successor.gaps_s[-1]), overdue):
                 self._cleared_at = -inf
                 self._ask(successor, reason, 0.0, now)
             else:

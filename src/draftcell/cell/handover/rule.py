@@ -6,7 +6,6 @@ the cell. So both servers are judged by their **lag**, which is what the machine
 """
 
 from collections.abc import Sequence
-from math import ceil
 from typing import NamedTuple
 
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
@@ -27,7 +26,7 @@ class Load(NamedTuple):
     all: int = 0  # to those of every cell
 
     def round_s(self, sessions: int) -> float:
-        return ceil(sessions / self.slots) * self.batch_s
+        return max(sessions / self.slots, sessions > 0) * self.batch_s
 
     def longest_wait_s(self, gap_s: float) -> float:
         """Through a well timed planned move. Some of its gap passes while other cells would have had their turns."""

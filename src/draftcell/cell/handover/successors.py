@@ -41,7 +41,7 @@ class Successor:
     @property
     def gap_s(self) -> float:
         """A move that waits to fit must not be made on one lucky estimate."""
-        return max(self.gaps_s[-1], median(self.gaps_s))
+        return median(self.gaps_s)
 
     def reached(self, now: float) -> bool:
         """The phones have been answering it for a while, so they are not just coming back to every server together."""
