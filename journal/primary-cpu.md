@@ -7,6 +7,8 @@ One core filled near 20,000 tokens/s, and trees, lending and the new store had s
 first and the last; [a second](#the-second-round) came to [about a half](#where-it-stands). `perf` put 25% of the primary in the kernel and 56% in the interpreter, spread thinly. A turn cost 130 µs on `rush-hour` and half of that on
 `fast-verifier`, with the same code, so much of it is cold caches: the process woke 1,000 times a second for about five messages.
 
+[A later loss on short batches](short-batches.md) has a page of its own.
+
 ## The first round
 
 µs a token on `rush-hour`, on a busy 32-core AMD EPYC virtual machine. Each line is one run beside one of 860d88a, and each kept step includes
