@@ -51,3 +51,22 @@ Batch times now err long by twice their mean error, and include the time that th
 A request was admitted if it fitted now. Short ones took each bit of room as it came free, so a long one never fitted. A strict queue would admit one rider for each retry, about
 one a second. So a refused request keeps a place in line, and a later one must leave room for the largest ahead of it. Where all are alike, that holds back one request's room.
 In `test_deadlines.py` all four long prompts start, which at 7c6e92c they did not.
+
+## Riders who move into a full heir
+
+Without lending, the independent check's `full` layout refused riders who moved or came back for up to 15 s. Four rules allowed it.
+
+| Rule | Before | Now |
+| --- | --- | --- |
+| The limit for resumes | The same as an heir's seats, so an heir of two full cells had room for four | A round of 1.8 s, where an heir's is 1.49 s. A refusal is sure to break a promise, and a spent reserve only may. |
+| New sessions on an heir | They refilled it to that limit | Only to the usual 1.17 s. With lending they still fill it, as its turns overflow. |
+| The choice of an heir | The fewest cells, so one big cell weighed less than two small ones | First the least lack of room, counting the phones of cells that it is about to inherit |
+| After a power cut | The last primary, or the next in the record | The home server, or else the one that leads the fewest cells |
+
+Single faults never reproduced it in the simulator, in eight runs of six faults. Ten riders who moved into a full heir did (`test_full_heirs.py`).
+On real processes, seed 90347 had 8 slow resumes and 189 long waits before, and none and one after. The load average was 44 and 47, and the timing made the faults differ.
+
+## A silent phone's text
+
+Its cache entry was removed with its seat. It now stays as an unused shared part does, for five minutes or until its room is needed, and is the first to go. So it
+needs no budget and no timer of its own. After 15 s without radio, a phone with a prompt of 8 kB has a token within 1.5 s, which it did not before. A text that was only on a helper is still dropped.

@@ -59,6 +59,56 @@ lazy scheduler keeps waits long as it empties. And a baseline's waits of 26 s ke
 
 Ten forced moves in the simulator, from 10 to 800 phones and up to 300 ms apart, took five round trips, three syncs and 0.01 to 0.33 s more. The rule allows two batches and 0.2 s for that remainder.
 
+## Planned moves near the verifier's limit
+
+The rule judged a move by the leaving cell's own round. On a shared verifier its waits never fell to that, so the move went ahead on a timeout of 2 s, at any moment in the cycle. It also went on
+one low estimate of its gap. And only a drain closed a cell to new sessions, so a full cell that did not fit stayed away for good.
+
+These are the longest waits of a return home from a full heir, at five moments, simulated with 40 ms between stations:
+
+| | The leaving cell | The other cell |
+| --- | --- | --- |
+| Before | 1.64 to 1.91 s | 1.45 to 1.47 s |
+| Its deadlines brought forward by the gap (not committed) | 1.25 to 1.44 s | 1.53 to 1.85 s, and 1.94 s with long replies |
+| **Go when the waits are shortest, judged by the whole verifier's round** | 1.44 to 1.56 s | 1.26 to 1.36 s |
+
+I expected the earlier deadlines to share the gap evenly. But a cell's turns come in a block, so its neighbours took all of it. The same block is why a good moment exists.
+
+The estimate took four tries, on a drain of 570 sessions with 80 ms of jitter:
+
+| The gap | Time to the move | Longest wait |
+| --- | --- | --- |
+| The latest estimate, as before (four seeds) | 10.2 to 10.7 s | 1.93 s, and over 2 s in about one crowded fleet in 100 |
+| The highest of 2 s (one seed) | 12 s | 2.04 s |
+| The median, with 0.1 s in hand (four seeds) | 11.7 to 17.8 s | 1.77 s |
+| The median (eight seeds) | 10.7 to 17.0 s | 1.84 s |
+| **The median, and a round that is not rounded up to whole batches** (eight seeds) | 8.3 to 12.9 s | 1.89 s |
+
+At 17 s it was the drain's timeout that moved the cell. I raised the test's limit for that (0d3a046), which was wrong, and 24ff3ba restores it.
+
+On real processes, two runs of the `full` layout each still had one such move, with waits of 2.08 s and of 2.02 and 2.13 s. In both, a draining server gave two cells to one successor within half a second.
+The estimate counts the successor's own sessions only when it lacks room, and then allows for good timing, which an arrival does not have.
+
+A third run, with lending, had waits of 5 s after a cut of 0.3 s. All the helpers were given up and their sessions brought home, where each short text took a slot. Texts too short to count as cold were
+not seen to be waiting, so they never went back. In the simulator that went from 5.5 to 6.5 s to under 1.6 s (3d55511).
+
+## Loss on every link
+
+One hold-up of 0.75 s on the links moves the cell, although the request to move queues behind it. So I counted such a delay only as far as others had come in the last 2 s. Both are simulated, with ten phones:
+
+| | Moves in 30 minutes of 10% loss on every link | With 30% on the primary's alone: the median time to leave it; runs of 16 with a wait over 2 s |
+| --- | --- | --- |
+| **The first hold-up counts** | 29, and no wait over 1.7 s | 1.6 s; 1 |
+| As much as the longest before it | 4 | 4.1 s; 3 |
+| As much as all those before it (c4d75c6) | 6 | 3.4 s; 2 |
+
+The futile moves broke no promise, and the slower escape did, so they stay. Telling the two cases apart needs a measure of the link between the standbys, which carries nothing.
+
+## Pings
+
+`reach.py` kept one sample for as long as it was silent, with separate excuses for all, most and idle phones. It now takes the first nine seats each time, and asks one question of each: has it been silent for longer than
+its upload may take? That took it from 147 lines to 86, with the same tests.
+
 ## What is left
 
 - The pings in `reach.py` stay. The rule sees only a server's own waits, which look fine when its acks go nowhere. The pings now only supply evidence to it, and share its cooldown.
