@@ -11,7 +11,7 @@ from draftcell.models.base import NO_LIMIT, Job
 class PrefillQueue:
     """Owns the order of prefill: by rank, then by deadline where a phone waits, or else the most tokens first.
 
-    Another cell's new sessions may be waiting for a needed copy, so the oldest goes by its deadline once that is past.
+    Another cell's new session may be waiting for its copy, so the oldest such goes by its deadline once that is past.
     """
 
     def __init__(self, cache: Cache) -> None:
@@ -39,8 +39,8 @@ class PrefillQueue:
         return own + shared
 
     def take(self, rank: Rank, most_tokens: int, most_slots: int, space: Space) -> list[Job]:
-        waiting, oldest = self.waiting[rank], islice(self.waiting[Rank.NEEDED], int(rank != Rank.URGENT))
-        overdue = [text for text in oldest if text.deadline < space.now]
+        waiting, unstarted = self.waiting[rank], (text for text in self.waiting[Rank.NEEDED] if not text.tokens)
+        overdue = [text for text in islice(unstarted, int(rank != Rank.URGENT)) if text.deadline < space.now]
         if rank < Rank.NEEDED:
             texts = sorted([*waiting, *overdue], key=attrgetter("deadline"))
         else:
