@@ -33,6 +33,8 @@ LAYOUTS = {
     "cache-network": Layout(servers=6, phones=(200, 40, 25, 15), etcd=True, lend=True, cache_tokens=250_000),
     "corpus": Layout(servers=3, phones=(250,), etcd=False, corpus=True),
     "corpus-network": Layout(servers=5, phones=(200, 40, 25), corpus=True, **POOL),
+    "fast": Layout(servers=3, phones=(120,), etcd=True, fast=True),
+    "fast-network": Layout(servers=4, phones=(100, 15), fast=True, **POOL),
     "full": Layout(servers=4, phones=(150, 150, 60, 20), etcd=True, slow=True, may_refuse=True),
     "full-pool": Layout(servers=6, phones=(160, 120, 40, 20, 20, 20), slow=True, may_refuse=True, **POOL),
     "secure-pool": Layout(servers=5, phones=(60, 10, 10), secure=True, long_texts=True, **POOL),

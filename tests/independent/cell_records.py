@@ -1,7 +1,9 @@
 """What a careless operator can do to the store of cell records, without knowing its layout."""
 
 import contextlib
+import json
 import sqlite3
+from base64 import b64decode
 
 EVERY_KEY = {"key": "AA==", "range_end": "AA=="}
 
@@ -31,6 +33,12 @@ class EtcdRecords:
 
     async def copy(self):
         return (await self._call("range", EVERY_KEY))["kvs"]
+
+    async def primaries(self):
+        """Used only to aim faults."""
+        values = {b64decode(pair["key"]).decode(): b64decode(pair["value"]) for pair in await self.copy()}
+        cells = {key.rpartition("/")[2]: value for key, value in values.items() if "/cells/" in key}
+        return {int(cell): json.loads(value)["primary"][0] for cell, value in cells.items()}
 
     async def restore(self, copy):
         for pair in copy:

@@ -177,6 +177,10 @@ class RecordCheck:
     def _on_disks(self, event):
         self._disks_stalled = event["stalled"]
 
+    def _on_silent(self, event):
+        """Every phone has been out of reach for so long that its seat may end."""
+        self.shares.finish(self._t)
+
     def _on_switch(self, event):
         self._in_use[event["phone"]] = self._links[event["link"]]
 

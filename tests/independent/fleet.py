@@ -123,6 +123,8 @@ class Fleet:
             (package / "entry_points.txt").write_text("[draftcell.engines]\nwavering = independent.wavering:Wavering\n")
         if self.layout.slow:
             settings["model"] |= {"max_batch": 16, "fixed_ms": 100.0}
+        if self.layout.fast:
+            settings["model"] |= {"max_batch": 4, "fixed_ms": 1.5}
         if self.layout.etcd:
             self._add_etcd()
             settings["records"] = {"etcd": self._etcd_urls}
@@ -240,6 +242,12 @@ class Fleet:
     async def statuses(self):
         urls = [f"http{self._s}://{self.host}:{ports[2]}/status" for ports in self._ports]
         return await asyncio.gather(*(self._json(url, headers=self._headers) for url in urls))
+
+    async def hears_peers(self, number):
+        with contextlib.suppress(OSError):
+            (await asyncio.open_connection(self.host, self._ports[number][1]))[1].close()
+            return True
+        return False
 
     async def members(self):
         """Each served cell's servers, the primary first. Used to aim faults, never to judge them."""

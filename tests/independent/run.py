@@ -10,7 +10,7 @@ from pathlib import Path
 
 from .crowd import run_crowd
 from .fleet import CACHED_MODEL, Fleet
-from .pool import Pool
+from .moments import Moments
 from .radio import Radio
 from .record import Recorder, read, write
 
@@ -30,6 +30,7 @@ class Layout:
     shaped: bool = True
     cache_tokens: int = 0
     slow: bool = False  # each verifier gives about 160 turns a second
+    fast: bool = False  # batches are so short that they share writes
     wavers: bool = False  # the engine is not deterministic
     corpus: bool = False
     long_texts: bool = False  # so that no verifier could prefill a cell's text in time
@@ -60,7 +61,7 @@ async def run(layout, seed, for_s, folder, only=()):
         crowd = spawn.Process(target=run_crowd, args=arguments, daemon=True)
         crowd.start()
         await asyncio.sleep(5)
-        await _play(Pool(fleet, rng, record, radio), for_s, only)
+        await _play(Moments(fleet, rng, record, radio), for_s, only)
         read_back.set()
         await asyncio.to_thread(crowd.join, READ_BACK_S)
         if crowd.exitcode != 0:

@@ -143,6 +143,10 @@ PLANTED = {
         "resume",
         {"admit back": None, "stored": ack(20, 1, 0, 0, ticket=2), "probe": None, "gave up": event(26, "away")},
     ),
+    "no share after a long silence and a resume": (
+        "floor",
+        {"a": event(3.5, "silent"), "new shares": shares(4, 2, {"0": 0})},
+    ),
     "a server that exits": ("recovery", {"a": event(9, "trouble", what="s0 exited by itself")}),
 }
 
