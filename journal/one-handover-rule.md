@@ -91,6 +91,7 @@ The estimate counts the successor's own sessions only when it lacks room, and th
 
 A third run, with lending, had waits of 5 s after a cut of 0.3 s. All the helpers were given up and their sessions brought home, where each short text took a slot. Texts too short to count as cold were
 not seen to be waiting, so they never went back. In the simulator that went from 5.5 to 6.5 s to under 1.6 s (3d55511).
+The same seed then had 11 waits of 2.0 to 2.23 s, which I did not trace, and 17 slow resumes. The load average was 72, and the check's own phones lagged by up to 3.8 s.
 
 ## Loss on every link
 
