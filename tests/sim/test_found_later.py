@@ -166,3 +166,9 @@ def test_the_seats_of_riders_who_have_left_do_not_hold_up_a_drain():
     sim.faults.inject("drain")
     sim.run_until(lambda: sim.primary() is not old, 2, "a handover")
     sim.conclude()
+
+
+def test_the_idle_time_between_rounds_is_no_part_of_a_batch():
+    """If it were, a cell would seat too few, and a planned move would look too slow ever to be made."""
+    sim = running({"count": 8, "reply_tokens": 3000}, control=ControlSettings(policy="naive"), for_s=15)
+    assert sim.primary().node.resources.cost.batch_s() == pytest.approx(0.06, abs=0.012)

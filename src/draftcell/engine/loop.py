@@ -78,7 +78,9 @@ class BatchLoop:
         """Plan, and verify."""
         now = self._clock.time()
         batch = self._planner.plan(now, max(self.runner.due_at, now), self.schedulers, bool(self.runner.batches))
-        if batch is not None:
+        if batch is None and self.runner.idle:
+            self.runner.rested_at = now
+        elif batch is not None:
             self.runner.submit(batch.jobs, batch.reserved, partial(self._verified, batch))
             self._lender.offer(self.runner.due_at, self.running())
             if self.runner.batches == 1:

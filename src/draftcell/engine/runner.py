@@ -28,6 +28,7 @@ class BatchRunner:
         self.measured = False  # the verifier's cost is known, so admission can follow it
         self.batches = 0
         self.due_at = 0.0
+        self.rested_at = 0.0  # when it last had nothing to run. Idle time up to then is no delay of this process.
         self.meter = BatchMeter()
         self._verifier = verifier
         self._prefill = prefill
@@ -88,7 +89,7 @@ class BatchRunner:
             then(verified)
 
         if len(jobs) == self._cost.max_batch and self.measured:
-            self._cost.delayed(self._clock.time() - self.due_at)
+            self._cost.delayed(self._clock.time() - max(self.due_at, self.rested_at))
         predicted_s = self.last_s = self._cost.predict(len(jobs), drafted, prefilled)
         self.due_at = max(self.due_at, self._clock.time()) + self.last_s
         self.batches += 1
