@@ -11,6 +11,7 @@ from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.offers import Offers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.prefill.text import Rank
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.sim.world import World
 from draftcell.models.standin.hashed import HashVerifier
@@ -90,3 +91,11 @@ def test_two_cells_share_a_sessions_cache_only_if_their_replies_agree(first, cac
 def test_a_primary_believes_only_a_verdict_on_its_own_text(hashes, tokens):
     verdicts = borrower.believed([crc32(array("I", REPLY[:6]))], peer.Lent(0, 1, [([7], Finish.NOT_YET)], hashes))
     assert [verdict.tokens for verdict in verdicts] == tokens
+
+
+def test_a_text_that_lacks_only_a_short_prefix_is_prefilled_at_once_though_nobody_ordered_it():
+    desk = Desk()
+    lent = peer.Excerpt(b"a", Request("Next train?", 2, 40, prefix=("Be brief.",)), 0, b"")
+    assert desk.begin(lent)().verdicts == [([], Finish.NOT_YET)]
+    assert desk.prefill.queue.take(Rank.URGENT, 100, 8, Space(desk.world.now, 8, 1000))
+    assert not desk.lender.texts.cells[0].texts[b"a"].missing()

@@ -175,6 +175,12 @@ class Lender:
         return taken
 
     def _lacks(self, text: CachedText, job: Job, most_prefill: int) -> bool:
-        if text not in self._prefill.cache.texts or job.position > len(text.tokens):
+        """A check cannot prefill a shared part, however short. The borrower takes such a text for cached, and will ask
+        again, so it is queued here."""
+        prefill = self._prefill
+        if text not in prefill.cache.texts or job.position > len(text.tokens):
             return True
-        return self._prefill.needed and bool(text.shared_missing() or text.own_missing() > most_prefill)
+        lacks = prefill.needed and bool(text.shared_missing() or text.own_missing() > most_prefill)
+        if lacks and not (prefill.queue.holds(text) and text.rank == Rank.URGENT):
+            prefill.queue.add(text, Rank.URGENT if text.missing() <= most_prefill else Rank.NEEDED)
+        return lacks
