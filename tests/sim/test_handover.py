@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from simulated import by_two_ways, epochs, events, flowing, longest_gap_s, running, scenario, tokens_s, without_relays
 
 from draftcell.cell.cell import Cell
+from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.lab.scenario.spec import fleet_for
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
@@ -348,4 +349,21 @@ def test_a_verifier_that_falls_behind_in_the_last_round_puts_off_a_planned_hando
     sim.run_until(lambda: sim.primary() not in (old, None), 4, "a handover", step_s=0.002)
     last_acks = {row["phone"]: row["t"] for row in events(sim, "ack") if row["tokens"]}
     assert sim.start_s + sim.now_s - min(last_acks.values()) < 0.9
+    sim.conclude()
+
+
+def test_a_cell_goes_home_although_hellos_are_timed_from_before_their_links_were_taken_up(monkeypatch):
+    """A real server's front times each message, and its main process hears of both the link and the hello later."""
+    received = PhoneConnection.received
+
+    def early(link, data):
+        received(link, data, None if link.phone else link.heard_at - 0.001)
+
+    monkeypatch.setattr(PhoneConnection, "received", early)
+    sim = running(1)
+    home = sim.primary()
+    repair = sim.faults.inject("kill")
+    sim.run_for(2)
+    repair()
+    sim.run_until(lambda: sim.primary() is home, 10, "the return home")
     sim.conclude()

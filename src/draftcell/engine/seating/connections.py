@@ -150,14 +150,14 @@ class PhoneConnection:
     onward: Callable[[bytes], object] | None = None  # while this server passes the link on to the primary
     throttle: Throttle | None = None  # unless a shaper holds the phone to its share
     heard_at: float = 0.0
-    pinged_at: float = 0.0
+    pinged_at: float = -inf
     probe_at: float = 0.0
     _told_bytes_s: int = 0
     _paid_at: float = -inf  # when its messages so far will be within the allowed rate; the first may be old by now
     _unanswered: int = 0
 
     def __post_init__(self) -> None:
-        self.heard_at = self.pinged_at = self._listener.clock.time()
+        self.heard_at = self._listener.clock.time()
         self.probe_at = self.heard_at + limits.PING_EVERY_S
 
     @property
