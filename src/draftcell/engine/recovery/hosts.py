@@ -29,7 +29,8 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
             placement.assign(int(seats[column]), None)
             host[column] = 0
     columns = np.arange(len(seats))
-    in_line = holdings.admitted & ~placement.ready[seats]  # many short texts wait as long as one long one
+    # Many short texts wait as long as one long one. One that lacks only its last few tokens is best left in line.
+    in_line = holdings.admitted & ~placement.ready[seats] & (cold[0] > little)
     waiting = np.where(host > 0, ~placement.hosted[seats], (host == 0) & (in_line | (cold[0] > pace.top_up)))
     ordered = (host == 0) | (holdings.rank[host, columns] <= Rank.NEW)
     staying = holdings.staying
