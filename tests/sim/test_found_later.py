@@ -172,3 +172,22 @@ def test_the_idle_time_between_rounds_is_no_part_of_a_batch():
     """If it were, a cell would seat too few, and a planned move would look too slow ever to be made."""
     sim = running({"count": 8, "reply_tokens": 3000}, control=ControlSettings(policy="naive"), for_s=15)
     assert sim.primary().node.resources.cost.batch_s() == pytest.approx(0.06, abs=0.012)
+
+
+def test_tokens_that_are_merged_while_a_session_starts_end_the_time_that_a_fault_gave_it(monkeypatch):
+    sim = running(for_s=3)
+    old = Probe(sim)
+    old.ask(LONG)
+    sim.faults.inject("kill")
+    sim.run_for(1.5)
+    cell, probe = sim.primary().node.cells[0], Probe(sim)
+    service, session = cell.service, cell.context.copy.table.get(wire.session_id("probe", LONG))
+    monkeypatch.setattr(service.guard, "admit", lambda seat, now: False)
+    probe.send(wire.Resume(1, session.id, position := len(session.tokens), waited_ms=1500))
+    sim.run_for(0.3)
+    session.tokens.append(target(LONG)[position])
+    service.primary.adopted([session.piece(position)])
+    monkeypatch.undo()
+    service.session_manager.starts.advance(now := cell.context.clock.time())
+    seats, (_, _, promised_s) = service.scheduler.deadlines.left_s(now)
+    assert promised_s[seats == service.scheduler.seats.by_phone["probe"].number] == pytest.approx([1.3], abs=0.01)
