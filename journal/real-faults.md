@@ -9,7 +9,7 @@ The choices below were made by reasoning; no alternative was built.
 | Need | Chosen | Passed over |
 | --- | --- | --- |
 | Silent and one-way partitions | A relay process between the servers, which holds bytes and closes while a direction is cut | Firewall rules need root. Closing the link is a crash, not silence. |
-| A full or slow disk, a hung verifier, a clock jump | `lab/rigged.py` starts the real command with the lowest call replaced | A fault flag in the server; a tiny file system, which needs root |
+| A full or slow disk, a hung verifier, a clock jump | `lab/cluster/rigged.py` starts the real command with the lowest call replaced | A fault flag in the server; a tiny file system, which needs root |
 | An old data folder | Stop the server for the copy, which is then what a crash would have left | Copying a live SQLite file can tear it, which is another fault |
 | No process left behind | One process group, and a shell that kills it when its input closes | `atexit` and signal handlers miss SIGKILL. The parent-death signal is Linux's alone. |
 | A restarted server gets its port back | Ports below the ephemeral range, each claimed by holding its UDP twin | Binding port 0 gives a port that any outgoing connection may take while the server is down |
