@@ -43,7 +43,7 @@ costs nobody much. Leaving text matters more for the promises: `train-moves` wen
 With eight servers nothing was gained. `assistant-fleet` in the simulator gave 0.871 of the ceilings before a fault and 25,501 tokens/s in all, against
 0.866 and 25,558 at 32e80eb. Two lost neighbours there already need all of the 5 s, so the warm text cannot shrink.
 
-Five of 40 servers drained at once, in a simulated fleet of `network`'s stations at half size. The aim was 80% of the goodput in the worst 5 s, and **it was missed**:
+Five of 40 servers drained at once, in a simulated fleet of `network`'s stations at half size. The aim was 80% of the goodput in the worst 5 s, and the first designs missed it. [A later one](#where-a-drains-goodput-goes) does better.
 
 | Pace of the drain | Worst 5 s |
 | --- | --- |
@@ -62,6 +62,69 @@ On real processes at ad6afa2, one run each on 32 AMD EPYC cores, with every prom
 | `match-day`, `ranked-match-day` | 1.79 and 1.98 times the ceiling, in the packed cell | |
 
 `draftcell scale 40 400` gives 295 messages a second and 65 links for a server at both sizes.
+
+## Where a drain's goodput goes
+
+I logged each verifier's prefill and yield by the second. One fleet had 16 of `network`'s stations and drained two, and the other was `benchmarks/quarter_fleet.py`'s 40, which
+drained five. The figure is the worst sliding 5 s, against the 10 s before. The half-size fleet above was not run again. There were three losses:
+
+1. **Prefill, 13% for the first 4 s.** A draining primary moved all its text at a pace for 11 s, though many replies would have ended in that time.
+2. **A verifier that was half idle with 40 to 100 sessions.** I took that for slow phones. But a lender gave its offers in turn to all who asked, and two of the three
+   had no text there. Offers now go by how much of the last one each borrower used, and the verifier yields about 800 tokens/s where it gave 500.
+3. **The last replies, and the restart.** For about 6 s an eighth of the verifiers do next to nothing. That leaves 87.5%, and the others gain only about a point from their larger crowds.
+
+| | 16 stations, two seeds | 40 stations |
+| --- | --- | --- |
+| Before (5d0f4b5) | 84.5%, 83.9% | 85.7% |
+| **Offers by use, and only replies that would not end in time move, at a pace that falls to nothing** | 87.5%, 86.4% | 88.5% at 53456c1, and 87.3% at 38c6191 |
+| And the last half batch of sessions moves at once (aa6de33) | 84.7% | |
+| An even pace to the end; or replies are expected to speed up, so fewer move | 84.9%; 84.0% | |
+| Copied sessions stay, once it is down to three batches | 87.0% | |
+| Two batches of copied sessions stay throughout (5f3de35) | 86.2% | |
+
+Any prefill that is put off lands in the very seconds of the third loss. Keeping sessions there does not fill it, since they run three times as fast and end. So one drain has little more to give.
+Only drains that end at different times could do better, and I did not build that: an operator who wants it can start them 10 s apart.
+
+## A copy that never came
+
+In simulator seed 60009750 a cell's first three sessions waited for the whole run. They could start only once the heir had their prefix, and that copy was starved in two ways. It ranked below the heir's own new
+prompts, and among copies the one with the most tokens of its own went first. An order for spare time also counted as done, though the other heir never had any.
+
+| Rule | Result |
+| --- | --- |
+| All copies go in the order of their deadlines | The seed passed by luck, since new prompts still came first |
+| The oldest copy stands in line with new prompts after 3 s (6d90c3a) | Mended. But small top-ups took a batch's one slot for prefill, and a drain among crowded caches needed 16 s to hand over. |
+| **The same, if its session has not begun** (4266f2c) | Mended, and 11 s on four seeds |
+
+## Looking for a smaller design
+
+`engine/recovery/` and `engine/lending/` had 1,781 lines and now have 1,750, against an aim of 1,450. Their named timers, with the riders' moves, went from 18 to 9, mostly by using the servers' common spans. One of those that went became a count
+of sweeps. What did go was the separate record of old primaries, and the lender's ways of giving loans back. I took four rules out, and each was needed:
+
+| Taken out | What happened |
+| --- | --- |
+| A warm session may take any lender's offered slots (aa6de33) | Nothing in six scenarios. But none has a packed cell with caches and idle lenders, which fell from 1.85 to 1.53 times its ceiling. |
+| A lender queues a text that it lacks (aa6de33) | It looked redundant, as the primary orders prefill. But a check cannot prefill a shared part, and the primary takes a short one for cached. The independent check saw a session go 30 s without a token, and this is the likely cause. |
+| Surplus copies leave crowded caches (cfae970) | Eight stations with small caches gave 2 to 4% **more** goodput and refused 40% less often. But after a drain among crowded caches a new session waited for the restart. A rule that drops copies only when admission waits might have both. |
+| The last texts leave a queue that outlasts the others | Two neighbours resumed in 2.20 s against 2.15. It was kept for helpers that are slower than they say, which the simulator lacks. It was never committed. |
+
+**`helper-lost` has little slack.** Two small changes, each harmless alone, took its longest wait from 1.8 to 2.6 s. One placed afresh every text that stood in line at home, even if it lacked a few tokens. With that narrowed
+(3bad498), six seeds give 1.45 to 1.81 s. Aiming the second copies at 60% of their bound made it worse, at 2.6 and 3.0 s. Run it on several seeds after any change here.
+
+In the simulator, with one figure for each seed. The later column has other work in it too, above all [the quicker price](finding-the-price.md).
+
+| Tokens/s | 5d0f4b5 | 3bad498 |
+| --- | --- | --- |
+| `assistant-fleet` at half size, for 90 s | 11,919, 11,942 | 11,880, 11,973 |
+| `helper-lost` | 4,239, 4,061, 4,263 | 4,511, 4,446, 4,461 |
+| `train-moves` | 3,998, 4,054 | 4,262, 4,369 |
+| `ranked-match-day` | 17,837 | 17,831 |
+| `match-day` | 15,649 | 15,739 at de2883e |
+
+`network` at 53456c1 gave 21,468 tokens/s, and 0.926 of the ceilings before a fault. One server resumed in 1.63 s and two neighbours in 2.45 s, against 1.72 and 2.74 in the first table. A pool of eight or more no longer waits 0.1 s for
+its last eighth to answer, since the lost servers never do.
+
+`assistant-fleet` stays at about 0.86. Its warm text takes about 5% of the verifiers' time, and only a later resume for two lost neighbours would buy that back.
 
 ## What a small fleet pays
 
@@ -102,10 +165,10 @@ lender to reproduce known tokens would prove nothing for a real model. So a new 
 
 ## What is left
 
-- `engine/recovery/` has a third of the timers that it had, but no fewer lines. It now also places new sessions and riders who move.
-- A recovery is bound by prefill, at about three quarters of the verifiers' rate. Two neighbours of `network` need 1.6 s of all 22 others.
+- `engine/recovery/` has far fewer timers than at 7c6e92c, but no fewer lines. It now also places new sessions and riders who move.
+- A recovery is bound by prefill, at 63% of the verifiers' rate in one trace, since their own riders' turns take the rest. Two neighbours of `network` need 1.6 s of all 22 others.
 - The packed cell of `ranked-match-day` has a flat profile: commits take 16% of the primary's CPU, sending 10%, reading phones 10% and picking 9%. A review
   of 800 texts on 32 verifiers takes 3 ms.
 - An heir of full-size cells with 31 helpers (`benchmarks/heir.toml`) has not been measured on a quiet machine. On an overloaded one, where waits broke, a fifth of
   its CPU went on sending and a tenth on a write for each loan. Due turns now share a write, and only two hosts are asked for slots.
-- A new primary waits 0.1 s for helpers that are silent, and its own predecessor always is.
+- In the independent check one session waited 3.2 s when its helper was cut off, while that helper's own cell recovered. It was not traced.

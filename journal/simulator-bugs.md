@@ -236,7 +236,7 @@ Seeds 60000000 to 60009999 made 192,689 faults. None gave a wrong or lost token,
 | 60001693 | `second` | A wait of 2.001 s |
 | 60001937 | `second` | A wait of 2.13 s, which no fault covered |
 | 60006034, 60006105 | `second` | A cell was not home after 30 s |
-| 60009750 | `third` | No phone of one cell was ever shown a token. The recovery guard held its three new sessions for most of the run, with no lending and slow prefill. |
+| 60009750 | `third` | No phone of one cell was ever shown a token. The recovery guard held its three new sessions for most of the run, with no lending and slow prefill. [Mended](pool.md#a-copy-that-never-came). |
 | 60009924 | `third` | A resume took 15.5 s |
 
 Just before, 801 seeds at 0d22d4e had found one crash: a successor whose first claim landed late counted itself absent (d3fef88). Then 739 at ec1781a found nothing, which was too few to show a rate of seven in 10,000.
