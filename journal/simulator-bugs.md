@@ -243,7 +243,7 @@ Just before, 801 seeds at 0d22d4e had found one crash: a successor whose first c
 
 ## Those seven, and what came with them
 
-The scripts are in `tests/sim/test_found_later.py` and `test_stopping.py`, and each fails at 5d0f4b5.
+The scripts are in `tests/sim/test_found_later.py` and `test_stopping.py`, and each failed before its fix.
 
 | Seed | The rule that allowed it | Change |
 | --- | --- | --- |
@@ -253,6 +253,9 @@ The scripts are in `tests/sim/test_found_later.py` and `test_stopping.py`, and e
 | 60001693, 60006034, 60006105, 72001240 | A full cell's round and a move's gap came to about 2 s. Only a drain refused new sessions to get below that, so the cell either never went home, or went on the one noisy sample that said it could. | [Planned moves](handover.md) (3a08067) |
 | 72700007 | **A primary crashed** when a reload removed the server that had been its cell's home as the epoch began. 837f352 has the fault too. | The pool is centred on the current home (aa47c5b). |
 | 72600984 | The harness. A stale swap landed between two restores of the store, and stayed the "latest" record, so a healthy cell never counted as whole. | A restore of a newer record makes it the latest (640d13e). |
+| 73101871, a near miss | Seats are kept for riders who have moved away. They were in the sample that a successor must hear from, and held a planned move for 20 s. | It is asked only about phones that are linked to the primary (12a8284). |
+| 74000508 | The idle time between rounds counted as the process's delay, and that estimate's bound grew with it. A batch of 0.12 s was put at 0.24 s, so no move ever looked safe. | Time with nothing to run is left out (0f36dd9). Goodput in the simulated `rush-hour` is the same under `flow`, `loose` and `naive`. |
+| 74500649 | A token was merged from the old primary while a session was starting. That ended its wait, but its next turn was still planned as a resume, behind all other prefill. A stalling helper, which is trusted again at each answer, cost it 0.9 s of the 2.5 s. | The extra time ends with that token (ea45eeb). The helper's part was left. |
 
 60001937 took three attempts.
 
@@ -264,3 +267,24 @@ The scripts are in `tests/sim/test_found_later.py` and `test_stopping.py`, and e
 
 The watch now requires a primary's own disk to hold whatever it acknowledges (d75f6b8). Two standbys dropped in one split can still claim on a rolled-back record, and that was left. The new primary's survey
 already makes a phone wait while two servers are unheard, so no reply ends in an error. To make the record true as well, nearly every takeover would have to name the old primary's disk, since a claim does not wait to hear from the other candidates.
+
+### The batches
+
+We also printed every wait within 0.3 s of its limit, every resume within 0.7 s, and every return home that took over 15 s. Batches of one kind of fleet take only the seeds that have it, and replay with `--only`.
+"Drains" made about two in five of a storm's kinds a drain, so those do not replay.
+
+| Commit | Fleets: first seed, and how many ran | Failed |
+| --- | --- | --- |
+| 5d0f4b5 | Crowds: 72000000, 95. Caches and wavering: 72100000, 338. Whole: 72200000, 95. | 72001240 |
+| ec8a643 | Drains with caches: 72300000, 167. Judged caches: 72400000, 246. Pressures: 72500000, 283. First: 72600000, 1,262. | 72300060, 72600984 |
+| 57465fa | Whole: 72700000, 310. First: 72800000, 1,207. | 72700007 |
+| d2ebfca | Whole: 72900000, 251. First: 73000000, 977. | |
+| f84cdfd | Caches and wavering: 73100000, 811. Pressures: 73200000, 252. Whole: 73300000, 130. | |
+| 9e00676 | Crowds: 73400000, 251. Pressures: 73500000, 314. Whole: 73600000, 184. | |
+| c478402 | Whole: 73700000, 780. First: 73800000, 15. Drains: 73900000, 560. | |
+| ce91475 | Whole: 74000000, 676. Caches and wavering: 74100000, 70. | 74000508 |
+| 4266f2c | Crowds: 74200000, 25. Whole: 74300000, 145. | |
+| f31784b | Crowds: 74400000, 162. Caches and wavering: 74500000, 573. Whole: 74600000, 801. | 74500649 |
+
+Near misses were no guide to waits: none came before any of these failures. Nearly all were returns home, and those that we read had one cause. A drain that no server can relieve takes 25 of the 30 s, and a restart and
+the 3 s for which a home must keep up take most of the rest. The least margin was 1.5 s, and 72300060 ran out of it. We left that, since a shorter drain or a hastier return would take slack from real fleets.
