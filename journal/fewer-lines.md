@@ -61,6 +61,6 @@ its name. So it misses a number passed by position, and counts some that are not
 | 5d0f4b5 | 133 | 67 | 200 | 11 | 211 |
 | 0cafefe | 99 | 50 | 149 | 18 | 167 |
 
-Half of 310 is 155. That is met by the numbers that someone must choose, and missed by 12 if derived names count too. `control` has 66 of the 167, and had 79.
+Half of 310 is 155. That is met by the numbers that must be chosen, and missed by 12 if derived names count too. `control` has 66 of the 167, and had 79.
 
 A constant was derived from another only where they mean the same thing. Others that merely have equal values, such as `MEMORY_S` and `IDLE_S`, were left apart.

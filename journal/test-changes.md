@@ -1,7 +1,7 @@
 # Changes to tests, from 5d0f4b5
 
 When a fault test fails, the system is fixed and the test stays. So every change to an existing test, the checker, the watch, a stand-in or a baseline
-was read by someone who had not written it. [The independent check](independent-check.md#changes-to-tests) has the earlier reviews.
+was read again, apart from its writing. [The independent check](independent-check.md#changes-to-tests) has the earlier reviews.
 
 Reading was not enough. Both weaker commits gave a true reason, and only the old test or a planted fault on the new code showed what they hid.
 
