@@ -1,32 +1,56 @@
 # How long the tests take
 
-The aim was 12 minutes on two cores, from 23. **It was missed: `make test` took 31 minutes** at ce7edd4, under `taskset` on two cores of a machine whose other 30 were full.
-All 2,753 tests passed, in 3,470 CPU seconds. The tests of real processes took 18 minutes, and the simulated ones ran beside them and ended last. Two cores of a quiet machine were not timed.
+The aim was 12 minutes on two cores, with no check lost. **It was missed: `make test` takes 18 minutes.**
+Each run below is of its four pytest commands in a fresh copy, under `taskset` on two cores of a machine whose other 30 were busy. Two cores of a quiet machine were not timed.
 
-The suite had 2,048 tests at 7c6e92c. The table gives CPU seconds on a 32-core machine under a load of 30 to 55, so compare them only roughly.
+| Commit | Tests | Time | CPU | Result |
+| --- | --- | --- | --- | --- |
+| 7c6e92c | 2,048 | 23 min | | Passed, at 14cd841 |
+| ce7edd4 | 2,753 | 31 min | 3,470 s | Passed |
+| 177a18a | 2,773 | 21.7 min | 2,410 s | Six failed: four on changes to the core, one on a race in a test, and one on the timing plug-in |
+| ea45eeb | 2,803 | 18.2 min | 2,030 s | Passed |
 
-| Phase | 7c6e92c: tests, CPU | Later: tests, CPU |
-| --- | --- | --- |
-| Simulated and unit tests | 1,816; 1,370 s | 2,362; 1,893 s (a90de96) |
-| Real processes | 114; 438 s in 640 s | 135; 644 s (6f8cdf3, with etcd and promtool this time) |
-| Real models | 118; 265 s | 163; 360 s (941861f) |
+**Not all of that fall is the work below.** The same simulation cost 6.6 s at one moment and twice that at another, as the other cores' load changed.
+The options below add up to about a fifth of the CPU. So each was measured by running both versions at once on one core.
 
-Twelve minutes of two cores is 1,440 s, so no order of the tests could get there, before or after.
+## What bounds it
+
+Twelve minutes of two cores is 1,440 s. At ea45eeb the simulated and unit tests take 1,420 s, real processes 400 s and real models 180 s. The dearest hundred tests take half.
+Nearly all of those are fleets under a fault, whose crowds, durations and seeds are the check.
+
+The tests in real time are a second bound. They run one at a time, for 14.2 minutes, and the unit and model tests follow in 3.9 more. Both lanes now end together, so a gain needs a cut in each.
+
+A simulation's profile is flat. No function has over 2.1% of it. The simulator, shaper and stand-ins have a quarter, and the rest is the real core and phones.
+Ticks are a quarter of a large fleet and two fifths of a small one, most of that being the controller's plans and the primary's review of its standbys. Doing those less often changes when faults are noticed, so it was not tried.
+
+## Options
 
 | Option | Result |
 | --- | --- |
-| Run the simulated tests at the lowest priority, beside those in real time | Kept. The real-time tests left two thirds of two cores idle for ten minutes. The two cores were then 93% busy. |
-| Plan nothing on an idle standby | Kept. Planning was a fifth of a profile of random seeds, and is now a tenth. Two seeds' logs were the same to the byte. |
+| Warm a fleet up once, and run each test in a fork of it (`tests/warm.py`) | Kept, for the tests that gain. Repeated warm-ups were about 300 s of 2,550, and about two thirds are now shared. Twenty small tests went from 26 s to 20. Their histories were the same to the byte. |
+| Let only a seed's first fleet catch a planted bug | Kept, and stricter. 53 s became 20. |
+| Collect garbage less often in every command, and freeze what was imported | Kept. A start of `serve` that ends at once went from 1.05 s to 0.75, mostly in its exit. A model loads 0.6 s sooner, with the same peak memory. Large simulations had spent an eighth of their time there. |
+| Less work for each message in the watch and the links | Kept. 3%, with the same histories. |
+| Compare a cell's records only during an election | Kept. About 2%, with the same histories. |
+| A heap in huge pages for the simulated tests | Kept. 8% on a large fleet, and 0 to 3% on small ones. |
+| Compile the model's kernels before the tests that start three servers | Kept. A compile takes about 14 s, and each server made its own. |
+| Run the simulated tests at the lowest priority, beside those in real time | Kept. The real-time tests leave three quarters of two cores idle. |
+| Plan nothing on an idle standby | Kept. Planning went from a fifth of a random seed to a tenth. |
 | Scripts in place of 18 pinned seeds | Kept. About 40 s became 15. |
-| Collect garbage less often | Kept. It was 2% of a random seed, which misled me. In four larger tests under pytest it was 4.7 s of 38.8, and is now 0.5 s. |
-| Let test processes keep bytecode, and use one BLAS thread | Kept. A server's imports took 2.2 CPU s on 32 cores, 1.3 s with one thread, and 1.2 s with bytecode too. |
-| Share a simulation between the tests that repeat it | Not built. Repeated scenarios were 10 s of the first 1,260. |
-| Fork from a snapshot of a warm fleet | Not built. Warm-ups were about a fifth of a partial profile, which bounds the gain, and they differ in their crowds and hardware. |
-| Debian's optimised build of Python | 7% on one small fleet. Not worth choosing the interpreter for the user. |
-| Make the simulator itself quicker | No function has over 4% of the time. The watch has about 9%, and the rest is the real core's ticks and messages. |
-| Shorter warm-ups, smaller crowds, fewer ticks | Not tried, since each weakens a fault test. |
+| Let test processes keep bytecode, and use one BLAS thread | Kept. A server's imports went from 2.2 CPU s to 1.2. |
+| Run two tests of real processes at once on two cores | Lost. That phase took 9.6 minutes and not 14.8, but the whole took 21.7 either way. Two tests of a flood failed, which pass alone. `WORKERS=2` repeats it. |
+| Another interpreter | Debian's build gains 4 to 7%, and conda-forge's 3.14 gains 2 to 8%. Not worth choosing for the user. |
+| Import `jwt` only with a secret; give the tests no system certificates | Not built. They would save 35 and 55 ms of the 1 s that a server's processes take to start. |
+| Copy a fleet with `deepcopy` | Not built. It would share closures, and cannot copy the planner's generator. |
+| Fork in every simulated test, unasked | Not built. It would gain perhaps 60 s more, and a patch made before the warm-up would silently reach other tests. |
+| Shorter warm-ups, smaller crowds, fewer ticks or seeds | Not tried, since each weakens a fault test. |
 
-The same twelve seeds cost 39 s at 7c6e92c and about 50 s at 8186f7f, the second under a sampling profiler. A tick that does less on a quiet server would help most.
+## Wrong guesses
 
-One run in four failed when a real model's two threads shared a core, and a test of a few seconds hit its timeout of 300 s. Tests imported torch before the server's spin count was set.
-Forced onto one core, that test had not ended after 45 s. It took 21 s with the server's spin count, which the tests now use, and 4 s with no spinning, which is not how a server runs.
+- I first took shared warm-ups for too small a gain, as they differ in crowds and hardware. Counting them showed that four cases of one test alone repeated 66 s.
+- I expected a newer interpreter to gain a quarter. It gained so little that the time is probably in NumPy's small calls and in cache misses, which I could not count here.
+
+## A real model's threads
+
+Two threads that share a core spin for each other. One run in four once hit a timeout of 300 s that way, since tests imported torch before the server's spin count was set. They now set it first.
+Even so, a test of 10 s had not ended after five minutes beside other busy processes of equal priority. So the model tests must stay in the lane that has priority.
