@@ -1,4 +1,4 @@
-"""One real phone that wants more than its share, for `binding.py`. It runs on release 0.1.0 too.
+"""One real phone that wants more than its share, for `binding.py`.
 
     python benchmarks/one_phone.py drafts|prompts|flood SECONDS NAME URL...
 
@@ -15,14 +15,10 @@ import time
 from itertools import pairwise
 
 from draftcell.client import Client, Request
+from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.protocol import phone as wire
-
-try:
-    from draftcell.models.standin.drafter import HashDrafter
-except ImportError:
-    from draftcell.lab.drafter import HashDrafter
 
 BYTES_ACKED_AT = 120  # in Linux's tcp_info
 PROMPT_BYTES = 16_000
