@@ -208,3 +208,80 @@ What got worse:
 | Slowest resume for one server, s | 2.69; 2.57; 2.63 | 1.87; 1.89; 1.77 |
 | For two neighbours | 4.09; 4.09; 4.21 | 2.94; 2.76; 2.97 |
 | Refusals | 8; 54; 25 | 0; 0; 0 |
+
+## ea45eeb against 7c6e92c
+
+First, a short comparison with ecf1096, on seeds 9101 to 9103, with `benchmarks/goodput.py --seconds 45` and the three scenarios at once.
+
+| | 7c6e92c | ecf1096 |
+| --- | --- | --- |
+| `fast-verifier`, tokens/s | 21,671; 22,001; 21,561 | 21,538; 21,803; 21,464 |
+| `ranked-match-day`: the packed cell, of its ceiling | 1.977; 1.981; 1.968 | 1.961; 1.959; 1.960 |
+| `match-day`: the same | 1.797; 1.796; 1.790 | 1.774; 1.774; 1.779 |
+
+Then `draftcell bench` ran the single cells at full length, on the scenario's own seed and on 9202 and 9203, the two commits in turn. Six ran at once on a 32-core AMD EPYC virtual machine, each pinned to
+four cores, or to eight for `fast-verifier`, the fleets and recorded text. In each round of 204 s the machine's cores waited for its host's for 200; 92; 30 s in all at 7c6e92c, and 194; 64; 77 s at ea45eeb.
+No run was repeated. A star marks a run of ea45eeb that broke a promise.
+
+| Scenario | Tokens/s at 7c6e92c | At ea45eeb | Longest wait outside faults at 7c6e92c, s | At ea45eeb |
+| --- | --- | --- | --- | --- |
+| `rush-hour` | 6,271; 6,407; 6,339 | 6,253; 6,370; 6,290 | 1.40; 1.32; 1.32 | 0.81; 0.83; 0.84 |
+| `ranked` | 7,517; 7,636; 7,681 | 6,988; 7,606; 7,506 | 1.47; 1.37; 1.37 | 0.92; 0.93; 0.92 |
+| `token-cost` | 4,066; 4,102; 4,051 | 4,044; 4,080; 4,025 | 1.32; 1.31; 1.31 | 0.84; 0.84; 0.83 |
+| `heavy-drafts` | 2,691; 2,689; 2,686 | 2,666; 2,670; 2,662 | 1.34; 1.31; 1.31 | 1.31; 1.30; 1.31 |
+| `fast-verifier` | 20,859; 21,214; 21,515 | 21,036; 20,868; 20,830 | 0.86; 0.84; 0.84 | 0.86; 0.82; 0.84 |
+| `assistant` | 3,598; 3,610; 3,586 | 3,306; 3,345; 3,311 | 1.36; 1.36; 1.36 | 1.14; 1.18; 1.13 |
+| `faults` | 5,887; 5,792; 5,771 | 5,971; 5,900; 5,778* | 1.60; 1.61; 1.62 | 1.14; 1.17; 1.10* |
+| `train-arrives` | 1,542; 1,601; 1,587 | 1,769; 1,828; 1,804 | 2.44; 2.44; 2.44 | 1.42; 1.40; 1.38 |
+| `crowd-asks` | 423; 347; 249 | 939; 1,006; 979 | 4.92; 3.79; 5.87 | 1.33; 1.32; 1.32 |
+| `slow-verifier` | 134; 139; 132 | 143; 145; 145 | 2.58; 2.62; 2.99 | 1.35; 1.46; 1.26 |
+| `full-heirs` | 8,065; 8,011; 7,998 | 6,872*; 6,980; 7,002 | 2.52; 2.46; 2.65 | 2.08*; 1.99; 1.93 |
+| `helper-lost` | 4,467; 4,386; 4,454 | 4,097; 4,076*; 4,206 | 4.96; 4.62; 4.91 | 1.78; 2.16*; 1.81 |
+| `train-moves` | 3,460; 3,494; 3,478 | 4,172; 4,058; 4,099 | 1.74; 1.71; 1.63 | 1.21; 1.26; 1.24 |
+| `trip-help` | | 10,220; 10,252; 10,249 | | 0.88; 0.86; 0.86 |
+| `trip-help-token-cost` | | 4,299; 4,272; 4,302 | | 0.87; 0.83; 0.85 |
+
+7c6e92c broke a promise in every run from `train-arrives` to `train-moves`, with 16,664 to 17,209 long waits in `full-heirs`. ea45eeb made no handover in `train-arrives`, `crowd-asks` or `slow-verifier`.
+
+| Scenario | First token at the 99th percentile at 7c6e92c, s | At ea45eeb | Refusals at 7c6e92c | At ea45eeb |
+| --- | --- | --- | --- | --- |
+| `rush-hour` | 0.74; 0.81; 0.76 | 0.64; 0.66; 0.60 | None | None |
+| `ranked` | 1.13; 0.93; 0.96 | 1.94; 0.77; 0.81 | None | None |
+| `token-cost` | 0.80; 0.77; 0.83 | 0.95; 0.92; 0.91 | None | None |
+| `heavy-drafts` | 1.35; 1.35; 1.35 | 1.35; 1.35; 1.33 | None | None |
+| `fast-verifier` | 1.53; 0.79; 0.76 | 2.05; 1.12; 0.92 | None | None |
+| `assistant` | 0.97; 1.03; 1.05 | 1.17; 1.15; 1.18 | None | None |
+| `faults` | 1.45; 1.45; 1.45 | 1.06; 1.03; 1.11 | None | None |
+| `train-arrives` | 4.5; 4.0; 4.2 | 6.0; 5.5; 5.7 | None | 0; 1; 0 |
+| `crowd-asks` | 9.1; 9.9; 9.7 | 7.6; 7.7; 7.7 | 13; 144; 56 | None |
+| `slow-verifier` | 55; 29; 38 | 53; 46; 47 | 6,011; 6,099; 3,695 | 5,957; 5,975; 5,963 |
+| `full-heirs` | 8.4; 8.6; 9.1 | 32; 30; 31 | 7,125; 7,430; 7,623 | 16,759; 16,417; 17,103 |
+| `helper-lost` | 10.6; 9.0; 10.4 | 6.5; 6.3; 7.1 | 391; 379; 486 | 473; 392; 396 |
+| `train-moves` | 3.8; 9.4; 3.7 | 4.4; 4.4; 4.3 | 810; 601; 732 | None |
+
+| | 7c6e92c | ea45eeb |
+| --- | --- | --- |
+| `rush-hour`: the slowest 5%, tokens/s | 2.29; 2.29; 2.11 | 4.75; 4.78; 4.78 |
+| `ranked`: the same | 3.44; 3.71; 3.64 | 4.69; 4.67; 4.49 |
+| `fast-verifier`: the same | 10.9; 11.4; 11.8 | 11.3; 11.3; 11.3 |
+| `trip-help`: the same | | 8.7; 8.3; 8.2 |
+| `trip-help-token-cost`: the same | | 4.4; 4.4; 4.5 |
+| `assistant`: tokens/s before a fault | 3,714; 3,733; 3,697 | 3,368; 3,395; 3,355 |
+| `assistant`: slowest resume, s | 1.52; 1.48; 1.49 | 1.10; 1.11; 1.19 |
+| `faults`, for one server's fault: slowest resume | 1.46; 1.49; 1.44 | 1.08; 1.10; 1.13 |
+| And the longest wait from token to token | 2.46; 2.43; 2.45 | 1.69; 1.54; 1.58 |
+| `faults`, when every phone is dropped: slowest resume | 1.34; 1.35; 1.30 | 1.77; 1.36; 1.27 |
+| `faults`, after the power cut: slowest resume | 3.77; 3.79; 3.54 | 3.70; 3.49; 7.07* |
+| `full-heirs`: slowest resume | 2.78; 2.68; 2.65 | 4.04; 3.73; 3.87 |
+| `helper-lost`: slowest resume | 5.39; 5.38; 5.39 | 3.13; 3.23; 3.10 |
+| `slow-verifier`: mean seats | | 130; 125; 129 |
+| `full-heirs`: mean seats | | 3,180; 3,191; 3,176 |
+| `helper-lost`: mean seats | | 1,171; 1,171; 1,170 |
+
+What broke or got worse, none of it traced:
+
+- **`faults` broke the promise to resume** for 142 sessions on seed 9203. The slowest resume after the power cut took 7.07 s, and the run had six handovers where the others had five.
+- **`full-heirs` had 14 waits over 2 s** on its own seed, and **`helper-lost` 18** on 9202. Their other runs came within 0.25 s of the limit.
+- **`assistant` lost 8%** on every seed, and 9% before its first fault. At 837f352 it had lost 2 to 3%.
+- **`ranked` lost 7%** in the round in which the host was busiest, and 0.4% and 2.3% in the others.
+- **`full-heirs` has 13% less goodput,** and twice the refusals.
