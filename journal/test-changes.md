@@ -11,7 +11,7 @@ Reading was not enough. Both weaker commits gave a true reason, and only the old
 | --- | --- | --- |
 | 0d3a046 | A full cell could take 19 s to hand over, for 15. A drain stops waiting at 15 s, so a rule that never found the right moment passed, at 18.4 s. Six seeds took 10.7 to 16.8 s, where they had taken 9.3 to 12.1 s, with half as many refusals again. | 24ff3ba fixes the estimate and restores 15 s. The planted rule fails it, though only just: 15.3 s. |
 | cdad914 | A dialling test lost its third server. With it, the winner of an epoch waited up to 0.98 s behind a guess, and had not waited before. | a697e11 dials the winner at once, and the third server is back. |
-| 96f73c1 (earlier) | A newcomer could wait out a drain if every other cache was full. | ce91475 removes the allowance, which was no longer needed. |
+| 96f73c1 (earlier) | A newcomer could wait out a drain if every other cache was full. | ce91475 removes the allowance. The test passes on its own seed and on two more. On a fourth the newcomer still waits while every other cache is full, so that behaviour remains. |
 | ec8a643 | The checker was looser for baselines. | 57465fa undoes it to the byte. |
 
 The test of the crowded drain also showed a fault on two other seeds of four, where the handover took over its 14 s. 4266f2c fixed that.
