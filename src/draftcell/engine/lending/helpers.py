@@ -11,6 +11,7 @@ from typing import cast
 
 import numpy as np
 
+from draftcell.control.estimates.crowd import one_by_one
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import NO_LIMIT, Job
@@ -68,7 +69,7 @@ class Helper:
         return self.stock.idle and self.offered_at < self.polled_at - LATE_S
 
     def order(self, seat: int, length: int, rank: Rank, deadline: float) -> None:
-        self.orders[seat], self.ordered[seat], self.rank[seat] = (rank, deadline), length, rank
+        self.orders[seat], self.ordered[seat], self.rank[seat] = (rank, deadline), length, int(rank)
 
     def mark(self, cold: bool) -> None:
         if cold != self.cold:
@@ -101,14 +102,15 @@ class Helper:
     def take_stock(self, stock: Stock, seats: Mapping[bytes, int]) -> None:
         self.stock, self.known, self.poll, self.silent_s, self.awaited_until = stock, {}, 0, 0.0, -inf
         self.warm[:], self.rank[:] = NOTHING, Rank.NONE
+        warm, ranks, ordered = map(one_by_one, (self.warm, self.rank, self.ordered))
         for session, (length, missing, rank) in stock.texts.items():
             if (seat := seats.get(session)) is None or session in self.unwanted:
                 self.unwanted[session] = None
             else:
-                self.known[seat], self.warm[seat], self.rank[seat] = (session, length), length - missing, rank
-                self.ordered[seat] = max(length, self.ordered[seat] * (seat in self.orders))
+                self.known[seat], warm[seat], ranks[seat] = (session, length), length - missing, rank
+                ordered[seat] = max(length, ordered[seat]) if seat in self.orders else length
         for seat, (rank, _) in self.orders.items():
-            self.rank[seat] = rank
+            ranks[seat] = rank
 
 
 class Helpers:

@@ -4,9 +4,11 @@ Each reason names some texts, some verifiers, and how many tokens those may stil
 are copied first, since the others may end before anyone needs them.
 """
 
+from itertools import compress
+
 import numpy as np
 
-from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.control.estimates.crowd import Flags, Floats, Ints, one_by_one
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import MOVE_S, PREFILL_S
 from draftcell.engine.recovery.holdings import Holdings
@@ -42,7 +44,7 @@ class Copies:
             return 0.0
         gaps = self._holdings.planned[rows].min(axis=0) * columns
         best = np.argsort(-(self.life_s + 1) * gaps / (gaps + 2 * self._placement.prefill.pace.top_up))
-        tokens = min(tokens, self._allowed(rank)[rows].clip(0).sum())
+        tokens = min(tokens, (self._allowance + self._passed * (rank == Rank.NEW))[rows].clip(0).sum())
         self._order(rows, chosen := best[(gaps[best].cumsum() - gaps[best] < tokens) & (gaps[best] > 0)], rank)
         return float(gaps[chosen].sum())
 
@@ -75,34 +77,36 @@ class Copies:
                 if holdings.host[column] != row:
                     holdings.helpers[row - 1].forget(self._placement.texts[seat := int(holdings.seats[column])], seat)
 
-    def _allowed(self, rank: Rank) -> Floats:
-        allowed: Floats = self._allowance + self._passed * (rank == Rank.NEW)
-        return allowed
-
     def _order(self, rows: Flags, columns: Ints, rank: Rank) -> None:
-        holdings, placement = self._holdings, self._placement
+        """A review may order most of a cell's texts between two batches, so this keeps NumPy out of its loop."""
+        holdings, placement, hosting = self._holdings, self._placement, rank == Rank.NEW  # it will be checked there
         if not len(columns):
             return
-        held = (holdings.whole - holdings.planned).sum(axis=1)
-        for column in columns.tolist():
-            gaps, seat = holdings.planned[:, column], int(holdings.seats[column])
-            roomy = rows & (holdings.room >= holdings.whole[column] if rank == Rank.NEW else holdings.free >= gaps)
-            if rank == Rank.NEW:  # it will be checked there
-                overload_s = holdings.overload_s()
-                roomy &= overload_s <= overload_s[roomy].min(initial=np.inf)
-            row, allowed = int(np.where(roomy, gaps, np.inf).argmin()), self._allowed(rank) > 0
-            if gaps[row] == holdings.whole[column]:
-                row = int(np.where(roomy & allowed, held / holdings.rates, np.inf).argmin())
-            if not (roomy & allowed)[row] or holdings.rank[row, column] < max(rank, Rank.NEEDED):
+        held, among = (holdings.whole - holdings.planned).sum(axis=1).tolist(), np.flatnonzero(rows).tolist()
+        room, free, allowance, rates = map(one_by_one, (holdings.room, holdings.free, self._allowance, holdings.rates))
+        passed, latest = (self._passed * hosting).tolist(), max(rank, Rank.NEEDED)
+        tables = holdings.seats, holdings.whole, holdings.reply, holdings.planned.T, holdings.rank.T
+        for column, seat, whole, reply, gaps, ranks in zip(
+            columns.tolist(), *(table[columns].tolist() for table in tables), strict=True
+        ):
+            roomy = [row for row in among if (room[row] >= whole if hosting else free[row] >= gaps[row])]
+            if hosting and roomy:
+                overload_s = holdings.overload_s()[roomy]
+                roomy = list(compress(roomy, overload_s <= overload_s.min()))
+            if not (allowed := [row for row in roomy if allowance[row] + passed[row] > 0]):
+                continue
+            if gaps[row := min(roomy, key=gaps.__getitem__)] == whole:
+                row = min(allowed, key=lambda row: held[row] / rates[row])
+            if row not in allowed or ranks[row] < latest:
                 continue
             if row:
-                holdings.helpers[row - 1].order(seat, holdings.reply[column], rank, self._deadline)
+                holdings.helpers[row - 1].order(seat, reply, rank, self._deadline)
             else:
                 placement.prefill.queue.add(placement.texts[seat], rank, self._deadline)
-            if rank == Rank.NEW:
-                holdings.room[row] -= holdings.whole[column]
+            if hosting:
+                room[row] -= whole
                 holdings.sessions[row] += 1
-            for tokens in self._allowance, holdings.free:
-                tokens[row] -= gaps[row]
+            allowance[row] -= gaps[row]
+            free[row] -= gaps[row]
             held[row] += gaps[row]
-            gaps[row] = 0
+            holdings.planned[row, column] = 0
