@@ -135,9 +135,47 @@ doing alone. It is the case that I had only worked out by arithmetic, below, and
 | 837f352, with TLS | 5.73 s | Each broken 10 times |
 | 837f352, without | 4.18 s | Held |
 
-The phone gives the first server 1.5 s, and the second a whole handshake's time: 4 s with TLS and 2.5 s without. **It is not fixed.** Giving each silent server only
-the short time after a move is the first thing to try, and it needs measuring on weak channels. A machine that has lost power accepts no connection and is passed over
-in 0.5 s, which is probably why the runs on separate machines did not show this. I did not trace the rest of the 7.5 s, or the 4.28 s.
+The phone gave the first server 1.5 s, and the second a whole handshake's time: 4 s with TLS and 2.5 s without. [That is now fixed](reconnecting.md#two-servers-that-accept-and-say-nothing),
+and `silent_pair` waits 2.4 s. A machine that has lost power accepts no connection and is passed over in 0.5 s, which is probably why the runs on separate machines did not
+show this. I did not trace the rest of the 7.5 s, or the 4.28 s, and did not repeat that run.
+
+## At full size, in the simulator
+
+Two hours later I asked for machines four more times in 100 minutes, for 74, 4, 58 and 54. Again none started, so **attempt 9 is still the last on separate machines.** The request
+for four was to learn whether size was the cause. It was not.
+
+So I simulated the fleet whole, with all 23,750 phones and batches of 64, since a small fleet had hidden the fault of attempt 6. `quarter_fleet.py 56 115=50 whole` prints such a scenario.
+Each fault had a run of its own and came at 50 s. The runs ended 6 s later, or 25 s after the restarts, so they leave out a lost server's return and every round of restarts but the
+first. There is no TLS, no real network and no cost of computing, and a kill is the simulator's. Each figure is from one run. Every promise held in all eight, each by its own commit's checker.
+
+| | 7c6e92c | ea45eeb | Needed on machines |
+| --- | --- | --- | --- |
+| Tokens/s from 25 s to the fault | 134,962 | 147,130, or 1.09 times | |
+| The same to the end, with one killed; two cut off | 131,761; 129,715 | 144,303; 142,521, or 1.095 and 1.099 times | 1.10 times, over the whole scenario |
+| With four killed; five restarted | 123,412; 124,820 | 138,415; 140,819, or 1.12 and 1.13 times | |
+| Slowest resume: one killed | 1.69 s | 1.07 s | 2.0 s |
+| Two neighbours cut off | 3.85 s | **3.25 s** | 3.0 s |
+| Four killed, two of them neighbours | 2.78 s | 1.92 s | 3.0 s |
+| Five restarts: the worst 5 s, of the 10 s before | 48% | 87% | 80% |
+| The same: longest wait; refusals in the whole run | 1.83 s; 4,633 | 1.29 s; 4,523 | |
+| Longest wait outside failovers, in any run | 1.56 s | 1.33 s | |
+
+The worst 5 s may begin at any whole second. For 7c6e92c the simulator's resumes after the partition were 3.85 s and the machines' 4.3 s, and for one server 1.69 s and 2.8 s.
+So expect real ones to be 0.5 to 1.1 s slower than these.
+
+- **The 3.25 s is a miss.** Three riders moved from cell 20 into cell 21 within 0.42 s after both were cut off, and resumed after 2.9 to 3.25 s. The other 1,384 phones took 1.64 s at most.
+  I looked at the two slowest. Their text was on a helper by 1.1 s, but cell 21 gave them a share only at 3.0 and 3.1 s, and a token 0.1 s later. So the time goes in reaching the heir, not in prefill.
+  The history has no dials, and I did not find which one held them.
+- **Helpers' riders do notice a failover, briefly.** In the two seconds after four died the whole fleet gave 20% and 45% of its goodput, and then 86% or more. After one died it gave 56% for a second.
+  7c6e92c falls less deep, to 38%, but is still at 75% after 6 s.
+- **The restarts' worst 5 s begin about 15 s after them,** and not at the drain. That run has ten handovers, so it is probably the five returns home.
+- **Refusals** at ea45eeb came only from the three cells of 1,000 phones, and at much the same rate before and after any fault.
+
+Three earlier runs, at 9e00676 and with the fault at 35 s, also held every promise: 1.63 s for two cut off, 1.83 s for four killed, and 86.5% through five restarts. Their 1.63 s is what
+all but the three riders had at 50 s, so the slowest resume seems to depend on who moves at that moment.
+
+A simulated second of this fleet took 50 s of a core, and 55% of that was the garbage collector searching a heap of 3 GB. I stopped five runs for that and began again with the collector
+off, which took about 28 s a second and up to 9 GB. I also stopped three of 7c6e92c, to move their fault from 35 to 50 s. None of the eight had reached its fault.
 
 ## What was left after attempt 9
 

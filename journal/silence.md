@@ -44,3 +44,14 @@ The first cell's witness is its reserve, which counted only after 0.3 s, like a 
 
 One run of `benchmarks/lossy_hosts.sh` lost 3% of the packets that each of three servers sent, and had no change of primary in the seven minutes before it was stopped. It does not
 show the whole case. `nproc` obeys `OMP_NUM_THREADS`, which was 1, so each host had two busy processes on eight cores in place of sixteen. No machines could be had for a second run.
+
+`benchmarks/lossy_machine.sh` runs the whole case on one machine. Each server has a network namespace, and one core that it shares with two busy processes. The kernel drops 3% of the TCP
+segments that arrive from another server. It drops them on arrival, because a sender's TCP is told of a drop on the way out. The links to etcd and the phones lose nothing.
+There were two runs of `rush-hour`, of 600 s each, while other work kept the machine's load at 32 to 50 on 32 cores.
+
+| | Packets lost | Changes of primary | A standby fell out of step and returned | Longest wait | Tokens/s |
+| --- | --- | --- | --- | --- | --- |
+| d26a5b5 | 7,327 of 248,747 | 0 | 10 times | 1.15 s | 5,812 |
+| ea45eeb | 7,867 of 270,504 | 0 | 16 times | 1.53 s | 5,599 |
+
+The waits are from the phones' histories, and the checker did not judge these runs. The links have no delay of their own, so a lost segment is sent again sooner than between stations.
