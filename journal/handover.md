@@ -92,3 +92,9 @@ successor then took 0.9 s to its first acks. So the primary now looks at the tim
 
 Another way of slowing it failed differently. With eight servers, their shapers and their phones starved on eight cores, every server judged itself to be stalling, and the cells changed
 hands some 80 times in three minutes. Waits reached 56 s. Each successor had looked well while it led nothing. [The one rule](one-handover-rule.md) came from this.
+
+## A spare link that was never pinged
+
+1b632ef pinged a quiet link only if its last ping had been answered, judged by two times. A new link counted as pinged when it was taken up. On real processes the front times the hello, which is often earlier,
+so the ping looked unanswered for good. A return home with one rider was then held in 13 of 24 runs, since "most phones do not reach" the home server. The simulator has no front, and passed. A browser test of the live page
+found it. A new link now counts as never pinged (8962ed7), and 16 of 16 runs went home in about 4 s.

@@ -92,3 +92,19 @@ Simulated for 40 s before and after all this (5d0f4b5, and a commit soon after 9
 | --- | --- | --- | --- | --- | --- | --- |
 | Before | 6,296 | 7,913 | 4,053 | 2,683 | 2,963 | 10,460 |
 | After | 6,310 | 7,916 | 4,057 | 2,682 | 2,964 | 10,470 |
+
+## A review that held the verifier up
+
+At ea45eeb, `assistant` had 9% less goodput than 7c6e92c on all three seeds of a comparison on real processes, and none less in the simulator or on four cores of another machine.
+I first suspected the quicker search for the price. Giving the run only two cores reproduced it, and the gaps between the primary's batches showed the cause: 20 to 40 ms, about four times a second.
+
+That was the review of the cell's copies. Since spare prefill stopped counting as planned (aa6de33), each review ordered about 550 texts for each standby, with a dozen NumPy calls on three-element arrays for each.
+
+| One run each; 35 s on two cores | A review, in ms of CPU | Gaps over 10 ms, in 19 s | Tokens/s |
+| --- | --- | --- | --- |
+| 7c6e92c | | 11 | 3,682 |
+| 5d0f4b5 | 7.6 | 22 | 3,604 |
+| ea45eeb, twice | 14.1 | 41; 45 | 3,436; 3,444 |
+| **The same orders, from plain lists** (3a480da) | 8.4 | 14 | 3,587 |
+
+The simulator charges nothing for a review, so no simulated figure could have shown this. A standby can prefill only about 320 of those texts before the next review, so ordering fewer is the next thing to try.
