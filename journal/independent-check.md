@@ -444,3 +444,79 @@ scenarios match theirs. The checker's other changes are stricter (who may check 
 
 I also called 9c00d9c weaker, wrongly: it kept the test's old scenario. Six commits changed a test without saying so in the title, all with good reason: f0a575e, 043041f, ed79570, 32e80eb, e630445 and 8186f7f.
 6e704bf makes a test wait until a server handles signals. So a server can lead a cell a moment before that, and a SIGTERM then counts as a crash.
+
+## Starts, swaps, long outages and short batches
+
+The check was extended for what followed 5d0f4b5. `moments.py` sends SIGTERM or SIGHUP at any moment of a start, also after a power cut and with etcd silent. It watches the record,
+and strikes the old or the new primary at the swap of a planned move. It keeps the radio down for 9 to 20 s, pauses a draining server again and again, loses a primary while a helper drains,
+and sends trains to a full heir, to two paused servers and to a cell on its way home. Two layouts have batches of 1.5 ms, so that they can share writes; how often they did was not measured.
+
+The judge has one new rule, and no changed limit: after 7.5 s without radio a phone may have lost its seat, so its share is not judged until it is admitted again.
+
+These ran on two to four cores while the source was still changing. Run 139 has the seed and faults of run 123, and run 142 those of run 124. "Late" is the greater of the phones' and the wires' lateness.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Load | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 139 | 59b44bf | full, chosen | 90347 | 16 | 3,138 | 154,986 | 42 | 0.3 s | Held |
+| 140 | f8f01f6 | fast, chosen | 765662 | 16 | 4,987 | 357,491 | 46 | 0.3 s | Held |
+| 141 | f8f01f6 | cache, chosen | 247804 | 10 | 3,120 | 150,282 | 46 | 0.3 s | 1 slow resume after a power cut (H); 1 with no share (12) |
+| 142 | f8f01f6 | full-pool, chosen | 203107 | 15 | 3,856 | 158,392 | 56 | 1.1 s | **A reply stalled for 30 s (AA); 2 resumes of 8 and 10 s (AB)**; 22 waits and 36 more slow resumes, 32 after a power cut (load) |
+| 143 | f8f01f6 | fast-network, chosen | 853199 | 15 | 2,509 | 172,182 | 63 | 0.6 s | Held |
+| 144 | f8f01f6 | full, chosen | 405456 | 8 | 3,273 | 150,697 | 72 | 1.4 s | 3 waits of phones with no spare, up to 2.26 s |
+| 145 | f8f01f6 | cache-network, upgrade, chosen | 990523 | 13 | 3,834 | 207,429 | 72 | 1.3 s | 8 waits and 37 slow resumes (load: six servers on two cores) |
+| 146 | f8f01f6, with added logging | full-pool, chosen | 442247 | 13 | 2,865 | 104,248 | 72 | 0.7 s | 6 slow resumes after a power cut (H) |
+| 147 | f8f01f6, with added logging | full-pool, chosen | 547947 | 13 | 3,161 | 121,650 | 53 | 0.9 s | **2 waits, up to 3.21 s (AC)**; 2 slow resumes after a power cut (H) |
+| 148 | f31784b | full-pool, chosen | 314507 | 10 | 3,810 | 156,637 | 39 | 0.5 s | **1 wait of 2.05 s (AC)** |
+| 149 | f31784b | cache-network, upgrade, chosen | 428777 | 11 | 5,029 | 311,573 | 29 | 0.8 s | Held |
+| 150 | 3bad498 | small-cache, chosen | 723333 | 10 | 1,832 | 103,945 | 32 | 0.1 s | 1 with no share (12) |
+
+These ran on the finished source, on fresh seeds, and every one that was started is listed: 369 faults, 134,917 sessions and 11.0 million tokens. The phones had a core to themselves,
+and the servers three or four more, or nine for `pool`. That is what earlier runs on ten servers lacked, and both now held.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Load | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 151 | ea45eeb | full-pool, chosen | 73547 | 9 | 4,609 | 199,107 | 47 | 0.3 s | **1 wait of 2.16 s (V)**; 2 slow resumes after a power cut (H) |
+| 152 | ea45eeb | secure-pool, chosen | 908048 | 16 | 749 | 226,877 | 54 | 1.0 s | Held |
+| 153 | ea45eeb | cache-network, upgrade, chosen | 160040 | 11 | 6,826 | 429,969 | 55 | 0.2 s | Held |
+| 154 | ea45eeb | pool, chosen | 46414 | 15 | 4,100 | 1,272,276 | 56 | 0.2 s | Held |
+| 155 | ea45eeb | full, chosen | 830206 | 17 | 3,682 | 193,580 | 44 | 0.1 s | **6 waits, up to 2.17 s, 3 of them with a spare (V)** |
+| 156 | ea45eeb | full-pool, chosen | 823804 | 15 | 4,542 | 188,324 | 44 | 0.3 s | 1 wait of 2.06 s, with no spare; 1 slow resume after a power cut (H) |
+| 157 | ea45eeb | fast, chosen | 859777 | 18 | 5,870 | 410,787 | 39 | none | Held |
+| 158 | ea45eeb | fast-network, chosen | 710047 | 10 | 5,046 | 368,679 | 39 | none | 1 with no share (12) |
+| 159 | ea45eeb | network | 23200 | 21 | 19,447 | 1,428,389 | 38 | 0.1 s | Held |
+| 160 | ea45eeb | cache-network, chosen | 193432 | 16 | 8,579 | 562,893 | 38 | 0.2 s | Held |
+| 161 | ea45eeb | wavering-network, chosen | 857926 | 16 | 4,146 | 237,275 | 35 | 0.2 s | Held |
+| 162 | ea45eeb | corpus-network | 393923 | 16 | 6,833 | 897,520 | 35 | 0.3 s | Held |
+| 163 | ea45eeb | cache, chosen | 564011 | 16 | 3,500 | 174,230 | 32 | none | Held |
+| 164 | ea45eeb | reserve | 651263 | 10 | 5,384 | 362,122 | 30 | 3.8 s | 42 slow answers to probes (3); 153 slow resumes (load, with TLS) |
+| 165 | ea45eeb | expiry | 375439 | 19 | 8,110 | 518,023 | 35 | 0.2 s | Held |
+| 166 | ea45eeb | small-cache | 388376 | 21 | 2,726 | 180,924 | 34 | 0.1 s | Held |
+| 167 | ea45eeb | unshaped | 362972 | 20 | 8,332 | 518,976 | 40 | 0.2 s | Held |
+| 168 | ea45eeb | etcd, chosen | 978885 | 22 | 8,411 | 545,354 | 40 | 0.2 s | **235 short answers (S)** |
+| 169 | ea45eeb | full-pool, chosen | 54088 | 15 | 4,003 | 163,654 | 51 | 0.3 s | 3 slow resumes after a power cut (H) |
+| 170 | ea45eeb | secure-pool, upgrade, chosen | 897199 | 11 | 549 | 159,467 | 46 | 1.4 s | Held |
+| 171 | ea45eeb | sqlite | 755678 | 25 | 8,525 | 554,612 | 45 | 0.1 s | Held |
+| 172 | ea45eeb | cache-network | 449685 | 17 | 8,087 | 529,023 | 51 | 0.3 s | Held |
+| 173 | ea45eeb | pool | 234436 | 13 | 2,861 | 866,986 | 44 | 1.1 s | Held |
+
+Sixteen of the 23 held outright, among them both upgrades from 7c6e92c. None showed a wrong token, a gap, two primaries, another phone's text, an unpadded ack or erased text that came back.
+The first upgrade has lending and caches, and the second has TLS too. No cell refused a rider for long, so X was not seen again.
+
+The check's phones dial every server at once, so they cannot test the rule for dialling. Twenty of the product's own clients therefore moved, with TLS, into a cell whose first two servers were paused, at six offsets.
+Their longest wait was 2.3 to 3.5 s on f8f01f6, and @RM@ on ea45eeb. @B1@
+
+### What they found
+
+| | What happened | Outcome |
+| --- | --- | --- |
+| AA | After a failover, one admitted reply got no token for 30 s, under two primaries, until its rider moved. Its short text quoted an earlier turn. By the source, the primary takes such a text for cached on a helper that has only its first part, and the helper refuses it for ever. | f31784b has the helper prefill it. The cause was read from the source: two runs with logging did not meet the stall again. Not seen since. |
+| AB | Two resumes got no answer until the paused old primary woke, 8 and 10 s on. The heir had just stalled, and the check lagged 0.8 s. | **Cause not found.** 3d55511, for short texts that queue at home, may cover it. Not seen in six later runs of `full-pool`. |
+| AC | On full verifiers, a phone whose primary was well waited 3.21 s while another server of the pool was cut off, and one waited 2.05 s as two were killed. The check did not lag. | **Open.** A lender's loss earns no extra time. That these sessions were on those servers is inferred. Not seen in three runs on the finished source, which has no fix aimed at it. |
+| V | Four phones with spare links waited 2.00 to 2.17 s in planned moves on full verifiers. One of them was changing relays all the time. | Smaller than before, but it remains. |
+| S | With etcd stalled, the skipped standby merged the wiped primary's empty disk and served, while the only whole copy was paused. Acknowledged positions were committed again, with the same tokens. Judged as an old copy is, all 235 answers reached what the phone had claimed. | **Open**, as before. It breaks Once to the letter, and the promises page said that a cell stops rather than serve from a short copy. |
+
+A full cell took 8 and 30 s to go home on the finished source. Before it, it took 13 and 36 s, and once had not gone after 40 s. No time is promised.
+
+The check's own error:
+
+12. A `Leave` that a phone had left on a stalled link arrived during a radio outage, when no other link held the seat, so the server rightly ended it. The judge was left as it is.
