@@ -470,7 +470,7 @@ These ran on two to four cores while the source was still changing. Run 139 has 
 | 149 | f31784b | cache-network, upgrade, chosen | 428777 | 11 | 5,029 | 311,573 | 29 | 0.8 s | Held |
 | 150 | 3bad498 | small-cache, chosen | 723333 | 10 | 1,832 | 103,945 | 32 | 0.1 s | 1 with no share (12) |
 
-These ran on the finished source, on fresh seeds, and every one that was started is listed: 369 faults, 134,917 sessions and 11.0 million tokens. The phones had a core to themselves,
+These ran on the frozen source, on fresh seeds, and every one that was started is listed: 369 faults, 134,917 sessions and 11.0 million tokens. The phones had a core to themselves,
 and the servers three or four more, or nine for `pool`. That is what earlier runs on ten servers lacked, and both now held.
 
 | Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Load | Late | Result |
@@ -503,19 +503,31 @@ Sixteen of the 23 held outright, among them both upgrades from 7c6e92c. None sho
 The first upgrade has lending and caches, and the second has TLS too. No cell refused a rider for long, so X was not seen again.
 
 The check's phones dial every server at once, so they cannot test the rule for dialling. Twenty of the product's own clients therefore moved, with TLS, into a cell whose first two servers were paused, at six offsets.
-Their longest wait was 2.3 to 3.5 s on f8f01f6, and @RM@ on ea45eeb. @B1@
+Their longest wait was 2.3 to 3.5 s on f8f01f6, and 2.2 to 3.2 s on ea45eeb.
+The second checker of `draftcell bench faults` (ea45eeb, seed 482373) found that it held, at 5,887 tokens/s.
+
+One change to the primary's CPU use came later, so the layouts with caches ran again. These had no wrong or lost token either.
+
+| Run | Commit | Layout | Seed | Faults | Sessions | Tokens | Load | Late | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 174 | 3a480da | cache-network, upgrade, chosen | 296943 | 11 | 5,216 | 318,060 | 64 | 0.3 s | 1 slow resume after a power cut (H) |
+| 175 | 3a480da | full-pool, chosen | 363301 | 15 | 3,286 | 136,277 | 64 | 0.4 s | **2 waits, up to 2.10 s (AC)**; 1 of 2.30 s, whose seat had just gone to a relay that was killed; 2 slow resumes after a power cut (H) |
+| 176 | 3a480da | small-cache | 976702 | 15 | 2,787 | 167,101 | 68 | 0.1 s | 1 with no share (12) |
+| 177 | 3a480da | cache-network, chosen | 767968 | 12 | 4,851 | 283,668 | 68 | 0.3 s | Held |
+| 178 | 3a480da | cache | 788876 | 17 | 3,476 | 183,440 | 61 | 0.2 s | Held |
+| 179 | 3a480da | corpus-network | 557112 | 9 | 4,208 | 516,977 | 61 | 0.3 s | Held |
 
 ### What they found
 
 | | What happened | Outcome |
 | --- | --- | --- |
 | AA | After a failover, one admitted reply got no token for 30 s, under two primaries, until its rider moved. Its short text quoted an earlier turn. By the source, the primary takes such a text for cached on a helper that has only its first part, and the helper refuses it for ever. | f31784b has the helper prefill it. The cause was read from the source: two runs with logging did not meet the stall again. Not seen since. |
-| AB | Two resumes got no answer until the paused old primary woke, 8 and 10 s on. The heir had just stalled, and the check lagged 0.8 s. | **Cause not found.** 3d55511, for short texts that queue at home, may cover it. Not seen in six later runs of `full-pool`. |
-| AC | On full verifiers, a phone whose primary was well waited 3.21 s while another server of the pool was cut off, and one waited 2.05 s as two were killed. The check did not lag. | **Open.** A lender's loss earns no extra time. That these sessions were on those servers is inferred. Not seen in three runs on the finished source, which has no fix aimed at it. |
-| V | Four phones with spare links waited 2.00 to 2.17 s in planned moves on full verifiers. One of them was changing relays all the time. | Smaller than before, but it remains. |
-| S | With etcd stalled, the skipped standby merged the wiped primary's empty disk and served, while the only whole copy was paused. Acknowledged positions were committed again, with the same tokens. Judged as an old copy is, all 235 answers reached what the phone had claimed. | **Open**, as before. It breaks Once to the letter, and the promises page said that a cell stops rather than serve from a short copy. |
+| AB | Two resumes got no answer until the paused old primary woke, 8 and 10 s on. The heir had just stalled, and the check lagged 0.8 s. | **Cause not found.** 3d55511, for short texts that queue at home, may cover it. Not seen in five later runs of `full-pool`. |
+| AC | On full verifiers, a phone whose primary was well waited 3.21 s while another server of the pool was cut off, and one waited 2.05 s as two were killed. Two more waited 2.1 s in run 175, each as two servers were lost. The check did not lag. | **Open.** A lender's loss earns no extra time. That these sessions were on those servers is inferred. |
+| V | Four phones with spare links waited up to 2.2 s in planned moves on full verifiers. One of them was changing relays all the time. | Smaller than before, but it remains. |
+| S | With etcd stalled, the skipped standby merged the wiped primary's empty disk and served, while the only whole copy was paused. Acknowledged positions were committed again, with the same tokens. Judged as an old copy is, all 235 answers reached what the phone had claimed. | **Open**, as before. It breaks Once to the letter, and the promises page said that a cell stops rather than serve from a short copy. It now names the case. |
 
-A full cell took 8 and 30 s to go home on the finished source. Before it, it took 13 and 36 s, and once had not gone after 40 s. No time is promised.
+A full cell took 8 and 30 s to go home on ea45eeb. Before it, it took 13 and 36 s, and once had not gone after 40 s. No time is promised.
 
 The check's own error:
 
