@@ -54,4 +54,5 @@ The slow price had been hiding a slow floor. The floor's cost is judged by the m
 With the right price and too few matches, a floor looked dear, and the slowest 5% of a small `rush-hour` fell from 4.57 to 4.24 tokens/s. Now the mean is short while the cell is young, and the floor
 moves by the time since its last review, which gives 4.57 again. On four other seeds it gave 3.87 to 4.59, against 4.24 to 4.63 before.
 
-And one run of `scarce-uplink` broke the 2 s at its return home, where a weak phone had no spare link yet. That was no fault of the price: see [handovers](handover.md).
+And one run of `scarce-uplink` broke the 2 s at its return home, where a weak phone had no spare link yet. That was no fault of the price. The wait for spare links now starts again whenever the primary gains a phone (3a08067).
+Other changes had by then altered that run, so it was not replayed against the mend.
