@@ -288,3 +288,13 @@ We also printed every wait within 0.3 s of its limit, every resume within 0.7 s,
 
 Near misses were no guide to waits: none came before any of these failures. Nearly all were returns home, and those that we read had one cause. A drain that no server can relieve takes 25 of the 30 s, and a restart and
 the 3 s for which a home must keep up take most of the rest. The least margin was 1.5 s, and 72300060 ran out of it. We left that, since a shorter drain or a hastier return would take slack from real fleets.
+
+## Ten thousand seeds at ea45eeb
+
+Seeds 80000000 to 80009999 made 193,794 faults, and 65.6 million acks were checked against the disks. None gave a wrong or lost token. **One failed, on time.**
+
+In 80002748 (`second`: 400 phones under `cohorts`, with lending), a phone waited 2.038 s. Its turn was lent after 1.1 s of waiting, to a server that was muted 27 ms later. A loan may take the whole reserve of 0.7 s before it is
+given up, which leaves nothing for the batch and the save that must replace it. It is not mended, since the source was frozen. The mend would be to give a loan only what is left of its longest wait's 2 s, less two batches,
+and to lend no turn that has too little left.
+
+3a480da then changed only the CPU that recovery uses. The 148 `third` fleets of seeds 80000000 to 80000579 had the same outcomes and counts at both commits. The 10,000 were not repeated there.
