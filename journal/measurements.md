@@ -285,3 +285,66 @@ What broke or got worse, none of it traced:
 - **`assistant` lost 8%** on every seed, and 9% before its first fault. At 837f352 it had lost 2 to 3%.
 - **`ranked` lost 7%** in the round in which the host was busiest, and 0.4% and 2.3% in the others.
 - **`full-heirs` has 13% less goodput,** and twice the refusals.
+
+`network` then had the machine to itself, on the same three seeds. Every promise held in all six runs.
+
+| | 7c6e92c | ea45eeb |
+| --- | --- | --- |
+| Tokens/s, over the whole run | 18,910; 18,922; 18,920 | 21,436; 21,414; 21,293 |
+| Before a fault | 20,899; 21,006; 20,861 | 22,383; 22,428; 22,183 |
+| Of all 24 cells' ceilings, before a fault | 0.864; 0.866; 0.866 | 0.925; 0.925; 0.921 |
+| Of the four largest cells' ceilings | 0.856; 0.854; 0.853 | 0.917; 0.914; 0.916 |
+| Slowest resume for one server, s | 2.62; 2.74; 2.65 | 1.76; 1.74; 1.76 |
+| For two neighbours | 4.22; 4.19; 4.17 | 2.70; 2.54; 2.75 |
+| Longest wait outside faults, s | 1.63; 1.63; 1.63 | 1.47; 1.55; 1.60 |
+| First token at the 99th percentile, s | 1.33; 1.33; 1.31 | 1.19; 1.19; 1.19 |
+| Refusals | 7; 7; 12 | 0; 0; 0 |
+| The cores' wait for the host, s in all | 23; 633; 772 | 25; 210; 360 |
+
+## 3a480da against 7c6e92c
+
+`assistant`'s loss was then traced to the primary's CPU, which 3a480da spares. These runs are as above and on the same seeds, but four at once, with six cores each for `assistant` and `faults` and ten for the others.
+So the runs have more cores as well as the fix, and **I did not measure those two apart**: 7c6e92c's resume after the power cut got quicker too. The stars above are not cleared by these runs.
+The cores waited for the host's for 776; 148; 13 s at 7c6e92c, and 103; 15; 96 s at 3a480da. The first of those probably explains 7c6e92c's low first figures for both match days.
+
+| Scenario | Tokens/s at 7c6e92c | At 3a480da | Longest wait outside faults at 7c6e92c, s | At 3a480da |
+| --- | --- | --- | --- | --- |
+| `rush-hour` | 6,300; 6,444; 6,359 | 6,264; 6,408; 6,314 | 1.33; 1.32; 1.29 | 0.84; 0.83; 0.82 |
+| `ranked` | 7,799; 7,958; 7,885 | 7,757; 7,894; 7,794 | 1.34; 1.31; 1.32 | 0.84; 0.83; 0.86 |
+| `assistant` | 3,600; 3,624; 3,597 | 3,569; 3,580; 3,546 | 1.40; 1.35; 1.39 | 1.01; 1.00; 1.00 |
+| `faults` | 5,914; 5,900; 5,874 | 6,146; 6,019; 5,969 | 1.62; 1.58; 1.60 | 1.12; 1.04; 1.12 |
+| `full-heirs` | 8,016; 8,052; 8,076 | 6,927; 7,059; 6,995 | 2.54; 2.60; 2.64 | 1.89; 1.82; 1.79 |
+| `helper-lost` | 4,434; 4,446; 4,488 | 4,151*; 4,133*; 4,136* | 5.13; 4.80; 4.82 | 2.15*; 2.05*; 2.09* |
+| `match-day`: the packed cell | 10,386; 13,596; 13,786 | 13,628; 13,721; 13,450 | 0.93; 0.94; 0.92 | 0.85; 0.80; 0.84 |
+| `ranked-match-day`: the same | 14,231; 15,246; 15,089 | 14,963; 14,710; 14,586 | 0.93; 0.94; 0.96 | 0.82; 0.84; 0.84 |
+
+| Scenario | First token at the 99th percentile at 7c6e92c, s | At 3a480da | Refusals at 7c6e92c | At 3a480da |
+| --- | --- | --- | --- | --- |
+| `rush-hour` | 0.75; 0.81; 0.75 | 0.63; 0.66; 0.66 | None | None |
+| `ranked` | 0.97; 1.01; 0.92 | 0.75; 0.75; 0.73 | None | None |
+| `assistant` | 1.05; 1.18; 1.13 | 1.13; 1.12; 1.16 | 2; 0; 2 | None |
+| `faults` | 1.48; 1.52; 1.43 | 1.08; 1.07; 1.09 | None | None |
+| `full-heirs` | 8.4; 8.3; 8.9 | 30; 31; 30 | 7,294; 7,512; 7,943 | 16,115; 16,071; 16,007 |
+| `helper-lost` | 11.0; 7.7; 11.1 | 6.7; 6.7; 6.8 | 384; 344; 454 | 454; 471; 422 |
+| `match-day` | 35; 0.56; 0.58 | 6.5; 0.56; 0.77 | None | None |
+| `ranked-match-day` | 6.8; 0.67; 0.79 | 0.59; 0.62; 0.65 | None | None |
+
+| | 7c6e92c | 3a480da |
+| --- | --- | --- |
+| `match-day`: the packed cell, of its ceiling | 1.322; 1.735; 1.771 | 1.735; 1.751; 1.728 |
+| `ranked-match-day`: the same | 1.812; 1.946; 1.938 | 1.905; 1.878; 1.874 |
+| `rush-hour`: the slowest 5%, tokens/s | 2.22; 2.22; 2.11 | 4.75; 4.78; 4.78 |
+| `ranked`: the same | 3.11; 3.64; 3.38 | 4.51; 4.60; 4.58 |
+| `assistant`: tokens/s before a fault | 3,717; 3,740; 3,711 | 3,675; 3,689; 3,651 |
+| `assistant`: slowest resume, s | 1.48; 1.43; 1.45 | 1.14; 1.11; 1.05 |
+| `faults`, for one server's fault: slowest resume | 1.47; 1.45; 1.37 | 1.03; 1.02; 1.09 |
+| And the longest wait from token to token | 2.43; 2.37; 2.30 | 1.50; 1.55; 1.48 |
+| `faults`, after the power cut: slowest resume | 3.23; 2.27; 2.13 | 2.80; 2.46; 2.55 |
+| `full-heirs`: slowest resume | 2.39; 2.53; 2.51 | 3.68; 3.83; 3.72 |
+| `helper-lost`: slowest resume | 5.58; 5.41; 5.33 | 3.42; 3.08; 2.97 |
+| `full-heirs`: mean seats | | 3,194; 3,195; 3,194 |
+| `helper-lost`: mean seats | | 1,164; 1,171; 1,164 |
+
+- **`helper-lost` broke the 2 s promise on every seed,** with 23, 1 and 6 long waits. Each report's first example is in cell 0 at 26.6 s. 7c6e92c had about 200, and late resumes too.
+- **`ranked-match-day` lost 3%** on the two seeds on which the host was quiet for both commits.
+- `assistant-fleet` was not run at either ea45eeb or 3a480da.
