@@ -27,10 +27,9 @@ from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.context import Context, logger
 from draftcell.replication.copies import Copies
 from draftcell.replication.standby import Standby
-from draftcell.replication.timing import HEARTBEAT_S
+from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.settings import CellSettings, Fleet
 
-TICK_S = HEARTBEAT_S / 5
 CALM_TICK_S = 2 * TICK_S  # on a busy server with nothing else under way
 
 

@@ -101,7 +101,6 @@ class Service:
         self.primary = primary
         self._context = context
         self._resources = resources
-        self._settings = settings
         self._links = links
         controller = make_controller(
             fleet.control, settings, resources.cost, fleet.tls is not None, lambda: resources.corpus
@@ -202,14 +201,15 @@ class Service:
         """How long a padded draft may keep it silent, if it is owed tokens."""
         if (seat := self.scheduler.seats.by_phone.get(phone)) is None or not (seat.running or seat.interrupted):
             return None
-        on_floor_s = self.scheduler.controller.excused_s(seat.number) if self._settings.bytes_per_draft_token else 0.0
+        controller = self.scheduler.controller
+        on_floor_s = controller.excused_s(seat.number) if controller.uplink.padded else 0.0
         return on_floor_s * FLOOR_SHARE / (self.shares.shares.get(phone) or FLOOR_SHARE)
 
     def _asking_s(self) -> float:
         """How long the median recent prompt takes to upload on a perfect channel. 0 if there is none."""
         table = self._context.copy.table
         sizes = [len(session.head.request.prompt.encode()) for session in table.recent(table.clock - int(SEAT_KEPT_S))]
-        share_bytes_s = self._settings.capacity_mbit_s * 1e6 / 8 / max(len(self._links), 1)
+        share_bytes_s = self.scheduler.controller.uplink.bytes_s / max(len(self._links), 1)
         return median(sizes or [0]) / min(share_bytes_s, ASKING_BYTES_S)
 
     def _next_batch_at(self) -> float:

@@ -18,13 +18,13 @@ from draftcell.engine.prefill.text import Rank
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.engine.seating.capacity import MARGIN_S
 from draftcell.models.base import NO_LIMIT, Job, Verifier
-from draftcell.replication.timing import HEARTBEAT_S
+from draftcell.replication.timing import TICK_S
 
 SMALLEST_CELL = 1 / 8  # of a batch, that a cell counts as, so that a few phones need not wait out a crowd's whole round
 MOST_OWED = 2.0  # rounds
 PREFILL_SLOTS = 1 / 8  # of a batch, that prefill may take from checks
 DRAFTED_SMOOTHING = 0.2
-LOOK_EVERY_S = HEARTBEAT_S / 5  # at the deadlines, which takes as long however short the batches are
+LOOK_EVERY_S = TICK_S  # at the deadlines, which takes as long however short the batches are
 NOBODY = np.zeros(0, np.int64)
 
 

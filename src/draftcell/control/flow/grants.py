@@ -10,7 +10,7 @@ from draftcell.control.estimates.links import LinkEstimates
 from draftcell.control.flow.forecast import Forecast
 from draftcell.control.flow.market import PRECIOUS_FILLERS, PRICE_MEMORY_S
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.replication.timing import HEARTBEAT_S
+from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 
 HEAVY_S = 0.06  # a weakish phone's upload of one token on an equal share; shorter ones need no steering
 WEAKISH = 25  # a percentile of the channels
@@ -32,7 +32,7 @@ class Grants:
         self._token_by_token = uplink.piece_tokens == 1
         self._shares = np.full(MAX_SEATS, FLOOR)
         self._granted_at = -np.inf
-        self._tick_s = HEARTBEAT_S / 5  # until it has been measured
+        self._tick_s = TICK_S  # until it has been measured
 
     def review(self, seats: Ints, slot_price: float) -> None:
         """Where slots are cheap, phones do better to stream their drafts on standing shares."""
