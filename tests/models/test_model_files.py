@@ -166,3 +166,28 @@ asyncio.run(main())
         with pytest.raises(BlockingIOError):
             silent_hub.accept()
     assert result.stdout.splitlines() == [newer.verifier.fingerprint, tiny.verifier.fingerprint]
+
+
+@pytest.mark.parametrize(
+    ("family", "file"), [("Llama", "model.safetensors"), ("GPT2", "model.safetensors"), ("Llama", "pytorch_model.bin")]
+)
+def test_new_weights_written_over_the_file_do_not_change_a_loaded_model(runner, tmp_path, family, file):
+    import torch
+    from safetensors.torch import load_file
+
+    def weights(seed):
+        saved = Path(save_tiny_model(tmp_path / str(seed), seed, family=family), "model.safetensors")
+        if saved.name != file:
+            torch.save(load_file(saved), saved.with_name(file))
+            saved.unlink()
+        return saved.with_name(file)
+
+    old, new = weights(0), weights(1)
+    [reply], [other] = (generate(path.parent, ["Next train?"], 30) for path in (old, new))
+    assert reply != other
+    bench = Bench(runner, str(old.parent))
+    with old.open("r+b") as overwritten:
+        overwritten.write(new.read_bytes())
+    assert bench.alone(Request("Next train?", 0, 30)).tokens == reply
+    old.write_bytes(b"")  # as `cp` begins; a read of a mapped page would now end the process
+    assert bench.alone(Request("Next train?", 0, 30)).tokens == reply

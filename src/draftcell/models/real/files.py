@@ -55,6 +55,10 @@ class ModelFiles:
             raise
         if unfit := sorted(report["missing_keys"]) + sorted(key for key, *_ in report["mismatched_keys"]):
             raise UserError(f"{self.folder / 'config.json'}: the weights have no {unfit[0]} of the shape that it gives")
+        # Weights that need no conversion are left mapped, and would change or vanish when the file is written over.
+        # The library's `disable_mmap` does not cover `.bin` files.
+        for weights in (*network.parameters(), *network.buffers()):
+            weights.data = weights.data.clone()
         return network
 
     def _load(self, loader: Any, **options: object) -> Any:
