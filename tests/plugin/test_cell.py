@@ -32,7 +32,8 @@ def target(request):
 
 
 def engine_of(fleet, name):
-    (child,) = [c for c in psutil.Process(fleet.servers[name].process.pid).children() if "plugin" in str(c.cmdline())]
+    children = psutil.Process(fleet.servers[name].process.pid).children()
+    (child,) = [child for child in children if "draftcell.models.plugin.worker" in child.cmdline()]
     return child
 
 
