@@ -182,3 +182,18 @@ class Weighted(Announcer):
 
     def verifier(self, settings):
         return Counted(self, settings)
+
+
+class AnswersBySession(HasNoCache):
+    """As a client of an inference server might, it files the batch's answers under their sessions."""
+
+    def verify(self, jobs):
+        answers = dict(zip([job.session for job in jobs], super().verify(jobs), strict=True))
+        return [answers[job.session] for job in jobs]
+
+
+class ExtendsItsJobs(HasNoCache):
+    def check(self, job, states):
+        tokens = super().check(job, states)
+        job.tokens.insert(0, tokens[0])
+        return tokens

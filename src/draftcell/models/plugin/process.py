@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import time
+from collections.abc import Sequence
 from multiprocessing import Pipe
 
 import msgspec
@@ -49,7 +50,7 @@ class VerifierProcess:
         self._deadlines = deadlines
         self._warm = False
         self.held: dict[bytes, int] = {}  # tokens, by key
-        self._sent: dict[bytes, tuple[Request, int]] = {}  # and how much of its reply
+        self._sent: dict[bytes, tuple[Request, Sequence[int]]] = {}  # and its reply
         self._forgotten: list[bytes] = []
         self._pipe, far = Pipe()
         with far:
@@ -101,11 +102,13 @@ class VerifierProcess:
         return answer
 
     def _step(self, job: Job) -> Step:
-        known, kept = self._sent.pop(job.session, (None, 0))
+        """Two cells' copies of a reply may differ, so a length cannot say that the process has a job's text."""
+        known, sent = self._sent.pop(job.session, (None, ()))
         new = known is not job.request and known != job.request
-        kept = 0 if new else min(kept, job.position)
-        self._sent[job.session] = job.request, job.position
-        request, added = job.request if new else None, list(job.tokens[kept : job.position])
+        reply = job.tokens[: job.position]
+        kept = 0 if new or reply[: len(sent)] != sent else len(sent)
+        self._sent[job.session] = job.request, reply
+        request, added = job.request if new else None, list(reply[kept:])
         parents = list(job.parents[: len(job.draft)])
         return Step(job.session, request, kept, added, job.draft, parents, job.cached, job.prefill, job.check)
 

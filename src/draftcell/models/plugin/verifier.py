@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache, partial
+from hashlib import blake2b
 
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from draftcell.models.plugin.recovery import CANARY, CANARY_KEY, Supervisor, Wor
 from draftcell.models.text import stops_of
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.phone import Finish, Request
+from draftcell.protocol.phone import SESSION_ID_BYTES, Finish, Request
 from draftcell.settings import ModelSettings
 
 MOST_BLAMED = 256
@@ -103,9 +104,12 @@ class PluginVerifier:
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         """If the engine cannot answer anything, a callback on the server's thread raises."""
-        batch = [self._prepare(job) for job in jobs]
+        apart = jobs if self.cache_tokens else _with_own_keys(jobs)
+        batch = [self._prepare(job) for job in apart]
         work = self._loop.run_in_executor(self._thread, self._verify, batch)
         work.add_done_callback(partial(self._finish, batch, done))
+        for lent in {job.session for job in apart} - {job.session for job in jobs}:
+            self.forget(lent)
 
     def forget(self, session: bytes) -> None:
         self._thread.submit(lambda: self._supervisor.process.forget(session))
@@ -162,6 +166,19 @@ class PluginVerifier:
         self._blamed[request] = None
         if len(self._blamed) > MOST_BLAMED:
             del self._blamed[next(iter(self._blamed))]
+
+
+def _with_own_keys(jobs: list[Job]) -> list[Job]:
+    """The cell that a rider has left may go on with the reply, on the verifier that the new cell uses.
+
+    No trial puts a key in a batch twice, so neither may a server. With no cache, any other key serves as well.
+    """
+    apart: dict[bytes, Job] = {}
+    for job in jobs:
+        while job.session in apart:
+            job = replace(job, session=blake2b(job.session, digest_size=SESSION_ID_BYTES).digest())
+        apart[job.session] = job
+    return list(apart.values())
 
 
 def _usable(job: Job, vocabulary: int, deepest: int) -> tuple[list[int], list[int]]:

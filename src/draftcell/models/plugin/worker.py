@@ -63,8 +63,8 @@ def serve(verifier: BlockingVerifier, server: Connection) -> None:
             texts[step.key] = step.request, []
         request, tokens = texts[step.key]
         tokens[step.kept :] = step.added
-        position = len(tokens)
-        return Job(step.key, request, tokens, position, step.draft, step.parents, step.cached, step.prefill, step.check)
+        own = tokens.copy()  # the engine may keep it, or change it
+        return Job(step.key, request, own, len(own), step.draft, step.parents, step.cached, step.prefill, step.check)
 
     while True:
         forgotten, steps = decode(server.recv_bytes())
