@@ -13,13 +13,16 @@ from draftcell.replication.primary import Primary
 GATHER_S = 0.004  # what happens between batches shares a write
 BATCH_NEAR_S = 0.035  # in a busy cell it shares the next batch's, if that ends so soon
 
+Messages = list[tuple[PhoneConnection, bytes]]  # that one write releases
+
 
 class Outbox:
     """Owns the pieces for the next write, and the messages and callbacks that are held until it is saved."""
 
     def __init__(self, primary: Primary, clock: Clock, next_batch_at: Callable[[], float]) -> None:
         self._pieces: list[Piece] = []
-        self._messages: list[tuple[PhoneConnection, bytes]] = []
+        self._messages: Messages = []
+        self._last_held: dict[PhoneConnection, Messages] = {}  # where each link's last held message is
         self._afterwards: list[Callable[[], object]] = []
         self._primary = primary
         self._clock = clock
@@ -36,6 +39,14 @@ class Outbox:
 
     def add_message(self, connection: PhoneConnection, message: ToPhone) -> None:
         self._messages.append((connection, encode_ack(message) if type(message) is Ack else encode(message)))
+        self._last_held[connection] = self._messages
+
+    def send(self, connection: PhoneConnection, message: ToPhone) -> None:
+        """For a message that shows nothing saved. It needs no write, but must not overtake those that wait for one."""
+        if (held := self._last_held.get(connection)) is None:
+            connection.send(encode(message))
+        else:
+            held.append((connection, encode(message)))
 
     def when_saved(self, callback: Callable[[], object]) -> None:
         self._afterwards.append(callback)
@@ -54,7 +65,7 @@ class Outbox:
     def flush(self) -> None:
         self.close()
         if self._pieces or self._messages or self._afterwards:
-            pieces, release = self._pieces, partial(_release, self._messages, self._afterwards)
+            pieces, release = self._pieces, partial(self._release, self._messages, self._afterwards)
             self._pieces, self._messages, self._afterwards = [], [], []
             self._primary.write(pieces, release)
 
@@ -66,9 +77,10 @@ class Outbox:
         if self._timer is None:
             self._timer = self._clock.call_at(when, self.flush)
 
-
-def _release(messages: list[tuple[PhoneConnection, bytes]], afterwards: list[Callable[[], object]]) -> None:
-    for connection, data in messages:
-        connection.send(data)
-    for callback in afterwards:
-        callback()
+    def _release(self, messages: Messages, afterwards: list[Callable[[], object]]) -> None:
+        for connection, data in messages:
+            connection.send(data)
+            if self._last_held.get(connection) is messages:
+                del self._last_held[connection]
+        for callback in afterwards:
+            callback()

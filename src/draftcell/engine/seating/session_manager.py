@@ -49,6 +49,7 @@ class SessionManager:
         self.inherited = False  # the last primary's phones have been given their seats
         self.starts = Starts(scheduler, guard, room)
         self.flush = scheduler.outbox.flush
+        self._send = scheduler.outbox.send
         self._scheduler = scheduler
         self._seats = scheduler.seats
         self._reserves = scheduler.controller.reserves
@@ -232,7 +233,7 @@ class SessionManager:
         try:
             request = self._composer.compose(connection.phone, ask, partial(connection.account.charge, now=now))
         except MissingTextError as error:
-            connection.send(encode(Error(ask.ticket, MISSING_TEXT, str(error))))
+            self._send(connection, Error(ask.ticket, MISSING_TEXT, str(error)))
             return
         self._vetting.start(connection, ask, request)
         self._seat_vetted(now)
@@ -247,7 +248,7 @@ class SessionManager:
             self._resume(connection, Resume(ask.ticket, name, 0), now, new=not session.tokens)
             return
         if reason := self._guard.objection(name, request, now):
-            connection.send(encode(Error(ask.ticket, "bad_request", reason)))
+            self._send(connection, Error(ask.ticket, "bad_request", reason))
             return
         if self._contested(connection, ask.ticket) or self._overdrawn(connection, ask.ticket, name, request, now):
             return
@@ -331,7 +332,7 @@ class SessionManager:
         holder = seat and self._holder(seat, connection)
         if not seat or not holder or self._contests.wins(connection, ticket, seat, holder):
             return False
-        connection.send(encode(Refuse(ticket, int(PHONE_TRIP_S * 1000), OTHER_LINK)))
+        self._send(connection, Refuse(ticket, int(PHONE_TRIP_S * 1000), OTHER_LINK))
         return True
 
     def _seat(self, connection: PhoneConnection, resume: Resume, session: Session, now: float, new: bool) -> None:
@@ -340,9 +341,9 @@ class SessionManager:
         if (holder := self._holder(seat, connection)) is not None or seat.interrupted:
             seat.retaken_at = now
         if holder is not None and seat.session is not session:
-            holder.send(encode(Error(seat.ticket, "replaced", "another session has taken this phone's seat")))
-        elif holder is not None:  # it may be the live one, and must hear this after any admission that is being saved
-            self._scheduler.outbox.post(holder, Refuse(seat.ticket, int(PHONE_TRIP_S * 1000), OTHER_LINK))
+            self._send(holder, Error(seat.ticket, "replaced", "another session has taken this phone's seat"))
+        elif holder is not None:  # it may be the live one
+            self._send(holder, Refuse(seat.ticket, int(PHONE_TRIP_S * 1000), OTHER_LINK))
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
         waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session)
         start = self.starts.prepare(seat, waited_s, resume.position > 0, now)
@@ -363,7 +364,7 @@ class SessionManager:
     def _refuse(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> None:
         connection.account.refused(refusal[0], now)
         self._scheduler.meter.refused(refusal[1])
-        connection.send(encode(Refuse(ticket, int(refusal[0] * 1000), refusal[1])))
+        self._send(connection, Refuse(ticket, int(refusal[0] * 1000), refusal[1]))
 
     def _withdraw(self, connection: PhoneConnection) -> None:
         self._announced.pop(connection, None)
