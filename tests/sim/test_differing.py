@@ -122,13 +122,15 @@ def test_a_phone_that_has_another_text_is_told_so_and_its_session_stays():
 
 @pytest.mark.parametrize("says_hash", [True, False])
 def test_a_rider_who_comes_back_gets_the_text_that_it_was_shown_elsewhere(says_hash):
-    """The first cell goes on for a moment after the second has fetched the reply, so the two differ."""
+    """A late resume makes the first cell go on after the second has fetched the reply, so the two differ."""
     sim = wavering(1, 1)
     first = Probe(sim)
     first.ask(LONG)
     sim.run_for(1)
     shown = first.tokens()
     second = resume(sim, shown, cell=1, from_cell=0)
+    first.wait_for(wire.Refuse)
+    first.resume(LONG, len(shown))
     sim.run_for(2)
     shown += second.tokens()
     second.send(wire.Leave())

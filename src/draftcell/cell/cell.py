@@ -3,10 +3,10 @@
 import math
 from collections import deque
 from collections.abc import Mapping
-from functools import partial
 
 from msgspec.structs import replace
 
+from draftcell.cell.departures import Departures
 from draftcell.cell.handover import reach, rule
 from draftcell.cell.handover.handover import UNREACHED
 from draftcell.cell.handover.lag import Delays
@@ -14,7 +14,6 @@ from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.recovery.bounds import MOVE_S
-from draftcell.engine.seating import migration as migrations
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role
@@ -47,6 +46,7 @@ class Cell:
         self.connections: dict[str, list[PhoneConnection]] = {}
         self.relay = Relay(context)
         self._relayed = RelayedPhones(context, resources.listener)
+        self._departures = Departures(context, resources)
         self._syncs = Delays()
         self._consider_at = 0.0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
@@ -69,6 +69,7 @@ class Cell:
         if (service := self.service) is not None:
             self.meter.confirmed(service.primary.fresh_at)
             service.tick(now, elapsed_s)
+            self._departures.answer(service, now)
             if now >= self._consider_at:
                 self._consider_at = now + HEARTBEAT_S
                 service.consider_handover(now, self.condition(), bool(self._relayed))
@@ -166,9 +167,7 @@ class Cell:
         if lag_s and not rule.better(lag_s, self.condition().lag_s):
             return  # the primary's news of this server was old
         if isinstance(message, peer.Fetch):
-            self._answer(sender, message, final=False)
-            if service is not None and self.serving:
-                self._answer_finally(service, sender, message)
+            self._departures.asked(sender.name, message, service, now)
         elif isinstance(message, peer.ToRelay):
             self.relay.receive(sender, message)
         elif isinstance(message, peer.FromRelay):
@@ -219,26 +218,6 @@ class Cell:
         if not guest.may_take_over(self._resources.prefill.pace.tokens_s(0) * MOVE_S / 2, now):
             return "it is still prefilling the sessions"
         return "" if isinstance(role, Primary) or role.in_step else "it is catching up"
-
-    def _answer_finally(self, service: Service, sender: Member, fetch: peer.Fetch) -> None:
-        """A copy that ends before the rider's position is the last word only if no other server may have more."""
-
-        def settled(suspects: list[str]) -> None:
-            if not suspects:
-                service.scheduler.outbox.when_saved(partial(self._answer, sender, fetch, final=True))
-
-        session = self.context.copy.table.get(fetch.session)
-        if session is not None and fetch.position <= len(session.tokens):
-            settled([])
-        else:
-            service.primary.survey.settle(settled)
-
-    def _answer(self, sender: Member, fetch: peer.Fetch, final: bool) -> None:
-        answer = migrations.answer(fetch, self.context.copy.table, final)
-        if self.service is not None:
-            lend, me = self._resources.fleet.lend, self.context.me.name
-            answer.host = self.service.scheduler.placement.checker(fetch.session, me, lend)
-        self.context.send(sender.name, answer)
 
     # From the phones.
 

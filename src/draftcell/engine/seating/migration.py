@@ -1,47 +1,32 @@
 """Riders who have come from another station, while their sessions are fetched from that station's cell.
 
-The old cell's primary has all that was saved. Its standbys are asked too, so that a rider need not wait for a cell
-that is failing over: a reply depends only on its request, so tokens that the phone never got can be made again.
-
-Only a final answer can end a reply in an error. A primary gives one after its standbys have confirmed a write that it
-sent after the question came. A deposed primary may still believe that it serves, but never gets that confirmation.
+Only the final answer of the old cell's primary is used (`cell.departures`). Any other copy, there or here, may be short
+or expired, and an engine that is not deterministic would then put other tokens where some were acknowledged.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import count
 
 from msgspec.structs import replace
 
 from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.engine.seating.seat import Seat
 from draftcell.protocol.peer import Fetch, Fetched, Piece
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
-from draftcell.sessions.table import TOKEN_BYTES, Table
+from draftcell.sessions.table import TOKEN_BYTES
 
 
-def answer(fetch: Fetch, table: Table, final: bool) -> Fetched:
-    session = table.get(fetch.session)
-    piece = session.piece(0) if session is not None and session.head.phone == fetch.phone else None
-    return Fetched(fetch.for_cell, fetch.session, fetch.phone, piece, final, fetch.migration)
+def overrules(fits_theirs: bool, fits_ours: bool, repeated: bool) -> bool:
+    """Whether the old cell's text replaces another that this cell has from an earlier visit.
 
-
-def shown(piece: Piece, resume: Resume) -> bool:
-    """The piece begins with what the phone has, as far as the phone says."""
-    return resume.text_hash in (None, hash_of(piece.tokens[: resume.position * TOKEN_BYTES]))
-
-
-def best(answers: list[Fetched], resume: Resume) -> Piece | None:
-    """The longest text that differs neither from the phone's nor from the old primary's, since a disk may be stale."""
-    final = next((answer for answer in answers if answer.final), None)
-    if final is not None and final.piece is None:
-        return None  # it has expired or been erased, whatever an old disk says
-    confirmed = final.piece if final else None
-    start = confirmed.tokens if confirmed and shown(confirmed, resume) else b""
-    pieces = (answer.piece for answer in answers if answer.piece and shown(answer.piece, resume))
-    return max((p for p in pieces if p.tokens.startswith(start)), key=lambda p: len(p.tokens), default=confirmed)
+    The phone's hash decides if it fits only one. Otherwise the cell that served the rider last does. That is the old
+    one, unless the phone has `repeated` a move that this cell has already taken, whose acks may be on their way.
+    """
+    return fits_theirs and not (fits_ours and repeated)
 
 
 @dataclass
@@ -50,8 +35,6 @@ class Migration:
     connection: PhoneConnection
     resume: Resume
     until: float
-    answers: list[Fetched] = field(default_factory=list)
-    final: bool = False  # the old cell's confirmed primary has answered
 
 
 class Migrations:
@@ -70,7 +53,8 @@ class Migrations:
         origin = resume.from_cell
         if origin is None or origin == self._cell or not (holders := self._holders(origin)):
             return False
-        migration = Migration(next(self._numbers), connection, resume, now + ABSENT_S)
+        until = now + ABSENT_S + self._context.longest_round_trip_s(holders)
+        migration = Migration(next(self._numbers), connection, resume, until)
         self._migrations[migration.number] = self._by_connection[connection] = migration
         for name in holders:
             self._context.send(
@@ -83,33 +67,27 @@ class Migrations:
             del self._migrations[migration.number]
 
     def answered(self, fetched: Fetched) -> Migration | None:
-        """The migration, if this answer settles it."""
+        """The migration, if this answer settles it. Servers of the last release also give answers that do not."""
         migration = self._migrations.get(fetched.migration)
-        if migration is None or (migration.resume.session, migration.connection.phone) != (
-            fetched.session,
-            fetched.phone,
-        ):
+        if migration is None or not fetched.final:
             return None
-        migration.answers.append(fetched)
-        if not fetched.final:
+        if (migration.resume.session, migration.connection.phone) != (fetched.session, fetched.phone):
             return None
-        migration.final = True
         self.cancel(migration.connection)
         return migration
 
-    def news(self, migration: Migration) -> Piece | None:
-        """What to merge. If this cell has another text from an earlier visit, the phone's hash says which was shown."""
-        resume, piece = migration.resume, best(migration.answers, migration.resume)
+    def news(self, resume: Resume, piece: Piece, seat: Seat | None) -> Piece | None:
+        """What to merge of the old cell's copy. `seat` is the phone's, here."""
         session = self._context.copy.table.get(resume.session)
-        if piece is None or session is None or not session.contradicts(piece):
+        if session is None or not session.contradicts(piece):
             return piece
-        if resume.text_hash is None:
-            overrules = migration.final  # the rider was served there last
-        else:
-            overrules = shown(piece, resume) and not session.begins_with(resume.position, resume.text_hash)
-        kept = "that text is kept, since the rider was shown it" if overrules else "this cell's text is kept"
+        shown = piece.tokens[: resume.position * TOKEN_BYTES]
+        fits_theirs = len(shown) == resume.position * TOKEN_BYTES and resume.text_hash in (None, hash_of(shown))
+        repeated = seat is not None and seat.session is session and seat.from_cell == resume.from_cell
+        theirs = overrules(fits_theirs, session.begins_with(resume.position, resume.text_hash), repeated)
+        kept = "that text is kept, since the rider was shown it" if theirs else "this cell's text is kept"
         self._context.differed(session.id, f"cell {resume.from_cell}; {kept}")
-        return replace(piece, overrules=True) if overrules else None
+        return replace(piece, overrules=True) if theirs else None
 
     def overdue(self, now: float) -> list[Migration]:
         late = [migration for migration in self._migrations.values() if now > migration.until]

@@ -51,6 +51,7 @@ class Seat:
     retaken_at: float = -inf  # when a link last took it over, with a reply unfinished
     inherited_reply: bool = False  # the last primary had begun a reply to its phone, and not ended it
     inherited_end: bool = False  # or had ended it, so that it is owed its last ack at most
+    from_cell: int | None = None  # that the attached link brought its session from
     ticket: int = 0
     sent: int = 0  # the position up to which acks have been written for this ticket
     gather_until: float = 0.0  # before this, an ack with no order waits for more tokens
@@ -64,7 +65,7 @@ class Seat:
     def attach(self, connection: PhoneConnection, session: Session, resume: Resume, until: float) -> None:
         self._move(STARTING)
         self.connection, self.session, self.lost_at = connection, session, None
-        self.ticket, self.sent, self.until = resume.ticket, resume.position, until
+        self.ticket, self.sent, self.from_cell, self.until = resume.ticket, resume.position, resume.from_cell, until
 
     def verify(self, job: Job) -> None:
         self._move(VERIFYING, job)
@@ -75,7 +76,7 @@ class Seat:
 
     def detach(self) -> None:
         self._move(KEPT)
-        self.connection = None
+        self.connection = self.from_cell = None
 
     def _move(self, state: State, job: Job | None = None) -> None:
         if state not in self._next:

@@ -11,7 +11,7 @@ from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import PHONE_TRIP_S, Contests
-from draftcell.engine.seating.migration import Migration, Migrations
+from draftcell.engine.seating.migration import Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
 from draftcell.engine.seating.vetting import Vetting
@@ -36,6 +36,7 @@ from draftcell.sessions.table import Erasures, Session, owner
 NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 ERASED = "an operator has erased this phone's sessions"
 OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot go on; ask again"
+OTHER_CELL = "another cell has asked for this session; resume it if the phone is still here"
 OTHER_LINK = "another link holds this phone's seat; ask again to take it"
 
 
@@ -121,7 +122,8 @@ class SessionManager:
             self._request(connection, message, now)
         self.starts.advance(now)
         for migration in self._migrations.overdue(now):
-            self._welcome(migration, now)
+            resume = migration.resume
+            self._refuse(migration.connection, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
         if now >= self._review_at:
             self._review_at = now + HEARTBEAT_S
             self._admission.forget(now)
@@ -160,29 +162,31 @@ class SessionManager:
                 self._free(seat, now)
         self.flush()
 
-    def fetched(self, answer: Fetched, now: float) -> None:
-        if (migration := self._migrations.answered(answer)) is not None:
-            self._welcome(migration, now)
+    def moved_away(self, phone: str, session_id: bytes, now: float) -> None:
+        """Another cell is about to go on with the reply. A phone that is still here after all resumes."""
+        seat = self._seats.by_phone.get(phone)
+        if seat is not None and seat.connection is not None and seat.session and seat.session.id == session_id:
+            if not seat.session.finish:
+                self._send(seat.connection, Refuse(seat.ticket, int(PHONE_TRIP_S * 1000), OTHER_CELL))
+            self._leave(seat, now)
 
-    def _welcome(self, migration: Migration, now: float) -> None:
+    def fetched(self, answer: Fetched, now: float) -> None:
         """Only what the rider's old cell saved is taken, never the phone's word."""
-        connection, resume, piece = migration.connection, migration.resume, self._migrations.news(migration)
-        # After an erasure, only the old cell's primary is believed, since any other copy there may be from before it.
-        trusted = migration.final or owner(connection.phone) not in self._table.erasures
-        if piece is not None and trusted and not self._table.erased(connection.phone, self._table.clock):
-            seat = self._seats.by_phone.get(connection.phone)
+        if (migration := self._migrations.answered(answer)) is None:
+            return
+        connection, resume = migration.connection, migration.resume
+        seat = self._seats.by_phone.get(connection.phone)
+        piece = answer.piece and self._migrations.news(resume, answer.piece, seat)
+        if piece is not None and not self._table.erased(connection.phone, self._table.clock):
             if piece.overrules and seat is not None:
                 self._free(seat, now)  # with the drafts and the cache of the other text
             piece.touched = self._table.clock
             self._table.merge(piece)
             self._scheduler.outbox.add_piece(piece)
             self.adopted([piece], now)
-        if (session := self._table.get(resume.session)) is not None and piece is not None:
+        if piece is not None and (session := self._table.get(resume.session)) is not None:
             connection.account.stores(session, now)
-        if migration.final or (session is not None and session.begins_with(resume.position, resume.text_hash)):
-            self._resume(connection, resume, now)
-        else:
-            self._refuse(connection, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
+        self._resume(connection, resume, now)
 
     def _inherit(self, now: float) -> None:
         """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""

@@ -1,0 +1,60 @@
+"""Riders who have moved on, and whose new cell asks this one for their sessions.
+
+Only a serving primary answers. It first stops the reply, so that two cells never commit the same position. It then
+waits until its standbys have confirmed a later write, which a deposed primary never sees. The other servers keep the
+question for a moment, so that the winner of a failover answers as soon as it serves.
+"""
+
+from collections import deque
+from functools import partial
+
+from draftcell.cell.service import Resources, Service
+from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.peer import Fetch, Fetched
+from draftcell.replication.context import Context
+from draftcell.replication.timing import ABSENT_S
+
+
+class Departures:
+    """Owns the questions that this server could not answer when they came."""
+
+    def __init__(self, context: Context, resources: Resources) -> None:
+        self._context = context
+        self._resources = resources
+        self._kept: deque[tuple[float, str, Fetch]] = deque(maxlen=MAX_SEATS)
+
+    def asked(self, asker: str, fetch: Fetch, service: Service | None, now: float) -> None:
+        self._kept.append((now + ABSENT_S, asker, fetch))
+        if service is not None:
+            self.answer(service, now)
+
+    def answer(self, service: Service, now: float) -> None:
+        while self._kept and service.session_manager.open:
+            until, asker, fetch = self._kept.popleft()
+            if now <= until:
+                service.session_manager.moved_away(fetch.phone, fetch.session, now)
+                self._settle(service, asker, fetch)
+
+    def _settle(self, service: Service, asker: str, fetch: Fetch) -> None:
+        """A copy that ends before the rider's position is the last word only if no other server may have more."""
+
+        def settled(suspects: list[str]) -> None:
+            if not suspects:
+                service.scheduler.outbox.when_saved(partial(self._send, service, asker, fetch))
+
+        session = self._context.copy.table.get(fetch.session)
+        if session is not None and session.head.phone == fetch.phone and fetch.position <= len(session.tokens):
+            settled([])
+        else:
+            service.primary.survey.settle(settled)
+
+    def _send(self, service: Service, asker: str, fetch: Fetch) -> None:
+        context, answer = (
+            self._context,
+            Fetched(fetch.for_cell, fetch.session, fetch.phone, None, True, fetch.migration),
+        )
+        session = context.copy.table.get(fetch.session)
+        if session is not None and session.head.phone == fetch.phone:
+            answer.piece = session.piece(0)
+            answer.host = service.scheduler.placement.checker(session.id, context.me.name, self._resources.fleet.lend)
+        context.send(asker, answer)

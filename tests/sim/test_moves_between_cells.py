@@ -1,0 +1,176 @@
+"""A rider's move takes its text from the old cell's confirmed primary. Engines waver, so a repeated position shows."""
+
+from array import array
+from itertools import product
+
+import pytest
+from simulated import LONG, Probe, scenario
+
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.wavering import WaveringTrial
+from draftcell.protocol import peer
+from draftcell.protocol import phone as wire
+from draftcell.sessions.running_hash import hash_of
+from draftcell.settings import ControlSettings
+
+SESSION = wire.session_id("probe", LONG)
+WEST, EAST = ["s0", "s1", "s2", "s3"], ["s4", "s5", "s6", "s7"]
+
+
+def fleet(**keys):
+    """Cells 0 and 4 share no server."""
+    cells = [{"cell": cell, "count": 1} for cell in (0, 2, 4)]
+    sim = WaveringTrial(scenario(*cells, servers=8, **keys), ControlSettings(), Hardware(), seed=1)
+    sim.run_for(6)
+    return sim
+
+
+def part(sim):
+    return sim.faults.cut([*product(WEST, EAST), *product(EAST, WEST)])
+
+
+def begin(sim):
+    probe = Probe(sim)
+    probe.ask(LONG)
+    sim.run_for(1)
+    return probe
+
+
+def resume(probe, tokens, from_cell=None, session=SESSION):
+    probe.send(wire.Resume(1, session, len(tokens), 0, from_cell, hash_of(array("I", tokens))))
+    return probe
+
+
+def held(sim, cell):
+    return sim.primary(cell).node.copies[cell].table.get(SESSION).tokens.tolist()
+
+
+def agree(one, other):
+    return one[: len(other)] == other[: len(one)]
+
+
+def leave(sim, probe):
+    probe.send(wire.Leave())
+    sim.run_for(0.2)
+    return probe.tokens()
+
+
+def test_the_old_cell_stops_the_reply_though_it_never_heard_the_phone_leave():
+    sim = fleet()
+    first = begin(sim)
+    second = resume(Probe(sim, cell=4), [], from_cell=0)
+    sim.run_for(3)
+    assert len(second.tokens()) > 2 * len(first.tokens())
+    assert agree(second.tokens(), first.tokens())
+    assert held(sim, 0) == first.tokens()
+
+
+def test_a_phone_that_has_not_left_after_all_is_told_to_resume():
+    sim = fleet()
+    first = begin(sim)
+    resume(Probe(sim, cell=4), [], from_cell=0)
+    first.wait_for(wire.Refuse)
+    had = first.tokens()
+    resume(first, had)
+    sim.run_for(1)
+    assert len(first.tokens()) > len(had) + 5
+
+
+def test_a_chain_of_moves_commits_each_position_once():
+    sim = fleet()
+    shown, from_cell = begin(sim).tokens(), 0
+    for cell in (2, 4, 0, 4, 2, 0):
+        probe = resume(Probe(sim, cell=cell), shown[:3], from_cell)
+        sim.run_for(1)
+        now_shown = shown[:3] + probe.tokens()
+        assert agree(now_shown, shown)
+        assert len(now_shown) > len(shown)
+        shown, from_cell = now_shown, cell
+    assert not any(cell.context.differences for m in sim.machines.values() for cell in m.node.cells.values())
+
+
+def test_a_cell_does_not_go_on_from_its_own_older_copy_while_the_last_cell_is_silent():
+    sim = fleet()
+    shown = leave(sim, begin(sim))
+    second = resume(Probe(sim, cell=4), shown, from_cell=0)
+    sim.run_for(2)
+    shown += leave(sim, second)
+    heal = part(sim)
+    back = resume(Probe(sim), [], from_cell=4)
+    assert "cell 4 has not answered" in back.wait_for(wire.Refuse).reason
+    assert not back.all(wire.Admit)
+    heal()
+    sim.run_for(3)
+    resume(back, [], from_cell=4).wait_for(wire.Ack)
+    assert back.tokens()[: len(shown)] == shown
+
+
+def test_an_answer_that_is_not_final_settles_nothing():
+    """Every server of the last release sends one."""
+    sim = fleet()
+    begin(sim)
+    piece = sim.primary().node.copies[0].table.get(SESSION).piece(0)
+    part(sim)
+    moved, primary = resume(Probe(sim, cell=4), [], from_cell=0), sim.primary(4)
+    sim.run_for(0.2)
+    answer = peer.Fetched(4, SESSION, "probe", piece, False, sim.record(4).epoch << 32)
+    sim.call(primary, lambda: primary.node.cells[4].receive(peer.Member("s1", 1), answer))
+    moved.wait_for(wire.Refuse)
+    assert not moved.tokens()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "isolate"])
+def test_a_move_during_the_old_cells_failover_is_served_as_soon_as_that_ends(fault):
+    sim = fleet()
+    first, old = begin(sim), sim.primary()
+    sim.faults.inject(fault, old)
+    moved = resume(Probe(sim, cell=4), [], from_cell=0)
+    moved.wait_for(wire.Ack, within_s=0.9)
+    assert sim.primary() is not old
+    assert moved.tokens()[: len(first.tokens())] == first.tokens()
+
+
+def test_a_cell_that_went_on_with_nobody_reading_gives_way_when_the_rider_returns():
+    sim = fleet()
+    first = begin(sim)
+    early = first.tokens()
+    second = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(0.5)
+    resume(first, early)  # which TCP has delivered late
+    sim.run_for(2)
+    shown = early + leave(sim, second)
+    assert not agree(held(sim, 0), shown)
+    back = resume(Probe(sim), early, from_cell=4)
+    back.wait_for(wire.Ack)
+    assert (early + back.tokens())[: len(shown)] == shown
+
+
+def test_a_move_that_is_repeated_keeps_the_tokens_that_are_on_their_way_to_the_phone():
+    sim = fleet()
+    first = begin(sim)
+    early = first.tokens()
+    second = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(0.5)
+    resume(first, early)
+    sim.run_for(2)
+    shown = early + second.tokens()
+    assert not agree(held(sim, 0), shown)
+    resume(second, early, from_cell=0)
+    sim.run_for(1)
+    assert held(sim, 4)[: len(shown)] == shown
+
+
+@pytest.mark.parametrize("old_cell_answers", [True, False])
+def test_naming_another_cell_tells_a_phone_nothing_of_anothers_session(old_cell_answers):
+    sim = fleet()
+    owner = begin(sim)
+    if not old_cell_answers:
+        part(sim)
+    answers = []
+    for cell, from_cell in ((0, 4), (4, 0)):
+        for session in (SESSION, bytes(wire.SESSION_ID_BYTES)):
+            guess = resume(Probe(sim, name=f"eve{len(answers)}", cell=cell), owner.tokens()[:1], from_cell, session)
+            sim.run_for(1.5)
+            answers.append([message for message in guess.heard if not isinstance(message, wire.Status)])
+        assert answers[-1] == answers[-2] != []
+    assert not owner.all(wire.Refuse)
