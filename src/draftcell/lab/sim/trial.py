@@ -7,8 +7,9 @@ from draftcell.lab.check.checker import Checker
 from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.lab.sim.cluster import Cluster, as_events
 from draftcell.lab.sim.faults import Faults
+from draftcell.lab.sim.ledger import Ledger
 from draftcell.lab.sim.machine import Hardware
-from draftcell.lab.sim.watch import EXPIRY_MARGIN_S, Watch
+from draftcell.lab.sim.watch import Watch
 from draftcell.lab.sim.world import ViolationError
 from draftcell.settings import ControlSettings, Fleet
 
@@ -21,6 +22,9 @@ class Trial(Cluster):
     ) -> None:
         super().__init__(scenario, fleet or fleet_for(scenario, control), hardware, seed)
         self.watch = Watch(self)
+        self.ledger = Ledger(self)
+        self.watch.on_shown.append(self.ledger.note)
+        self.erased: set[str] = set()  # phones whose sessions an operator may have erased
         self.faults = Faults(self)
         self.begin()
         self.faults.keep_backups()
@@ -39,19 +43,30 @@ class Trial(Cluster):
         # A script may drive phones of its own, which leave no trace in the history but what was stored for them.
         asked = {row["session"] for row in self.rows if row["event"] == "ask"}
         rows = [row for row in self.history() if row["event"] != "stored" or row["session"] in asked]
-        served_s: dict[str, float] = {}
-        for row in rows:
-            if row["event"] in ("admit", "ack"):
-                served_s[row["session"]] = row["t"]
-            elif row["event"] == "error":
-                away_s = row["t"] - served_s.get(row["session"], inf)
-                if "expired" not in row["message"] or away_s < self.fleet.retention_s - EXPIRY_MARGIN_S:
-                    raise ViolationError(f"at {row['t']:.3f} s, phone {row['phone']} was told: {row['message']}")
-                row["event"] = "leave"  # it was away for the whole retention time, and its wait is still judged
+        self._judge_errors(rows)
         checker = Checker(scenario, self.fleet.control.policy, waits_from_s=waits_from_s)
-        checker.outsiders = outsiders
+        checker.outsiders, checker.erased = outsiders, self.erased
         rows = self.expect(checker, rows)
         for promise, verdict in checker.judge(as_events(rows)).items():
             if not verdict.held:
                 raise ViolationError(f"{promise} was broken {verdict.examples[0]}")
         return checker
+
+    def _judge_errors(self, rows: list[dict[str, Any]]) -> None:
+        """A reply may fail only once it is erased or has expired. That counts as leaving, so its wait is judged."""
+        in_cell: dict[int, int] = {}  # by phone
+        served_in: dict[str, int] = {}  # by session
+        for row in rows:
+            if row["event"] in ("ask", "move"):
+                in_cell[row["phone"]] = row["cell"]
+            elif row["event"] in ("admit", "ack"):
+                served_in[row["session"]] = in_cell[row["phone"]]
+            elif row["event"] == "error":
+                cell, at = served_in.get(row["session"]), self.start_s + row["t"]
+                expired = cell is not None and not self.ledger.kept(cell, bytes.fromhex(row["session"]), at)
+                erased = str(row["phone"]) in self.erased
+                if not (
+                    ("expired" in row["message"] and (expired or erased)) or ("erased" in row["message"] and erased)
+                ):
+                    raise ViolationError(f"at {row['t']:.3f} s, phone {row['phone']} was told: {row['message']}")
+                row["event"] = "leave"

@@ -14,6 +14,7 @@ from functools import cache, lru_cache, partial
 import msgspec
 
 from draftcell.lab.sim.cluster import Cluster
+from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.world import BIRTH_S, Process, ViolationError
 from draftcell.protocol.peer import Member, Piece, Record
@@ -22,7 +23,6 @@ from draftcell.replication.log_format import entries
 from draftcell.sessions.table import TOKEN_BYTES
 
 LEAST_COPIES = 2
-EXPIRY_MARGIN_S = 3.0  # the cell's clock counts whole seconds, and a token is shown a little after it is touched
 
 Lengths = dict[bytes, int]  # by session; a session that is absent counts as -1
 
@@ -34,6 +34,7 @@ class Watch:
         self.checks = 0
         self.short_copies = False  # more was rolled back than any listed process can know of
         self.listeners: list[Callable[[Machine, ToPhone], object]] = []
+        self.on_shown: list[Callable[[Machine, Hello, bytes, Admit | Ack], object]] = []  # with the session
         self._cluster = cluster
         self._sessions: dict[tuple[str, int], bytes] = {}  # by phone and ticket
         self._shown: defaultdict[int, dict[bytes, tuple[int, float]]] = defaultdict(dict)  # by cell: length and when
@@ -83,9 +84,15 @@ class Watch:
         elif isinstance(message, Admit):
             self._sessions[hello.credential, message.ticket] = message.session
             self._showing(machine, hello.cell, message.session, 0)
+            self._tell(machine, hello, message.session, message)
         elif isinstance(message, Ack) and message.tokens:
             session = self._sessions[hello.credential, message.ticket]
             self._showing(machine, hello.cell, session, message.position + len(message.tokens))
+            self._tell(machine, hello, session, message)
+
+    def _tell(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
+        for listener in self.on_shown:
+            listener(machine, hello, session, message)
 
     def _showing(self, machine: Machine, cell: int, session: bytes, length: int) -> None:
         self.checks += 1

@@ -1,0 +1,57 @@
+"""All that servers have acknowledged, whether or not it reached a phone, and how long each part must be kept."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from draftcell.lab.sim.cluster import Cluster
+from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.served import ServedTime
+from draftcell.protocol.phone import Ack, Admit, Hello
+
+EXPIRY_MARGIN_S = 3.0  # the cell's clock counts whole seconds, and a token is shown a little after it is touched
+STALEST_S = 40.0  # of what a relay or a deposed primary sends
+
+
+class Mark(NamedTuple):
+    """How far a session was acknowledged in one cell. Each token follows from all before it, so the last names them."""
+
+    phone: str
+    length: int = 0
+    last: int | None = None
+    epoch: int = 0  # the latest to have sent it
+    served_s: float = -STALEST_S  # the cell's, by which it was last saved
+
+    def met_by(self, text: list[int] | None) -> bool:
+        return text is not None and (not self.length or text[self.length - 1 : self.length] == [self.last])
+
+
+class Ledger:
+    def __init__(self, cluster: Cluster) -> None:
+        self.marks: defaultdict[int, dict[bytes, Mark]] = defaultdict(dict)  # by cell and session
+        self.served = ServedTime(cluster)
+        self._cluster = cluster
+
+    def note(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
+        cluster, cell = self._cluster, hello.cell
+        mark = self.marks[cell].get(session) or Mark(hello.credential)
+        service, record = machine.node.cells[cell].service, cluster.record(cell)
+        epoch = service.primary.epoch if service else 0
+        current = record is not None and epoch >= record.epoch
+        served_s = self.served.seconds(cell, cluster.world.now) - (0 if current else STALEST_S)
+        mark = mark._replace(epoch=max(mark.epoch, epoch), served_s=max(mark.served_s, served_s))
+        if isinstance(message, Admit) and current and not self.kept(cell, session, cluster.world.now):
+            mark = mark._replace(length=0)  # a phone that never heard its admission asks again, however late
+        elif isinstance(message, Ack):
+            length = message.position + len(message.tokens)
+            # A rider who comes back brings the text of another cell, in place of any that it missed here.
+            if length > mark.length or (current and self.moved(session)):
+                mark = mark._replace(length=length, last=message.tokens[-1])
+        self.marks[cell][session] = mark
+
+    def moved(self, session: bytes) -> bool:
+        return sum(session in marks for marks in self.marks.values()) > 1
+
+    def kept(self, cell: int, session: bytes, at: float) -> bool:
+        """Whether the cell cannot have expired the session by then."""
+        mark, retention_s = self.marks[cell].get(session), self._cluster.fleet.retention_s
+        return mark is not None and self.served.seconds(cell, at) - mark.served_s < retention_s - EXPIRY_MARGIN_S
