@@ -1,11 +1,15 @@
 """Real servers whose data folders are damaged."""
 
 import asyncio
+import os
+import shutil
 
 import pytest
 from folders import opened, piece, synced, take
-from real_fleet import real_fleet, riders, until
+from real_fleet import real_fleet, resumed, riders, until
 
+from draftcell.client import Request
+from draftcell.lab.check.target import target_reply
 from draftcell.storage.contents import CHECKED_AT_START_BYTES
 
 pytestmark = pytest.mark.cluster
@@ -29,3 +33,38 @@ def test_a_server_that_finds_damage_while_running_starts_again_and_catches_up(tm
         fleet.settled("a")
         until(lambda: "listening for phones" in fleet.log("c").partition("fails its checksum")[2])  # it opens last
         assert fleet.servers["c"].running
+
+
+@pytest.mark.parametrize("accident", ["deleted", "cut short"])
+def test_a_reply_outlasts_the_same_accident_to_every_folder_and_then_a_power_cut(tmp_path, accident):
+    request = Request("Next train to Harrow?", 2, 200)
+
+    def mended(name):
+        if accident == "cut short":
+            return "listening for phones" in fleet.log(name).partition("starting afresh")[2]
+        return "written again" in fleet.http(name, "/status")[1]
+
+    async def first_tokens():
+        async with fleet.client("rider") as client:
+            reply = client.ask(request)
+            async for _ in reply:
+                if len(reply.tokens) >= 20:
+                    break
+            return reply.tokens[:]
+
+    with real_fleet(tmp_path) as fleet:
+        seen = asyncio.run(first_tokens())
+        for name in "abc":
+            if accident == "deleted":
+                shutil.rmtree(tmp_path / name)
+            else:
+                os.truncate(tmp_path / name / "entries.sqlite-wal", 0)
+        until(lambda: all(map(mended, "abc")))
+        for name in "abc":
+            fleet.kill(name)
+            assert (tmp_path / name / "lineage.json").exists()
+        for name in "abc":
+            fleet.start(name)
+        fleet.settled("a")
+        until(lambda: fleet.log("a").count("listening for phones") == (2 if accident == "deleted" else 3))
+        assert seen + asyncio.run(resumed(fleet, "a", "rider", request, len(seen))) == target_reply(1, request)

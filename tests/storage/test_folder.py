@@ -215,6 +215,7 @@ def crashed(tmp_path):
         async with opened(tmp_path / "live") as (_, copy):
             copy.whole = True
             for number in range(200):
+                shutil.copy(tmp_path / "live/last-write", tmp_path / "before the last")
                 take(copy, piece(number, stop=1))
                 await synced(copy)
             shutil.copytree(tmp_path / "live", tmp_path / "crashed")
@@ -247,6 +248,7 @@ def test_a_kill_is_not_reported_and_a_torn_last_write_gets_only_a_warning(tmp_pa
     shutil.copytree(folder, torn)
     assert (started(folder), caplog.records) == ((200, True, ""), [])
     flip(torn / WAL, -100)
+    shutil.copy(tmp_path / "before the last", torn / "last-write")  # a write that is torn was never finished
     assert started(torn) == (199, True, "")
     assert [record.levelno for record in caplog.records] == [logging.WARNING]
 

@@ -96,6 +96,13 @@ class SessionLog:
         self.whole, self.in_step_epoch, self.discarded, self._purge, self._to_rewrite = False, 0, True, True, None
         self._compact([], clear=True)
 
+    def remnant(self) -> bytes:
+        """One entry with all that memory holds, to begin again from when the files are damaged. It is not whole."""
+        table = self.table
+        pieces = [session.piece(0) for session in table.in_memory()]
+        checkpoint = Checkpoint([], {}, table.erasures, False)
+        return encode(Entry(self.record, False, table.clock, table.mark, pieces, {}, checkpoint, self.in_step_epoch))
+
     def stalled_s(self, now: float) -> float:
         """How long the oldest write has been waiting for the disk."""
         return now - self._unsynced_since[0] if self._unsynced_since else 0.0

@@ -4,12 +4,12 @@ import shutil
 import time
 from collections.abc import Iterator
 from math import inf
-from pathlib import Path
 
 from draftcell.net.expiry import verified_chain_ends
 from draftcell.net.security import Security
 from draftcell.net.tls import handshake_problem
 from draftcell.protocol.admin import Concern
+from draftcell.storage.folder import DataFolder
 from draftcell.storage.store import Store
 
 CERTIFICATE_WARNING_S = 14 * 86_400
@@ -21,13 +21,12 @@ LEAST_FREE_BYTES = 256_000_000
 class HostChecks:
     """Owns the last look at the certificates in use, which are not always those in the files."""
 
-    def __init__(self, security: Security, store: Store, host: str, data: Path, damage: str) -> None:
-        """`damage` is what the start found in the data folder."""
-        self._damage, self._damage_until = damage, time.monotonic() + DAMAGE_SHOWN_S
+    def __init__(self, security: Security, store: Store, host: str, disk: DataFolder) -> None:
+        self._damage, self._damage_until = disk.damage, time.monotonic() + DAMAGE_SHOWN_S
         self._security = security
         self._store = store
         self._host = host
-        self._data = data
+        self._disk = disk
         self._checked: tuple[object, float] = (None, -inf)
         self._problem = ""
         self._ends_at = inf
@@ -40,8 +39,12 @@ class HostChecks:
         yield from _ending("the client certificate for etcd", self._store.certificate_ends_at)
         if self._damage and time.monotonic() < self._damage_until:
             yield Concern("damage", f"at this server's start, {self._damage}")
+        if time.monotonic() < self._disk.written_again_at + DAMAGE_SHOWN_S:
+            yield Concern(
+                "damage", "something deleted, moved or changed the data folder's files, so they were written again"
+            )
         try:
-            if (free := shutil.disk_usage(self._data).free) < LEAST_FREE_BYTES:
+            if (free := shutil.disk_usage(self._disk.path).free) < LEAST_FREE_BYTES:
                 yield Concern("disk_space", f"the data folder's disk has only {free // 1_000_000} MB free")
         except OSError as error:
             yield Concern("disk_space", f"the data folder cannot be read: {error.strerror}")

@@ -136,7 +136,9 @@ async def _build_node(
     stack.callback(node.stop)
     stack.callback(clock.stop)
     (me,) = [server for server in fleet.servers if server.name == launch.name]
-    node.host_concerns = HostChecks(security, store, me.host, launch.data, disk.damage)
+    node.host_concerns = HostChecks(security, store, me.host, disk)
+    disk.keep_stamp = binding.keep_stamp
+    disk.in_memory = lambda: {cell: copy.remnant() for cell, copy in node.copies.items()}
     binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
     return node, store, binding
 

@@ -9,7 +9,7 @@ from draftcell.models.load import PLUGIN, load_verifier, try_engine
 from draftcell.models.plugin.identity import files_of, identity
 from draftcell.ports import Clock
 from draftcell.settings import ModelSettings
-from draftcell.storage.lineage import write_durably
+from draftcell.storage.files import write_durably
 
 FILE_NAME = "engine-trial"
 

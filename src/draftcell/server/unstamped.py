@@ -1,8 +1,6 @@
 """Whether this server's model made the sessions of a data folder that does not say, as none in format 1 does."""
 
 import asyncio
-import shutil
-from contextlib import closing
 from pathlib import Path
 
 from draftcell.errors import UserError
@@ -10,16 +8,11 @@ from draftcell.models.base import Job, Part, Verdict, Verified, Verifier
 from draftcell.models.load import STAND_IN, load_verifier
 from draftcell.net.clock import RealClock
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.table import Session
 from draftcell.settings import ModelSettings
-from draftcell.storage.contents import session_files
-from draftcell.storage.entries import FILE_NAME, CorruptError
-from draftcell.storage.folder import DataFolder
+from draftcell.storage.entries import FILE_NAME
+from draftcell.storage.preview import unfinished
 from draftcell.storage.registry import SWITCH
-
-ANY_RETENTION_S = 900
-TRIAL_FOLDER = "corrupt-trial"  # erased with the sessions, should a crash leave it behind
 
 
 async def check_sessions(folder: Path, settings: ModelSettings, verifier: Verifier) -> None:
@@ -28,29 +21,12 @@ async def check_sessions(folder: Path, settings: ModelSettings, verifier: Verifi
         return
     if settings.name == STAND_IN:
         verifier = load_verifier(ModelSettings(seed=settings.seed, fixed_ms=0), RealClock())
-    for session in _unfinished(folder):
+    for session in unfinished(folder):
         if (position := await _first_difference(verifier, session)) is not None:
             raise UserError(
                 f"its sessions were made by another model than this server's, [{verifier.fingerprint}]: "
                 f"session {session.id.hex()} differs at position {position}. {SWITCH}"
             )
-
-
-def _unfinished(folder: Path) -> list[Session]:
-    """Read from a copy, because opening a folder migrates it."""
-    trial = folder / TRIAL_FOLDER
-    shutil.rmtree(trial, ignore_errors=True)
-    try:
-        trial.mkdir(0o700)
-        for path in session_files(folder):
-            shutil.copy(path, trial)
-        with closing(DataFolder(trial, ANY_RETENTION_S, lambda: None)) as disk:
-            copies = [SessionLog(cell, disk, RealClock(), log, ANY_RETENTION_S) for cell, log in disk.load().items()]
-            return [session for copy in copies for step in copy.table.walk() for session in step if not session.finish]
-    except CorruptError:
-        return []  # the server sets the folder aside, once it finds the same
-    finally:
-        shutil.rmtree(trial, ignore_errors=True)
 
 
 async def _first_difference(verifier: Verifier, session: Session) -> int | None:

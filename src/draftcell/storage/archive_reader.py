@@ -26,7 +26,11 @@ class SegmentReader:
     """Fills `ArchiveReader` for one cell. It reports damage before it raises, since the copy now has a hole in it."""
 
     def __init__(
-        self, db: sqlite3.Connection, segments: Segments, cell: int, damaged: Callable[[CorruptError], object]
+        self,
+        db: Callable[[], sqlite3.Connection],
+        segments: Segments,
+        cell: int,
+        damaged: Callable[[CorruptError], object],
     ) -> None:
         self._db = db
         self._segments = segments
@@ -39,7 +43,7 @@ class SegmentReader:
 
     def listing(self, second: int) -> dict[bytes, int]:
         with self._reporting():
-            return dict(self._db.execute(f"SELECT sessions.id, length {ROWS} {IN_SECOND}", (self._cell, second)))
+            return dict(self._db().execute(f"SELECT sessions.id, length {ROWS} {IN_SECOND}", (self._cell, second)))
 
     def touched_in(self, second: int) -> list[Piece]:
         return self._pieces(f"SELECT sessions.* {ROWS} {IN_SECOND}", second)
@@ -54,8 +58,8 @@ class SegmentReader:
 
     def _pieces(self, query: str, *values: object) -> list[Piece]:
         with self._reporting():
-            rows = self._db.execute(query, (self._cell, *values)).fetchall()
-            return _read(self._db, self._segments, rows) if rows else []
+            rows = (db := self._db()).execute(query, (self._cell, *values)).fetchall()
+            return _read(db, self._segments, rows) if rows else []
 
     @contextmanager
     def _reporting(self) -> Iterator[None]:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import threading
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
@@ -10,8 +11,11 @@ from typing import TypeVar
 
 from draftcell.errors import UserError
 from draftcell.settings import Fleet
-from draftcell.storage.folder import lock
+from draftcell.storage.contents import session_files
+from draftcell.storage.damaged import set_aside
+from draftcell.storage.files import lock
 from draftcell.storage.lineage import Lineage, Stamp, erase_sessions, read_stamp, write_stamp
+from draftcell.storage.preview import has_generation
 from draftcell.storage.registry import SWITCH, Registry
 from draftcell.storage.store import Identity, OtherStoreError, Store, StoreError
 
@@ -36,6 +40,7 @@ class Binding:
         self._folder = folder
         self._model = model
         self._stamp: Stamp | None = None
+        self._stamping = threading.Lock()
 
     async def start(self, check_sessions: Callable[[], Awaitable[object]]) -> None:
         """Call before the folder is opened. `check_sessions` raises if an unstamped one is another model's."""
@@ -46,7 +51,7 @@ class Binding:
                 await check_sessions()
             self.lineage = await self._patiently(self._join)
             if self.lineage.generation > (self._stamp.lineage.generation if self._stamp else 0):
-                erase_sessions(self._folder)
+                self._end_old_sessions()
             elif self._stamp is not None and self._stamp.lineage.model != self._model:
                 made = f"its sessions were made by the model [{self._stamp.lineage.model}]"
                 raise UserError(f"{made}, and this server runs [{self._model}]. {SWITCH}")
@@ -58,6 +63,12 @@ class Binding:
             raise UserError(f"{self._folder}: cannot start: {error}") from None
         finally:
             os.close(held)
+
+    def keep_stamp(self) -> None:
+        """Write the stamp again if it has been deleted or changed. Any thread may call this."""
+        with self._stamping:
+            if self._stamp is not None and read_stamp(self._folder) != self._stamp:
+                write_stamp(self._folder, self._stamp)
 
     def follow(self, on_change: Callable[[Lineage], object]) -> None:
         """Call back with the lineage now, and whenever it changes."""
@@ -94,9 +105,21 @@ class Binding:
         return lineage
 
     def _restamp(self, lineage: Lineage) -> None:
-        if (stamp := Stamp(lineage, self._store.place)) != self._stamp:
-            write_stamp(self._folder, stamp)
-            self._stamp = stamp
+        with self._stamping:
+            if (stamp := Stamp(lineage, self._store.place)) != self._stamp:
+                write_stamp(self._folder, stamp)
+                self._stamp = stamp
+
+    def _end_old_sessions(self) -> None:
+        """The stamp is from before the last switch, or is lost. It is one small file, so it alone deletes nothing."""
+        files, stamp = session_files(self._folder), self._stamp
+        if files and has_generation(self._folder, self.lineage.generation):
+            log.warning("%s: its stamp was lost or old, but its sessions are of this model", self._folder)
+        elif stamp is not None and stamp.lineage.model != self._model:
+            erase_sessions(self._folder)
+        elif files:
+            aside = set_aside(self._folder, files, "model")
+            log.warning("%s: none of its sessions is from after the last switch: moved to %s", self._folder, aside.name)
 
     async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
         said = ""

@@ -4,28 +4,39 @@ Each log is a table that only grows and is dropped whole. Deleting rows would le
 move can leave stray copies of their text.
 """
 
+import errno
 import os
 import re
 import sqlite3
 import struct
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
+from typing import NamedTuple
 
 from draftcell.errors import UserError
 
 FILE_NAME = "entries.sqlite"
 FORMAT = 2
-PLACE = struct.Struct("<qqq")  # of an entry: its cell, its log and its number
+PLACE = struct.Struct("<qqq")
 WAL_KEPT_BYTES = 16 << 20
 READERS_WITHIN_S = 0.02  # that emptying SQLite's log waits for a read
 WRITING = (  # for each connection that writes
     "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;"
     f"PRAGMA recursive_triggers = ON; PRAGMA journal_size_limit = {WAL_KEPT_BYTES};"
 )
+OPEN_LOG = "SELECT count(*) FROM sqlite_master"  # SQLite opens its log by name, and only at the first read
 LOG_NAME = re.compile(r"log_(\d+)_(\d+)")
 CORRUPT_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_READONLY)
+
+
+class Place(NamedTuple):
+    """Of an entry. Within a cell, later ones sort later."""
+
+    cell: int
+    log: int
+    number: int
 
 
 class CorruptError(Exception):
@@ -40,7 +51,8 @@ def checking() -> Iterator[None]:
     except (UnicodeError, struct.error, TypeError, OverflowError) as error:
         raise CorruptError("a row is garbled") from error
     except sqlite3.DatabaseError as error:
-        if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF in CORRUPT_CODES:
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
+        if code & 0xFF in CORRUPT_CODES or code == sqlite3.SQLITE_IOERR_SHORT_READ:
             raise CorruptError(str(error)) from error
         raise
 
@@ -109,6 +121,21 @@ class EntryFile:
         busy, _, _ = self.db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
         return not busy
 
+    def empty_log(self) -> None:
+        if not self.checkpoint():
+            raise OSError(errno.EBUSY, f"{self._path} is being read")
+
+    def copy(self, to: Path, last: Place | None) -> None:
+        """Copy what the open files hold, whatever their names are now. They must be sound, and hold that write."""
+        to.touch(0o600)
+        self.db.execute("PRAGMA shrink_memory")  # cached pages could hide that the files have gone back to older ones
+        with checking(), closing(connect(to)) as db:
+            self.db.backup(db)
+            check_structure(db)
+            (logs := Logs()).read(db)
+        if not logs.reach(last):
+            raise CorruptError(f"{FILE_NAME} has lost its last writes")
+
 
 class Logs:
     """Owns the numbering of each cell's logs and entries, and makes the statements that change them."""
@@ -129,6 +156,12 @@ class Logs:
             self._logs.setdefault(cell, []).append(log)
             self._entries[cell] = len(rows)
         return bodies
+
+    def end(self, cell: int) -> Place:
+        return Place(cell, self._logs[cell][-1], self._entries[cell])
+
+    def reach(self, place: Place | None) -> bool:
+        return place is None or (place.cell in self._logs and self.end(place.cell) >= place)
 
     def append(self, cell: int, body: bytes, rotate: bool = False, trim: bool = False) -> str:
         logs, before = self._logs.setdefault(cell, []), ""

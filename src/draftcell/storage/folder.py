@@ -4,7 +4,6 @@ The writer process takes the usual small appends. A thread takes everything else
 """
 
 import asyncio
-import fcntl
 import logging
 import os
 import sqlite3
@@ -13,8 +12,9 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
+from math import inf
 from pathlib import Path
 from queue import Empty, SimpleQueue
 from typing import NamedTuple
@@ -24,14 +24,14 @@ from draftcell.ports import ArchiveReader, Compaction, Stored
 from draftcell.storage import format1
 from draftcell.storage.contents import Change, Contents, session_files
 from draftcell.storage.damaged import delete_set_aside, last_set_aside, set_aside
-from draftcell.storage.entries import FILE_NAME, CorruptError
+from draftcell.storage.entries import CorruptError
+from draftcell.storage.files import leads_to, lock, reopen, unusable
 from draftcell.storage.writer import Writer
 
 log = logging.getLogger(__name__)
 
 RETRY_EVERY_S = 0.25
 CLOSE_WITHIN_S = 5.0
-LOCK_TRIES, LOCK_AGAIN_S = 100, 0.005  # for the writer process of a server that has just been killed to end
 SLOW_S, WARN_EVERY_S = 0.3, 10.0
 MOST_QUEUED_BYTES = 256 << 20
 WRITE_OVERHEAD_BYTES = 256
@@ -46,34 +46,49 @@ class Write(NamedTuple):
     done: Callable[[], object]
 
 
+class Task(NamedTuple):
+    """For the writing thread."""
+
+    group: list[Write]
+    committed: bool = False  # but perhaps to files that a restart would not read
+
+
 class DataFolder:
     """Fills `Disk`. It owns the folder's lock, and the process and threads that write, check and delete files.
 
+    A write is done only once a restart would read it. Files that are deleted, moved or replaced are still open, so
+    they are written out again, and writes wait meanwhile.
+
     Damage that is found after the start leaves a hole in a copy that others count on. The files are then set aside,
-    and `restart` is called, which must end this life of the server.
+    what memory holds is saved in their place, and `restart` is called, which must end this life of the server.
     """
 
     def __init__(self, path: Path, retention_s: int, restart: Callable[[], object]) -> None:
         self.path = path
         self.problem = ""  # why writes fail, while they do
         self.damage = ""  # what the start found
+        self.written_again_at = -inf
+        self.in_memory: Callable[[], dict[int, bytes]] = dict  # for each cell, an entry that could begin a new log
+        self.keep_stamp: Callable[[], object] = lambda: None  # writes the folder's stamp if it is gone; on any thread
         self._restart = restart
         self._loop = asyncio.get_running_loop()
         self._lock = lock(path)
         try:
             with ExitStack() as undo:
                 undo.callback(os.close, self._lock)
-                self._writer = Writer(path / FILE_NAME, self._lock)
+                self._writer = Writer(path, self._lock)
                 undo.callback(self._writer.close)
                 self._contents, self._loaded = self._open(retention_s)
                 self._writer.start()
                 undo.pop_all()
         except (OSError, sqlite3.Error) as error:
-            raise _unusable(path, error) from None
+            raise unusable(path, error) from None
         self._waiting: deque[Write] = deque()
         self._writing = False  # a group is under way
         self._in_doubt = False  # it is with the writer process
-        self._queue: SimpleQueue[list[Write] | None] = SimpleQueue()  # for the thread
+        self._queue: SimpleQueue[Task | None] = SimpleQueue()
+        self._changing = threading.Lock()  # held while the thread changes files
+        self._abandoned = False  # the open files have been set aside
         self._queued_bytes = 0
         self._warn_at = 0.0
         self._scrubbed = threading.Event()
@@ -102,6 +117,7 @@ class DataFolder:
     def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
         if not self._closing.is_set():
             self._sweeper.submit(self._sweep, older_than_s, done)
+            self._look()
 
     def close(self) -> None:
         """Finish the queued writes if the disk allows. No more callbacks are made."""
@@ -109,7 +125,7 @@ class DataFolder:
         self._sweeper.shutdown(wait=False)
         self._writer.close()
         while self._waiting and not self._in_doubt:
-            self._queue.put(self._take())
+            self._queue.put(Task(self._take()))
         self._queue.put(None)
         self._thread.join(CLOSE_WITHIN_S)
 
@@ -120,6 +136,7 @@ class DataFolder:
                 log.info("%s: upgrading the data folder to format 2", self.path)
                 intact = contents.note_losses()
                 self._report(contents.lost)
+                contents.settle()
                 contents.close()
                 format1.upgrade(self.path, self._lock, retention_s, intact)
                 return self._open(retention_s)
@@ -147,16 +164,40 @@ class DataFolder:
     def _set_aside(self, error: CorruptError) -> None:
         aside = set_aside(self.path, session_files(self.path))
         self.damage = f"the data folder is corrupt ({error})"
-        log.error("%s: moved its files to %s and starting empty", self.damage, aside)
+        log.error("%s: moved its files to %s and starting afresh", self.damage, aside)
 
     def _damaged(self, error: CorruptError) -> None:
-        if not self._closing.is_set():
-            self._set_aside(error)
+        if self._closing.is_set():
+            return
+        with self._changing:
+            self._abandoned = True
             self._closing.set()
             self._writer.close()
-            self._waiting.clear()
-            self._queue.put(None)
-            self._restart()
+            self._set_aside(error)
+            try:
+                self._save_memory()
+            except (OSError, sqlite3.Error) as failure:
+                log.error("cannot save the running sessions to %s: %s", self.path, failure)
+        self._waiting.clear()
+        self._queue.put(None)
+        self._restart()
+
+    def _save_memory(self) -> None:
+        """The other disks may have met the same accident."""
+        with closing(Contents(self.path, self._lock)) as contents:
+            contents.open()
+            contents.start()
+            if changes := [contents.appending(cell, entry) for cell, entry in self.in_memory().items()]:
+                contents.commit(changes)
+
+    def _look(self) -> None:
+        """A cell that waits writes nothing, and its files matter most. The thread looks, if it may be scrubbing."""
+        if not self._writing and not (self._scrubbed.is_set() and self._in_place()):
+            self._writing = True
+            self._queue.put(Task([], committed=True))
+
+    def _in_place(self) -> bool:
+        return self._contents.watch.untouched() and self._contents.watch.written()
 
     def _submit(self, change: Change, size_bytes: int, done: Callable[[], object]) -> None:
         size_bytes += WRITE_OVERHEAD_BYTES
@@ -170,11 +211,11 @@ class DataFolder:
         if self._writing or not self._waiting or self._closing.is_set():
             return
         self._writing, group = True, self._take()
-        if group[-1].change.compaction is None and self._scrubbed.is_set():
+        if group[-1].change.compaction is None and self._scrubbed.is_set() and self._contents.watch.untouched():
             statements = [write.change.statement for write in group]
-            self._in_doubt = self._writer.write(statements, partial(self._written, group))
+            self._in_doubt = self._writer.write(statements, group[-1].change.place, partial(self._written, group))
         if not self._in_doubt:
-            self._queue.put(group)
+            self._queue.put(Task(group))
 
     def _take(self) -> list[Write]:
         """What is waiting, as far as the first compaction."""
@@ -185,10 +226,11 @@ class DataFolder:
 
     def _written(self, group: list[Write], took_s: float | None) -> None:
         self._in_doubt = False
-        if took_s is None:
-            self._queue.put(group)
-        else:
+        in_place = self._contents.committed_elsewhere(None if took_s is None else group[-1].change.place)
+        if took_s is not None and in_place:
             self._finish(group, took_s)
+        else:
+            self._queue.put(Task(group, committed=took_s is not None))
 
     def _call_back(self, callback: Callable[..., object], *arguments: object) -> None:
         if not self._closing.is_set():
@@ -198,6 +240,8 @@ class DataFolder:
         if took_s > SLOW_S and time.monotonic() >= self._warn_at:
             self._warn_at = time.monotonic() + WARN_EVERY_S
             log.warning("a write to %s took %.2f s", self.path, took_s)
+        if self._contents.replaced:
+            self._follow_new_files()
         self._writing = False
         self._write_next()
         for write in group:
@@ -205,34 +249,54 @@ class DataFolder:
             if not self._closing.is_set():
                 write.done()
 
+    def _follow_new_files(self) -> None:
+        while self._contents.replaced:
+            self._contents.replaced.pop().close()
+        self._writer.close()
+        if not self._closing.is_set():
+            with suppress(OSError):  # the thread then makes every write
+                self._writer = Writer(self.path, self._lock)
+                self._writer.start()
+
     # The writing thread.
 
     def _write(self) -> None:
-        group: list[Write] | None = []
-        while group is not None:
-            try:
-                group = self._queue.get(timeout=None if self._scrubbed.is_set() else RETRY_EVERY_S)
-            except Empty:
-                group = []
-            if group and not self._commit(group):
-                break
-            if not self._scrubbed.is_set():
-                with suppress(OSError, sqlite3.Error):  # it is tried again, and the next write reports the error
-                    if self._contents.scrub():
-                        self._scrubbed.set()
+        while True:
+            with suppress(Empty):
+                task = self._queue.get(timeout=None if self._scrubbed.is_set() else RETRY_EVERY_S)
+                if task is None or not self._commit(*task):
+                    break
+            self._scrub()
+        self._scrub()
         self._closing.wait()
         self._checker.join()
-        self._contents.close()
-        os.close(self._lock)
+        with self._changing:
+            self._contents.close()
+            os.close(self._lock)
 
-    def _commit(self, group: list[Write]) -> bool:
+    def _scrub(self) -> None:
+        if not self._scrubbed.is_set():
+            # After an error it is tried again, and the next write reports that.
+            with self._changing, suppress(OSError, sqlite3.Error):
+                if not self._abandoned and self._contents.watch.untouched() and self._contents.scrub():
+                    self._scrubbed.set()
+
+    def _commit(self, group: list[Write], committed: bool) -> bool:
         while True:
             began = time.monotonic()
             try:
-                self._contents.commit([write.change for write in group])
+                with self._changing:
+                    if self._abandoned:
+                        return False
+                    self._mend()
+                    if not committed:
+                        self._contents.commit([write.change for write in group])
+                        committed = True
+                        self._mend()
                 break
-            except (OSError, sqlite3.Error) as error:
-                if getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_CORRUPT:
+            except (OSError, sqlite3.Error, CorruptError, UserError) as error:
+                code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+                if isinstance(error, CorruptError) or code == sqlite3.SQLITE_CORRUPT:
                     self._call_back(self._damaged, CorruptError(str(error)))
                 elif not self.problem:
                     log.error("cannot write to %s (%s): nothing more is saved here until it works", self.path, error)
@@ -242,10 +306,22 @@ class DataFolder:
         if self.problem:
             log.warning("writing to %s works again", self.path)
             self.problem = ""
-        if (compaction := group[-1].change.compaction) is not None and compaction.scrub:
+        if group and (compaction := group[-1].change.compaction) is not None and compaction.scrub:
             self._scrubbed.clear()
         self._call_back(self._finish, group, time.monotonic() - began)
         return True
+
+    def _mend(self) -> None:
+        if self._in_place():
+            return
+        if not leads_to(self.path, self._lock):
+            reopen(self._lock, lock(self.path))
+        self.keep_stamp()
+        self._contents.write_again()
+        self.written_again_at = time.monotonic()
+        log.error("%s: something deleted, moved or changed its files, so the server wrote them again", self.path)
+        if not self._in_place():
+            raise OSError("its files keep being disturbed")
 
     # The checking thread, and the sweeping one.
 
@@ -262,8 +338,14 @@ class DataFolder:
             log.error("cannot finish checking %s: %s", self.path, error)
 
     def _sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
+        with suppress(OSError, UserError):  # the next sweep tries again
+            self._contents.sync_last_write()
+            if leads_to(self.path, self._lock):
+                self.keep_stamp()
         while not self._closing.is_set():
-            if self._scrubbed.wait(RETRY_EVERY_S):
+            if not self._scrubbed.wait(RETRY_EVERY_S):
+                self._call_back(self._look)
+            else:
                 try:
                     self._contents.delete_files()
                     delete_set_aside(self.path, older_than_s)
@@ -273,27 +355,3 @@ class DataFolder:
                 else:
                     self._call_back(done)
                     return
-
-
-def lock(path: Path) -> int:
-    """Make the folder durably and lock it. The lock goes when the process does, however it ends."""
-    try:
-        if not path.exists():
-            path.mkdir(0o700, parents=True, exist_ok=True)
-            parent = os.open(path.absolute().parent, os.O_RDONLY)
-            os.fsync(parent)
-            os.close(parent)
-        folder = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    except OSError as error:
-        raise _unusable(path, error) from None
-    for _ in range(LOCK_TRIES):
-        with suppress(OSError):
-            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            return folder
-        time.sleep(LOCK_AGAIN_S)
-    os.close(folder)
-    raise UserError(f"{path}: another server is using this data folder")
-
-
-def _unusable(path: Path, error: Exception) -> UserError:
-    return UserError(f"{path}: cannot use the data folder: {getattr(error, 'strerror', error)}")

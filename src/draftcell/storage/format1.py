@@ -1,7 +1,6 @@
 """Rewrites a data folder of format 1, in which one table held every entry of every cell."""
 
 import os
-import shutil
 import struct
 import zlib
 from collections import deque
@@ -15,29 +14,25 @@ from draftcell.replication.log_format import Entry, entries
 from draftcell.replication.session_log import SessionLog
 from draftcell.storage import segments
 from draftcell.storage.contents import Contents
+from draftcell.storage.damaged import scratch
 from draftcell.storage.entries import FILE_NAME, CorruptError, check_structure, checking, connect
 
-DRAFT_FOLDER = "corrupt-upgrade"  # deleted like any set aside, should a crash leave it behind
 HEAD = struct.Struct("<qq?q")
 
 
 def upgrade(folder: Path, folder_file: int, retention_s: int, intact: bool) -> None:
     """The new files are made beside the old one, which stays whole until the last step replaces it."""
-    draft = folder / DRAFT_FOLDER
-    shutil.rmtree(draft, ignore_errors=True)
-    draft.mkdir(0o700)
-    try:
+    with scratch(folder, "upgrade") as draft:
         with closing(Contents(draft, folder_file)) as contents:
             contents.open()
             contents.start()
             _convert(folder / FILE_NAME, _WaitingDisk(contents), retention_s, intact)
+            contents.settle()  # closing would do the same, but says nothing if the disk is full
         for path in draft.glob(segments.PATTERN):
             path.replace(folder / path.name)
         os.fsync(folder_file)
         (draft / FILE_NAME).replace(folder / FILE_NAME)
         os.fsync(folder_file)
-    finally:
-        shutil.rmtree(draft, ignore_errors=True)
 
 
 def _convert(old: Path, disk: "_WaitingDisk", retention_s: int, intact: bool) -> None:

@@ -1,7 +1,6 @@
 """What made a fleet's saved state. The record store and every data folder each hold a copy."""
 
 import logging
-import os
 import shutil
 import zlib
 from pathlib import Path
@@ -13,6 +12,7 @@ from msgspec import Struct
 from draftcell.errors import UserError
 from draftcell.storage import damaged
 from draftcell.storage.contents import session_files
+from draftcell.storage.files import sync, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +29,10 @@ class Lineage(Struct, frozen=True, kw_only=True):
     revision: int = 0  # rises with each change by an operator, so that a restored store shows as old
     replaces: str = ""  # an id that an empty server drew, after the records were lost
     upgraded_at: int = 0  # unused, but the checksum of every stamp of format 2 covers it
+
+    def newer_than(self, other: "Lineage") -> bool:
+        """A switch outranks any other change, since that may have been made from a folder that missed the switch."""
+        return (self.generation, self.revision) > (other.generation, other.revision)
 
 
 class Stamp(Struct, frozen=True):
@@ -73,27 +77,10 @@ def write_stamp(folder: Path, stamp: Stamp) -> None:
     write_durably(folder / FILE_NAME, msgspec.json.format(sealed) + b"\n")
 
 
-def write_durably(path: Path, content: bytes) -> None:
-    draft = path.with_name(f"{path.name}.new")
-    draft.touch(0o600)
-    draft.write_bytes(content)
-    _sync(draft)
-    draft.replace(path)
-    _sync(path.parent)
-
-
 def erase_sessions(folder: Path) -> None:
     found = [*session_files(folder), *folder.glob(f"{damaged.PREFIX}*")]
     for path in found:
         (shutil.rmtree if path.is_dir() else Path.unlink)(path)
     if found:
-        _sync(folder)
+        sync(folder)
         log.warning("%s: erased its sessions, which are from before the model was switched", folder)
-
-
-def _sync(path: Path) -> None:
-    file = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(file)
-    finally:
-        os.close(file)

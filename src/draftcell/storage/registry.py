@@ -13,7 +13,11 @@ from draftcell.storage.lineage import Lineage, Stamp, decoded
 from draftcell.storage.store import LINEAGE, SERVERS, Identity, Store, StoreError
 
 SWITCH = "Put [model] back, or run `draftcell switch-model`, which ends every saved session"
-ADOPT = "If the old store is gone for good, run `draftcell adopt-store --data FOLDER` on one server"
+MISSED = (
+    "If the model was switched before the record store was lost or restored, do not switch again: "
+    "run `draftcell adopt-store --data FOLDER` on a server that has run the new model"
+)
+ADOPT = "If the old store is gone for good, run `draftcell adopt-store --data FOLDER` on this server"
 
 
 class Registry:
@@ -39,7 +43,7 @@ class Registry:
             raise UserError(f"the records were made in {lineage.cluster}, and are now in {found.cluster}. {ADOPT}")
         if lineage.model != model:
             saved = f"fleet {lineage.fleet} has saved the replies of the model [{lineage.model}]"
-            raise UserError(f"{saved}, and this server runs [{model}]. {SWITCH}")
+            raise UserError(f"{saved}, and this server runs [{model}]. {SWITCH}. {MISSED}")
         return lineage, found if lineage is stored else await self._write(found, lineage)
 
     async def switched(self) -> bool:
@@ -74,8 +78,8 @@ class Registry:
         stored = decoded(found.lineage, Lineage)
         if stored is not None and stored.fleet != held.fleet:
             held = await self._displace(found, stored, held)
-        elif stored is not None and stored.revision >= held.revision:
-            held = stored
+        elif stored is not None:
+            held = _later(stored, held)
         lineage = replace(held, cluster=found.cluster, revision=_after(held.revision))
         await self._write(found, lineage)
         return lineage
@@ -104,13 +108,15 @@ class Registry:
     async def _newer(self, found: Identity, stored: Lineage | None, stamp: Stamp) -> Lineage:
         """The store's lineage, or the folder's if this same store has been emptied or rolled back since."""
         held, here = stamp.lineage, (found.cluster, self._store.place)
-        if stored is not None and stored.fleet == held.fleet and stored.revision >= held.revision:
+        if stored is not None and stored.fleet == held.fleet and not held.newer_than(stored):
             return stored
         if here != (held.cluster, stamp.place):
             ours = f"the data folder is of fleet {held.fleet}, with its records in {held.cluster} at {stamp.place}"
             advice = ADOPT if stored is None or stored.fleet == held.fleet else "Use an empty folder"
             raise UserError(f"{ours}, but the fleet file names {_describe(found)}, at {here[1]}. {advice}")
-        return held if stored is None or stored.fleet == held.fleet else await self._displace(found, stored, held)
+        if stored is None:
+            return held
+        return _later(stored, held) if stored.fleet == held.fleet else await self._displace(found, stored, held)
 
     async def _displace(self, found: Identity, stored: Lineage, held: Lineage) -> Lineage:
         """A server with an empty folder may be first at an emptied store. Its fleet gives way until it has a cell."""
@@ -134,6 +140,13 @@ class Registry:
         if not await self._store.swap(LINEAGE, found.lineage, value, found):
             raise StoreError("the lineage changed while it was being written")
         return Identity(found.cluster, value)
+
+
+def _later(stored: Lineage, held: Lineage) -> Lineage:
+    if not held.newer_than(stored):
+        return stored
+    revision = held.revision if held.revision > stored.revision else _after(stored.revision)
+    return replace(held, revision=revision, replaces=stored.replaces or held.replaces)
 
 
 def _after(revision: int) -> int:

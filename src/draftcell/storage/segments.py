@@ -15,10 +15,12 @@ from draftcell.protocol.peer import Head, encode
 from draftcell.protocol.phone import Finish, Request
 from draftcell.sessions.table import TOKEN_BYTES, owner
 from draftcell.storage.entries import CorruptError
+from draftcell.storage.files import look, reopen
 
 PATTERN = "sessions-*"
 CRC = struct.Struct("<I")
 KEY = struct.Struct("<qq12sqq")
+COPIED_AT_ONCE_BYTES = 1 << 20
 SPARE_FILES = 4  # so that a crowd of connections, using up the limit on open files, cannot stop a write
 
 _bodies = msgspec.msgpack.Decoder(tuple[Head, Finish, bytes])
@@ -66,11 +68,29 @@ def packed(segment: int, session: bytes, touched: int, head: Head, finish: Finis
 class Segment:
     """Owns one open file. It is closed once no thread refers to it, so a read never meets a closed file."""
 
-    def __init__(self, span: Span, file: int, size: int) -> None:
+    def __init__(self, span: Span, path: Path, size: int, flags: int = 0) -> None:
         self.span = span
-        self.file = file
+        self.path = path
+        self.file = os.open(path, os.O_RDWR | flags, 0o600)
         self.size = size  # of the part that the index has been told of
-        weakref.finalize(self, os.close, file)
+        weakref.finalize(self, os.close, self.file)
+        self._opened = os.fstat(self.file)
+
+    def owns(self, found: os.stat_result) -> bool:
+        return os.path.samestat(found, self._opened)
+
+    def in_place(self) -> bool:
+        return (found := look(self.path)) is not None and self.owns(found) and found.st_size >= self.size
+
+    def write_again(self, scratch: Path) -> None:
+        """Give its name to a copy of the open file, and go on with that."""
+        copy = Segment(self.span, scratch / self.path.name, self.size, os.O_CREAT)
+        for place in range(0, self.size, COPIED_AT_ONCE_BYTES):
+            copy.write(place, self.read(place, min(COPIED_AT_ONCE_BYTES, self.size - place)))
+        os.fsync(copy.file)
+        copy.path.replace(self.path)
+        reopen(self.file, os.dup(copy.file))
+        self._opened = os.fstat(self.file)
 
     def read(self, place: int, size: int) -> bytes:
         if not 0 <= place <= place + size <= os.fstat(self.file).st_size:
@@ -103,19 +123,28 @@ class Segments:
 
     def load(self, span: Span, size: int) -> None:
         try:
-            segment = Segment(span, os.open(self._folder / span.file_name, os.O_RDWR), size)
+            segment = Segment(span, self._folder / span.file_name, size)
         except FileNotFoundError:
             raise CorruptError(f"{span.file_name} is missing") from None
         self.open[span.segment], self._last = segment, max(self._last, span.segment)
         segment.read(size, 0)
 
+    def astray(self) -> list[Segment]:
+        """Those that a restart would not find whole."""
+        return [segment for segment in self.open.values() if not segment.in_place()]
+
+    def untidy(self) -> list[Path]:
+        """The files that hold something of which the index knows nothing."""
+        sizes = {segment.path: segment.size for segment in self.open.values()}
+        return [path for path in self._folder.glob(PATTERN) if path.stat().st_size != sizes.get(path)]
+
     def tidy(self) -> None:
-        """Delete what a crash left behind that the index knows nothing of."""
-        for segment in self.open.values():
-            os.ftruncate(segment.file, segment.size)
-        known = {segment.span.file_name for segment in self.open.values()}
-        for path in self._folder.glob(PATTERN):
-            if path.name not in known:
+        """Delete what a crash left behind."""
+        sizes = {segment.path: segment.size for segment in self.open.values()}
+        for path in self.untidy():
+            if path in sizes:
+                os.truncate(path, sizes[path])
+            else:
                 path.unlink()
 
     def covering(self, cell: int, touched: int, span_s: int) -> Segment:
@@ -126,14 +155,11 @@ class Segments:
         span = Span(self._last + 1, cell, since, since + span_s)
         if self._spares:
             os.close(self._spares.pop())
-        segment = Segment(span, os.open(self._folder / span.file_name, os.O_CREAT | os.O_RDWR, 0o600), 0)
+        segment = Segment(span, self._folder / span.file_name, 0, os.O_CREAT)
         os.fsync(self._folder_file)
         self.open[span.segment], self._last = segment, span.segment
         self._keep_spares()
         return segment
-
-    def delete(self, segment: Segment) -> None:
-        (self._folder / segment.span.file_name).unlink(missing_ok=True)
 
     def close(self) -> None:
         self.open = {}

@@ -9,7 +9,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from draftcell.errors import BrokenPromiseError
-from draftcell.storage.entries import WRITING, transaction
+from draftcell.storage import last_write
+from draftcell.storage.entries import FILE_NAME, OPEN_LOG, WRITING, Place, transaction
 
 PROGRAM = Path(__file__).with_name("writer_process.py")
 MOST_SCRIPT_BYTES = 100_000  # the socket holds this much, so sending never waits
@@ -22,12 +23,13 @@ Done = Callable[[float | None], object]  # with the seconds taken, or None if no
 class Writer:
     """Owns the process, which makes one write at a time. It shares the folder's lock, so no new server overlaps it."""
 
-    def __init__(self, file: Path, lock: int) -> None:
+    def __init__(self, folder: Path, lock: int) -> None:
         self._loop = asyncio.get_running_loop()
         self._socket, theirs = socket.socketpair()
         self._socket.settimeout(WAIT_S)
         with theirs:
-            command = [sys.executable, "-I", "-S", str(PROGRAM), f"{file.absolute().as_uri()}?mode=rw"]
+            uri = f"{(folder / FILE_NAME).absolute().as_uri()}?mode=rw"
+            command = [sys.executable, "-I", "-S", str(PROGRAM), str(folder / last_write.FILE_NAME), uri]
             end = theirs.fileno()
             self._process = subprocess.Popen(command, stdin=end, stdout=end, pass_fds=[lock])
         self._running = False
@@ -35,14 +37,14 @@ class Writer:
 
     def start(self) -> None:
         """Wait until it has opened the file. If it cannot, it takes no writes."""
-        self._running = self._send(WRITING) and self._receive()[:1].isdigit()
+        self._running = self._send(f" {WRITING} {OPEN_LOG}") and self._receive()[:1].isdigit()
         if self._running:
             self._socket.setblocking(True)
             self._loop.add_reader(self._socket.fileno(), self._answered)
 
-    def write(self, statements: list[str], done: Done) -> bool:
+    def write(self, statements: list[str], last: Place, done: Done) -> bool:
         """Commit and sync. False if it cannot take this write."""
-        script = transaction(statements)
+        script = f"{last_write.sealed(last).hex()} {transaction(statements)}"
         if taken := self._running and len(script) < MOST_SCRIPT_BYTES and self._send(script):
             self._done = done
         return taken

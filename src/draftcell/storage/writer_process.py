@@ -1,5 +1,7 @@
 """The process that commits a server's appends: one SQL script in, and how long it took out.
 
+A line begins with what to put in the `last-write` file once its script is committed, in hex.
+
 It needs the standard library alone. It never closes the file, since that could change files that were set aside.
 """
 
@@ -15,7 +17,7 @@ from itertools import chain
 PR_SET_PDEATHSIG = 1
 
 
-def main(uri: str) -> None:
+def main(last_write: str, uri: str) -> None:
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # these are for the server
         signal.signal(number, signal.SIG_IGN)
     if sys.platform == "linux":  # a paused writer would not see its server end, and would hold the folder
@@ -23,10 +25,13 @@ def main(uri: str) -> None:
     with suppress(OSError, sqlite3.Error):
         first = sys.stdin.readline()  # until then the server may replace the file
         db = sqlite3.connect(uri, uri=True, isolation_level=None)
-        for script in chain([first] if first else [], sys.stdin):
-            began = time.monotonic()
+        noted = os.open(last_write, os.O_WRONLY)
+        for line in chain([first] if first else [], sys.stdin):
+            began, (note, _, script) = time.monotonic(), line.partition(" ")
             try:
                 db.executescript(script)
+                with suppress(OSError):
+                    os.pwrite(noted, bytes.fromhex(note), 0)
                 os.write(1, b"%f" % (time.monotonic() - began))
             except sqlite3.Error:
                 db.rollback()
@@ -35,4 +40,4 @@ def main(uri: str) -> None:
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main(*sys.argv[1:])

@@ -15,7 +15,7 @@ from functools import partial
 
 from draftcell.cli.main import main
 from draftcell.models.standin.hashed import HashVerifier
-from draftcell.storage.entries import EntryFile
+from draftcell.storage.entries import EntryFile, Place
 from draftcell.storage.writer import Done, Writer
 
 SLOW_WRITE_S = 1.0
@@ -34,15 +34,15 @@ def _failing_write(file: EntryFile, values: list[str]) -> None:
     _write(file, values)
 
 
-def _failing_write_apart(writer: Writer, statements: list[str], done: Done) -> bool:
+def _failing_write_apart(writer: Writer, statements: list[str], last: Place, done: Done) -> bool:
     """On a full disk the writer process fails, and on a slow one it answers late."""
 
     def late(took_s: float | None) -> None:
         asyncio.get_running_loop().call_later(SLOW_WRITE_S, done, took_s and took_s + SLOW_WRITE_S)
 
     if "full_disk" in _in_force:
-        return _write_apart(writer, [*statements, "SELECT a_full_disk"], done)
-    return _write_apart(writer, statements, late if "slow_disk" in _in_force else done)
+        return _write_apart(writer, [*statements, "SELECT a_full_disk"], last, done)
+    return _write_apart(writer, statements, last, late if "slow_disk" in _in_force else done)
 
 
 _stuck: list[Callable[[], object]] = []

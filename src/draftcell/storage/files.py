@@ -1,0 +1,69 @@
+"""Making files and folders last, and keeping a folder for one server."""
+
+import fcntl
+import os
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from draftcell.errors import UserError
+
+LOCK_TRIES, LOCK_AGAIN_S = 100, 0.005  # for the writer process of a server that has just been killed to end
+
+
+def sync(path: Path) -> None:
+    file = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(file)
+    finally:
+        os.close(file)
+
+
+def write_durably(path: Path, content: bytes) -> None:
+    draft = path.with_name(f"{path.name}.new")
+    draft.touch(0o600)
+    draft.write_bytes(content)
+    sync(draft)
+    draft.replace(path)
+    sync(path.parent)
+
+
+def look(path: Path | str) -> os.stat_result | None:
+    """None if the name leads nowhere."""
+    try:
+        return os.stat(path)  # noqa: PTH116, since this is on the path of every write
+    except OSError:
+        return None
+
+
+def leads_to(path: Path, file: int) -> bool:
+    """Whether opening that name would give this open file."""
+    return (found := look(path)) is not None and os.path.samestat(found, os.fstat(file))
+
+
+def reopen(file: int, other: int) -> None:
+    """Make `file` stand for what `other` does, in one step for every thread that uses it. This closes `other`."""
+    os.dup2(other, file, inheritable=False)
+    os.close(other)
+
+
+def lock(path: Path) -> int:
+    """Make the folder durably and lock it. The lock goes when the process does, however it ends."""
+    try:
+        if not path.exists():
+            path.mkdir(0o700, parents=True, exist_ok=True)
+            sync(path.absolute().parent)
+        folder = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    except OSError as error:
+        raise unusable(path, error) from None
+    for _ in range(LOCK_TRIES):
+        with suppress(OSError):
+            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return folder
+        time.sleep(LOCK_AGAIN_S)
+    os.close(folder)
+    raise UserError(f"{path}: another server is using this data folder")
+
+
+def unusable(path: Path, error: Exception) -> UserError:
+    return UserError(f"{path}: cannot use the data folder: {getattr(error, 'strerror', error)}")
