@@ -77,7 +77,8 @@ class Bench:
 
     def finish(self, sessions, draft=lambda session: ()):
         while going := [session for session in sessions if not session.finish]:
-            self.batch({session: draft(session) for session in going})
+            for session, tokens in zip(going, self.batch({each: draft(each) for each in going}), strict=True):
+                assert tokens or not (reason := self.verifier.objection(session.request)), reason
         return sessions
 
     def alone(self, request):

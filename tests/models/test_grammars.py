@@ -32,6 +32,7 @@ SLOW = {
     "patternProperties": json_grammar({"patternProperties": PATTERNS}),
     "regex": "start: /(?i)" + r"[\s\S]" * 500 + "/",
 }
+ENDLESS = Request("Count to fifty.", 1, 2000, decoding=Decoding(ignore_eos=True))
 
 
 def asking(grammar, temperature=0.0):
@@ -73,10 +74,11 @@ def test_a_grammar_that_is_slow_to_compile_is_refused_and_holds_up_no_other_requ
 
 
 def test_a_grammar_that_is_slow_to_follow_yields_no_more_tokens_and_is_then_objected_to(smol):
-    costly, plain = Session(asking("start: a\na: a a | /./", 10.0)), Session(Request("Count to fifty.", 1, 400))
+    costly, plain = Session(asking("start: a\na: a a | /./", 10.0)), Session(ENDLESS)
     assert not smol.vet(costly.request)
-    while all(tokens := smol.batch({costly: (), plain: ()})):
-        assert not costly.finish
+    while not smol.verifier.objection(costly.request):
+        tokens = smol.batch({costly: (), plain: ()})
+        assert tokens[1] and not costly.finish
     assert [bool(each) for each in tokens] == [False, True]
     assert "too long to follow" in smol.verifier.objection(costly.request)
     assert not smol.verifier.objection(asking("start: a\na: a a | /./"))

@@ -4,6 +4,7 @@ import pytest
 from simulated import Probe, flowing, running, target
 
 from draftcell.lab.sim.verifier import Accelerator
+from draftcell.models.base import UNVETTED
 from draftcell.protocol import phone as wire
 from draftcell.protocol.limits import TOO_OFTEN
 
@@ -49,3 +50,12 @@ def test_an_objection_reaches_the_phone(held):
     sim.run_until(lambda: held, 2, "the request to arrive")
     held.pop()("grammar is not supported", 0.0)
     assert probe.wait_for(wire.Error) == wire.Error(1, "bad_request", "grammar is not supported")
+
+
+def test_a_request_that_the_verifier_could_not_look_at_may_be_made_again(held):
+    probe = Probe(sim := running(2))
+    probe.send(wire.Ask(1, SLOW))
+    sim.run_until(lambda: held, 2, "the request to arrive")
+    held.pop()(UNVETTED, 0.0)
+    assert probe.wait_for(wire.Refuse).reason == UNVETTED
+    assert not probe.all(wire.Error)

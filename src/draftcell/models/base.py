@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from draftcell.models.text import Text
 
 NO_LIMIT = 2**31
+UNVETTED = "the server could not look at this request just now"  # as an objection, it means that the phone may retry
 
 
 class Part(Struct, frozen=True, gc=False):
@@ -43,11 +44,12 @@ class Job(Struct, gc=False):
 class Verdict(Struct, array_like=True, gc=False):
     """The draft's longest matching path and one more token of the target's, cut where the reply ends.
 
-    These tokens join the session's cached text.
+    These tokens join the session's cached text. A verifier that runs out of time may stop short, even of the first.
     """
 
     tokens: list[int]
     finish: Finish
+    spent_s: float = 0.0  # on this request's own rules, such as a grammar; its phone is charged for it
 
 
 class Verified(Struct, gc=False):

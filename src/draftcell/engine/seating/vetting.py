@@ -3,9 +3,10 @@
 from collections import deque
 from collections.abc import Iterator
 
+from draftcell.engine.seating.admission import RETRY_S
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.models.base import Verifier
-from draftcell.protocol.phone import Ask, Error, Request, encode
+from draftcell.models.base import UNVETTED, Verifier
+from draftcell.protocol.phone import Ask, Error, Refuse, Request, encode
 from draftcell.protocol.requests import objection, unobeyed
 
 
@@ -35,7 +36,9 @@ class Vetting:
             connection.account.charge(seconds, now)
             if self.asks.get(connection) is ask:
                 del self.asks[connection]
-                if reason:
+                if reason == UNVETTED:
+                    connection.send(encode(Refuse(ask.ticket, int(RETRY_S * 1000), reason)))
+                elif reason:
                     connection.send(encode(Error(ask.ticket, "bad_request", reason)))
                 else:
                     yield connection, ask, request

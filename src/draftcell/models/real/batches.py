@@ -1,7 +1,7 @@
 """The work of one batch, on the model's thread: all of its prefill and all of its checks in one pass."""
 
+import time
 from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,11 +9,15 @@ import numpy as np
 from draftcell.models.base import Job, Verdict
 from draftcell.models.real.cache import NO_IDS, Floats, KvCache, Span
 from draftcell.models.real.choice import Chooser
-from draftcell.models.real.grammars import CostlyGrammarError
+from draftcell.models.real.grammars import NoAnswerError
 from draftcell.models.real.model import Model
 from draftcell.models.real.prompts import Prompt
 from draftcell.models.text import stops_of
 from draftcell.protocol.phone import Finish
+
+# A batch waits this long for all of its grammars together, and a part of its pass, which grows with its drafts.
+GRAMMARS_WAIT_S = 0.1
+GRAMMARS_PART = 0.25
 
 
 @dataclass
@@ -28,7 +32,7 @@ class _Check:
 def run_batch(model: Model, cache: KvCache, chooser: Chooser, jobs: Sequence[tuple[Job, Prompt]]) -> list[Verdict]:
     """What a job needs and the cache lacks is computed too, so a lost cache costs time and changes no answer.
 
-    A check yields no token if its grammar has become too costly.
+    A check ends early, perhaps with no token, where its grammar has not answered in time or has become too costly.
     """
     spans: list[Span] = []
     checks: dict[int, _Check] = {}
@@ -37,13 +41,15 @@ def run_batch(model: Model, cache: KvCache, chooser: Chooser, jobs: Sequence[tup
         job, prompt = jobs[number]
         if check := _plan(model, cache, job, prompt, spans):
             checks[number] = check
+            chooser.follow(job.session, job.request, job.tokens)
         elif job.tokens and (replied := job.cached + job.prefill - len(prompt.own)) > 0:
-            with suppress(CostlyGrammarError):
-                chooser.follow(job.session, job.request, job.tokens[:replied])
+            chooser.follow(job.session, job.request, job.tokens[:replied])
     verdicts = [Verdict([], Finish.NOT_YET) for _ in jobs]
-    for (number, check), logits in zip(checks.items(), model.run(cache, spans), strict=True):
-        with suppress(CostlyGrammarError):
-            verdicts[number] = _judge(model, cache, chooser, jobs[number][0], check, logits)
+    began = time.monotonic()
+    scored = model.run(cache, spans)
+    until = (now := time.monotonic()) + GRAMMARS_WAIT_S + GRAMMARS_PART * (now - began)
+    for (number, check), logits in zip(checks.items(), scored, strict=True):
+        verdicts[number] = _judge(model, cache, chooser, jobs[number][0], check, logits, until)
     cache.settle()
     return verdicts
 
@@ -79,11 +85,18 @@ def _usable_nodes(job: Job, vocabulary: int, deepest: int) -> dict[tuple[int, in
     return children
 
 
-def _judge(model: Model, cache: KvCache, chooser: Chooser, job: Job, check: _Check, logits: Floats) -> Verdict:
+def _judge(
+    model: Model, cache: KvCache, chooser: Chooser, job: Job, check: _Check, logits: Floats, until: float
+) -> Verdict:
     reply, path, finish = list(job.tokens), [0], Finish.NOT_YET
     ends = () if job.request.decoding and job.request.decoding.ignore_eos else model.text.end_tokens
     while True:
-        if (token := chooser.choose(job.session, logits[path[-1]], job.request, reply)) is None:
+        try:
+            token = chooser.choose(job.session, logits[path[-1]], job.request, reply, until - time.monotonic())
+        except NoAnswerError:
+            path.pop()  # as if the draft had ended before this row
+            break
+        if token is None:
             # The grammar has outgrown its limits, so the reply is cut short, with a token that shows nothing.
             reply.append(min(model.text.end_tokens, default=0))
             finish = Finish.LENGTH
@@ -99,6 +112,8 @@ def _judge(model: Model, cache: KvCache, chooser: Chooser, job: Job, check: _Che
     verdict = Verdict(reply[job.position :], finish)
     if job.request.stop or model.text.stop_strings:
         verdict = stops_of(model.text, job.request.stop).cut(job, verdict)
+    if match := chooser.matches.get(job.session):
+        verdict.spent_s = match.bill()
     if verdict.finish:
         cache.drop(job.session)
         chooser.forget(job.session)

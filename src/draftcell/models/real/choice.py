@@ -1,12 +1,13 @@
 """From logits to a token, in the same way for verifier and drafter."""
 
+import time
 from collections.abc import Container, Sequence
-from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from draftcell.models.real.grammars import Grammars, Match
+from draftcell.models.real.grammar_steps import Task
+from draftcell.models.real.grammars import STUCK_S, Grammars, Match
 from draftcell.models.real.tokenizer import RealText
 from draftcell.protocol.phone import Request
 
@@ -20,19 +21,27 @@ class Chooser:
         self.grammars = Grammars(text, vocabulary)
         self._end_tokens = [token for token in text.end_tokens if token < vocabulary]
         self._exact = exact
-        self._matches: dict[bytes, tuple[str, Match]] = {}
+        self.matches: dict[bytes, Match] = {}
 
-    def choose(self, key: bytes, logits: Logits, request: Request, reply: Sequence[int]) -> int | None:
+    def choose(
+        self, key: bytes, logits: Logits, request: Request, reply: Sequence[int], wait_s: float = STUCK_S
+    ) -> int | None:
         """The token that follows `reply`, or None if the rules allow none. It does not depend on `key`."""
-        scored = self.scores(key, logits, request, reply)
+        scored = self.scores(key, logits, request, reply, wait_s)
         best = int(scored.argmax())
         return None if scored[best] == -np.inf else best
 
-    def scores(self, key: bytes, logits: Logits, request: Request, reply: Sequence[int]) -> Logits:
-        """The rules apply in vLLM's order. A token that they forbid scores minus infinity."""
+    def scores(
+        self, key: bytes, logits: Logits, request: Request, reply: Sequence[int], wait_s: float = STUCK_S
+    ) -> Logits:
+        """The rules apply in vLLM's order. A token that they forbid scores minus infinity.
+
+        Raises `NoAnswerError` if a grammar has not answered within `wait_s`.
+        """
         if (rules := request.decoding) is not None:
             if rules.grammar:
-                logits = np.where(self._match(key, rules.grammar).allowed(reply)[: len(logits)], logits, -np.inf)
+                allowed = self._match(key, rules.grammar).allowed(reply, time.monotonic() + wait_s)
+                logits = np.where(allowed[: len(logits)], logits, -np.inf)
             if len(reply) < rules.min_tokens:
                 logits = logits.copy()
                 logits[self._end_tokens] = -np.inf
@@ -42,20 +51,20 @@ class Chooser:
         return scores(logits, request, len(reply))
 
     def follow(self, key: bytes, request: Request, reply: Sequence[int]) -> None:
-        """Catch up with a reply as it is prefilled, so that its first check is as quick as any other."""
+        """Let a grammar catch up with its reply while the model runs. It never waits."""
         if request.decoding is not None and request.decoding.grammar:
             self._match(key, request.decoding.grammar).follow(reply)
 
     def forget(self, key: bytes) -> None:
-        self._matches.pop(key, None)
+        self.matches.pop(key, None)
 
     def forget_all_but(self, keys: Container[bytes]) -> None:
-        self._matches = {key: match for key, match in self._matches.items() if key in keys}
+        self.matches = {key: match for key, match in self.matches.items() if key in keys}
 
     def _match(self, key: bytes, grammar: str) -> Match:
-        if key not in self._matches or self._matches[key][0] != grammar:
-            self._matches[key] = grammar, Match(partial(self.grammars.compile, grammar), self._exact)
-        return self._matches[key][1]
+        if key not in self.matches or self.matches[key].task.grammar != grammar:
+            self.matches[key] = Match(self.grammars, Task(grammar, exact=self._exact))
+        return self.matches[key]
 
 
 def _least_kept(logits: Logits, temperature: float, top_k: int, top_p: float) -> float:

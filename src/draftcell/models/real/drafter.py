@@ -12,6 +12,7 @@ import numpy as np
 from draftcell.models.base import Guesses
 from draftcell.models.real.cache import NO_IDS, KvCache, Span
 from draftcell.models.real.choice import Chooser, Logits
+from draftcell.models.real.grammars import NoAnswerError
 from draftcell.models.real.model import PASS_TOKENS, Model
 from draftcell.models.real.prompts import KEY_BYTES, split_prompt
 from draftcell.protocol.phone import Request
@@ -92,7 +93,10 @@ class _Steps:
             elif self._plan(step, spans):
                 scored.append(step)
         for step, logits in zip(scored, self._model.run(self._cache, spans), strict=True):
-            found[step.key] = ranked_guesses(self._chooser.scores(step.key, logits[0], step.request, step.text))
+            try:
+                found[step.key] = ranked_guesses(self._chooser.scores(step.key, logits[0], step.request, step.text))
+            except NoAnswerError:
+                found[step.key] = ranked_guesses(logits[0])
         self._cache.settle()
         return [found.get(step.key, ()) for step in steps]
 

@@ -1,66 +1,120 @@
-"""A grammar's first compile, in a process that the kernel ends once it has had its time.
+"""The process that forks one more for each grammar that is tried or followed, and says how each of those ended.
 
-llguidance's limits do not cover reading a schema or a regex, which can take seconds, and a thread cannot be stopped.
+llguidance can loop for ever, fill the memory or overflow its stack, and a thread cannot be stopped. A fork from here
+takes a millisecond, since this process has the vocabulary ready, one thread, and no model.
 """
 
-import json
-import re
+import os
+import resource
+import select
 import signal
-import subprocess
+import socket
 import sys
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
 
-from llguidance import LLMatcher, LLParserLimits
+import psutil
+from llguidance import LLTokenizer, TokenizerWrapper
+from msgspec import msgpack
 
-from draftcell.models.schemas import parts
+from draftcell.models.real.grammar_steps import Ended, serve
 
-# Phones write the grammars, so the memory and the time that one may take are bounded.
-LIMITS = LLParserLimits(
-    max_lexer_states=50_000, initial_lexer_fuel=250_000, max_grammar_size=50_000, verbose_errors=False
-)
-COMPILE_WITHIN_S = 0.2  # of CPU; the largest plain schema that a request can carry takes half of it
-SHOWN_CHARS = 300
-
-_LOCATED = re.compile(r"at (\d+)\(\d+\): (?:failed to compile JSON schema: )?")
+MOST_MB = 256  # that one grammar may add
 
 
-def try_grammar(grammar: str) -> str:
-    """Why the grammar cannot be compiled in time; empty if it can. Blocks."""
-    trial = subprocess.run([sys.executable, "-P", "-m", __name__], input=grammar.encode(), capture_output=True)
-    if trial.returncode == -signal.SIGPROF:
-        return f"it takes over {COMPILE_WITHIN_S} s to compile"
-    return "the compiler failed on it" if trial.returncode else trial.stdout.decode()
+class _Vocabulary:
+    """A tokenizer, as llguidance takes one."""
+
+    bos_token_id = None
+
+    def __init__(self, tokens: list[bytes], end_tokens: list[int]) -> None:
+        self.tokens = tokens
+        self.eos_token_id = end_tokens[0] if end_tokens else 0
+
+    def __call__(self, text: bytes) -> list[int]:
+        return []  # only forcing would need text to be split
 
 
-def explained(grammar: str, error: str) -> str:
-    """llguidance's error as one line, with the schema's title and the field if it is about a schema."""
-    cause = _cause(error)
-    if (located := _LOCATED.match(error)) is None:
-        return cause
-    try:
-        schema = json.loads(grammar.split("\n")[int(located[1]) - 1].partition("%json ")[2])
-        options, title = {"x-guidance": schema["x-guidance"]}, schema.get("title")
-    except (ValueError, LookupError, TypeError):
-        return f"line {located[1]}: {cause}"
-    errors = ((path, _error(f"start: %json {json.dumps(part | options)}")) for path, part in parts(schema))
-    field = next((path for path, its in errors if _cause(its) == cause), "")
-    return ": ".join(str(each) for each in (title, field, cause) if each)[:SHOWN_CHARS]
+class _Forker:
+    """Owns the processes. Each link that is sent to it gets one, which lives until the link's other end is closed."""
+
+    def __init__(self, orders: socket.socket, tokenizer: LLTokenizer) -> None:
+        self._orders = orders
+        self._tokenizer = tokenizer
+        self._running: dict[int, int] = {}  # from a link to its process
+        self._poll = select.poll()
+
+    def run(self) -> None:
+        deaths, wakeup = os.pipe2(os.O_NONBLOCK)
+        signal.set_wakeup_fd(wakeup)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        for source in (deaths, self._orders.fileno()):
+            self._poll.register(source, select.POLLIN)
+        while True:
+            for source, _ in self._poll.poll():
+                if source == deaths:
+                    os.read(deaths, 4096)
+                    self._reap()
+                elif source != self._orders.fileno():
+                    self._close(source)
+                elif links := socket.recv_fds(self._orders, 1, 1)[1]:
+                    self._fork(links[0])
+                else:
+                    for link in list(self._running):
+                        self._close(link)
+                    return
+
+    def _fork(self, link: int) -> None:
+        try:
+            pid = os.fork()
+        except OSError:
+            os.close(link)
+            return
+        if not pid:
+            self._serve(link)
+        self._running[link] = pid
+        self._poll.register(link, select.POLLHUP)
+
+    def _serve(self, link: int) -> NoReturn:
+        try:
+            signal.set_wakeup_fd(-1)
+            os.dup2(link, 0)
+            os.closerange(3, max(link, self._orders.fileno(), *self._running) + 1)
+            serve(socket.socket(fileno=0), self._tokenizer)
+            os._exit(0)
+        finally:
+            os._exit(1)
+
+    def _reap(self) -> None:
+        with suppress(ChildProcessError):
+            while (ended := os.wait4(-1, os.WNOHANG))[0]:
+                pid, status, usage = ended
+                word = msgpack.encode(Ended(usage.ru_utime + usage.ru_stime, os.waitstatus_to_exitcode(status)))
+                for link in [link for link, its in self._running.items() if its == pid]:
+                    del self._running[link]
+                    with suppress(OSError):  # the link stays open, since closing it unread would discard this
+                        os.write(link, word)
+
+    def _close(self, link: int) -> None:
+        if pid := self._running.pop(link, 0):
+            os.kill(pid, signal.SIGKILL)
+        self._poll.unregister(link)
+        os.close(link)
 
 
-def _cause(error: str) -> str:
-    """A regex's error is on a later line, under a picture of the regex."""
-    first = _LOCATED.sub("", error.partition("\n")[0], count=1)
-    detail = re.search(r"^error: (.*)", error, re.MULTILINE)
-    return (f"{first} {detail[1]}" if detail else first)[:SHOWN_CHARS]
-
-
-def _error(grammar: str) -> str:
-    error: str = LLMatcher.validate_grammar(grammar, limits=LIMITS)
-    return error
+def main(orders: int) -> None:
+    """The vocabulary comes on standard input. The limits that are set here pass to every fork."""
+    tokens, end_tokens = msgpack.decode(sys.stdin.buffer.read())
+    tokenizer = LLTokenizer(TokenizerWrapper(_Vocabulary(tokens, end_tokens)), eos_token=end_tokens or None)
+    signal.signal(signal.SIGPROF, signal.SIG_DFL)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    most_bytes = psutil.Process().memory_info().vms + MOST_MB * 2**20
+    resource.setrlimit(resource.RLIMIT_AS, (most_bytes, most_bytes))
+    with suppress(OSError):  # if many grammars together fill the machine, these go before the server does
+        Path("/proc/self/oom_score_adj").write_text("1000")
+    _Forker(socket.socket(fileno=orders), tokenizer).run()
 
 
 if __name__ == "__main__":
-    given = sys.stdin.buffer.read().decode()
-    signal.setitimer(signal.ITIMER_PROF, COMPILE_WITHIN_S)
-    if problem := _error(given):
-        signal.setitimer(signal.ITIMER_PROF, 3 * COMPILE_WITHIN_S)  # its parts together cost about what it did
-        sys.stdout.buffer.write(explained(given, problem).encode(errors="replace"))
+    main(int(sys.argv[1]))

@@ -1,128 +1,209 @@
-"""Which tokens a grammar allows next, by llguidance."""
+"""Which tokens a grammar allows next. Phones write the grammars, so llguidance runs only in other processes."""
 
+import os
+import signal
+import socket
+import subprocess
+import sys
 import time
-from collections import deque
-from collections.abc import Callable, Sequence
-from functools import lru_cache
+import weakref
+from collections.abc import Sequence
+from contextlib import closing, suppress
 from threading import Lock
 
 import numpy as np
-from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
+import psutil
+from msgspec import msgpack
 from numpy.typing import NDArray
 
-from draftcell.models.chats import common_length
-from draftcell.models.real.grammar_trial import COMPILE_WITHIN_S, LIMITS, explained, try_grammar
+from draftcell.models.real import grammar_trial
+from draftcell.models.real.grammar_steps import COMPILE_WITHIN_S, MESSAGE_BYTES, Answer, Ended, Started, Task
 from draftcell.models.real.tokenizer import RealText
 
-# Without this, llguidance allows only its tokenizer's own split of forced text. With it, any token whose bytes fit
-# is allowed, so a mask follows from the reply's text alone.
-OPTIONS = '\n%llguidance {"no_forcing": true}\n'
-VERDICTS_KEPT = 256
-SPARES_KEPT = 64
-# The limits count steps, and a step of an ambiguous grammar can take 0.4 s. So each reply also has an allowance of
-# CPU, which each token adds this much to. Free text takes a tenth of it with 49,000 ids, and half with 250,000.
-MASK_S = 0.004
-ALLOWANCE_S = COMPILE_WITHIN_S
+STUCK_S = 10.0  # a process that has had no turn for this long says nothing about its grammar
+FREE_STEP_S = 0.001  # of CPU for each token, which is not billed
+FROM_OUTSIDE = {-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP}
+
+_words: msgpack.Decoder[Started | Answer | Ended] = msgpack.Decoder(Started | Answer | Ended)
 
 
-class CostlyGrammarError(Exception):
-    """A reply's grammar has used up its allowance. Time differs between servers, so no token may follow from it."""
+class NoAnswerError(Exception):
+    """A grammar's process has not answered. That differs between servers, so no token may follow from it."""
+
+
+class LostProcessError(NoAnswerError):
+    """It was killed or could not start, through no fault of the grammar."""
+
+
+class CostlyGrammarError(NoAnswerError):
+    """It ran out of its time or its memory, or crashed."""
 
 
 class Grammars:
-    """Owns one model's vocabulary as llguidance needs it, and compiles grammars for it."""
+    """Owns the forking process of one model's vocabulary, and starts it again if it has gone."""
 
     def __init__(self, text: RealText, vocabulary: int) -> None:
-        tokens = _Vocabulary(text, vocabulary)
-        self._can_end = bool(tokens.end_tokens)
-        self._tokenizer = LLTokenizer(TokenizerWrapper(tokens), eos_token=tokens.end_tokens or None)
-        self._try = lru_cache(VERDICTS_KEPT)(try_grammar)
-        self._spares: deque[tuple[str, LLMatcher]] = deque(maxlen=SPARES_KEPT)
-        self._spares_lock = Lock()
+        self.vocabulary = vocabulary
+        self._text = text
+        self._end_tokens = sorted(token for token in text.end_tokens if token < vocabulary)
+        self._forker: tuple[subprocess.Popen[bytes], socket.socket] | None = None
+        self._lock = Lock()
 
-    def prepare(self, grammar: str) -> str:
-        """Compile it for a reply that is to come, or say why it cannot be obeyed. Blocks, on any thread."""
-        if not self._can_end:
-            return "the model has no end token"
+    def trial(self, grammar: str) -> tuple[str, float]:
+        """Why the grammar cannot be obeyed, if it cannot, and the CPU that finding out took. Blocks, on any thread.
+
+        Nothing is remembered, or the time that this takes would tell one phone of another's grammar.
+        """
+        if not self._end_tokens:
+            return "the model has no end token", 0.0
         if "%llguidance" in grammar:
-            return "it may not set llguidance's options"
-        if problem := self._try(grammar):
-            return problem
-        if (matcher := self._compile(grammar)).is_error():
-            return explained(grammar, matcher.get_error())
-        with self._spares_lock:
-            self._spares.append((grammar, matcher))
-        return ""
+            return "it may not set llguidance's options", 0.0
+        with closing(self.start(Task(grammar, trial=True))) as process:
+            try:
+                return process.answer(time.monotonic() + STUCK_S).problem, process.cpu_s
+            except CostlyGrammarError:
+                if process.status == -signal.SIGPROF:
+                    return f"it takes over {COMPILE_WITHIN_S} s to compile", max(process.cpu_s, COMPILE_WITHIN_S)
+                return f"the compiler failed on it, or needed over {grammar_trial.MOST_MB} MB", process.cpu_s
 
-    def compile(self, grammar: str) -> LLMatcher:
-        """Once for each reply. Even a deep copy shares its lexer, so one reply could use up another's limits."""
-        with self._spares_lock:
-            if spare := next((each for each in self._spares if each[0] == grammar), None):
-                self._spares.remove(spare)
-        return spare[1] if spare else self._compile(grammar)
+    def start(self, task: Task) -> "_Process":
+        """It does not wait for the process."""
+        try:
+            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            with theirs:
+                process = _Process(ours)
+                socket.send_fds(self.orders(), [b"!"], [theirs.fileno()])
+        except OSError as error:
+            raise LostProcessError from error
+        process.send(task)
+        return process
 
-    def _compile(self, grammar: str) -> LLMatcher:
-        return LLMatcher(self._tokenizer, grammar + OPTIONS, log_level=0, limits=LIMITS)
+    def orders(self) -> socket.socket:
+        """The link to the forking process, which takes about half a second to become ready."""
+        with self._lock:
+            if self._forker is None or self._forker[0].poll() is not None:
+                self._forker = self._start_forker()
+            return self._forker[1]
+
+    def _start_forker(self) -> tuple[subprocess.Popen[bytes], socket.socket]:
+        # To llguidance, a token that starts with the byte 0xFF is a control token.
+        pieces = (b"" if token in self._end_tokens else self._text.piece(token) for token in range(self.vocabulary))
+        tokens = [piece or b"\xff<%d>" % token for token, piece in enumerate(pieces)]
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs, os.fdopen(os.memfd_create("vocabulary"), "w+b") as vocabulary:
+            vocabulary.write(msgpack.encode((tokens, self._end_tokens)))
+            vocabulary.seek(0)
+            forker = subprocess.Popen(
+                [sys.executable, "-P", "-m", grammar_trial.__name__, str(theirs.fileno())],
+                stdin=vocabulary,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,  # a panic may quote a grammar or a reply
+                pass_fds=[theirs.fileno()],
+                process_group=0,  # Ctrl-C is for the server
+            )
+        ours.setblocking(False)
+        weakref.finalize(self, _stop, forker, ours)
+        return forker, ours
+
+
+def _stop(forker: subprocess.Popen[bytes], orders: socket.socket) -> None:
+    orders.close()
+    forker.kill()
+    forker.wait()
+
+
+class _Process:
+    """Owns the link to one grammar's process. Closing it ends the process."""
+
+    def __init__(self, link: socket.socket) -> None:
+        self.close = weakref.finalize(self, link.close)
+        self.cpu_s = 0.0
+        self.status: int | None = None
+        self._link = link
+        self._pid = 0
+
+    def send(self, message: object) -> None:
+        """It cannot block, since each question waits for the answer to the last."""
+        try:
+            self._link.send(msgpack.encode(message))
+        except OSError as error:
+            raise LostProcessError from error
+
+    def answer(self, until: float) -> Answer:
+        while self.status is None:
+            word = self._read(until)
+            if isinstance(word, Started):
+                self._pid = word.pid
+                continue
+            self.cpu_s = word.cpu_s
+            if isinstance(word, Answer):
+                return word
+            self.status = word.status
+        raise LostProcessError if self.status in FROM_OUTSIDE else CostlyGrammarError
+
+    def _read(self, until: float) -> Started | Answer | Ended:
+        try:
+            self._link.settimeout(max(until - time.monotonic(), 0))
+            message = self._link.recv(MESSAGE_BYTES)
+        except (TimeoutError, BlockingIOError):
+            if self._pid:
+                with suppress(psutil.Error):
+                    self.cpu_s = sum(psutil.Process(self._pid).cpu_times()[:2])
+            raise NoAnswerError from None
+        except OSError as error:
+            raise LostProcessError from error
+        if not message:
+            raise LostProcessError
+        return _words.decode(message)
 
 
 class Match:
-    """Owns one reply's place in its grammar."""
+    """Owns one reply's process. Even a deep copy of a matcher shares its lexer, so replies cannot share one."""
 
-    def __init__(self, start: Callable[[], LLMatcher], exact: bool) -> None:
-        """An `exact` match takes the same steps on any server, so that even llguidance's limits strike alike."""
-        self._start = start
-        self._exact = exact
-        self._matcher = start()
-        self._tokens: list[int] = []
-        self._mask: bytes | None = None  # after those tokens
-        self._allowance_s = ALLOWANCE_S
-
-    def allowed(self, reply: Sequence[int]) -> NDArray[np.bool_]:
-        """For each token, whether it may follow `reply`. None may, if llguidance has reached one of its limits."""
-        self.follow(reply)
-        mask: NDArray[np.bool_] = np.frombuffer(self._next_mask(), np.uint8) != 0
-        return np.zeros_like(mask) if self._matcher.is_error() else mask
+    def __init__(self, grammars: Grammars, task: Task) -> None:
+        self.task = task
+        self.costly = False  # and so it will never answer again
+        self._grammars = grammars
+        self._process: _Process | None = None
+        self._asked: list[int] | None = None
+        self._mask: bytes | None = None  # after those tokens, once it has come
+        self._billed_s = 0.0
 
     def follow(self, reply: Sequence[int]) -> None:
-        if list(reply[: len(self._tokens)]) != self._tokens:
-            self._go_back(common_length(reply, self._tokens))
-        for token in reply[len(self._tokens) :]:
-            if self._exact:
-                self._next_mask()
-            self._matcher.consume_token(token)
-            self._tokens.append(token)
-            self._mask = None
+        """Start on the mask after `reply`, if the process is free."""
+        with suppress(NoAnswerError):
+            self._ask(list(reply), 0.0)
 
-    def _go_back(self, length: int) -> None:
-        if self._exact or self._matcher.is_error() or not self._matcher.rollback(len(self._tokens) - length):
-            self._matcher, length = self._start(), 0
-        self._tokens, self._mask = self._tokens[:length], None
+    def allowed(self, reply: Sequence[int], until: float) -> NDArray[np.bool_]:
+        """For each token, whether it may follow `reply`. None may, if llguidance has reached one of its limits.
 
-    def _next_mask(self) -> bytes:
-        if self._mask is None:
-            if self._exact and self._allowance_s < 0:
-                raise CostlyGrammarError
-            began = time.thread_time()
-            self._mask = self._matcher.compute_logit_bias()
-            self._allowance_s = min(self._allowance_s + MASK_S - (time.thread_time() - began), ALLOWANCE_S)
-        return self._mask
+        If there is no answer by `until`, the work goes on for a later call.
+        """
+        bits = np.frombuffer(self._ask(list(reply), until), np.uint8)
+        size = self._grammars.vocabulary
+        return np.unpackbits(bits, count=size, bitorder="little").view(np.bool_) if bits.size else np.zeros(size, bool)
 
+    def bill(self) -> float:
+        """The CPU since the last bill. Ordinary steps are free, so a failover's replay puts no phone in debt."""
+        if self._process is None:
+            return 0.0
+        owed_s = max(self._process.cpu_s - FREE_STEP_S * len(self._asked or ()) - self._billed_s, 0.0)
+        self._billed_s += owed_s
+        return owed_s
 
-class _Vocabulary:
-    """A tokenizer, as llguidance takes one. To it, a token that starts with the byte 0xFF is a control token."""
-
-    bos_token_id = None
-
-    def __init__(self, text: RealText, size: int) -> None:
-        self.end_tokens = sorted(token for token in text.end_tokens if token < size)
-        self.eos_token_id = self.end_tokens[0] if self.end_tokens else 0
-        self._text = text
-        self._size = size
-
-    @property
-    def tokens(self) -> list[bytes]:
-        pieces = (b"" if token in self.end_tokens else self._text.piece(token) for token in range(self._size))
-        return [piece or b"\xff<%d>" % token for token, piece in enumerate(pieces)]
-
-    def __call__(self, text: bytes) -> list[int]:
-        return []  # only forcing would need text to be split
+    def _ask(self, reply: list[int], until: float) -> bytes:
+        try:
+            self._process = self._process or self._grammars.start(self.task)
+            while self._mask is None or self._asked != reply:
+                if self._mask is None and self._asked is not None:
+                    self._mask = self._process.answer(until).mask
+                else:
+                    self._process.send(reply)
+                    self._asked, self._mask = reply, None
+            return self._mask
+        except LostProcessError:
+            self._process, self._asked, self._mask, self._billed_s = None, None, None, 0.0
+            raise
+        except CostlyGrammarError:
+            self.costly = True
+            raise

@@ -9,10 +9,11 @@ from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
-from draftcell.models.base import NO_LIMIT, Job, Part, Verified
+from draftcell.models.base import NO_LIMIT, UNVETTED, Job, Part, Verified
 from draftcell.models.real.batches import run_batch
 from draftcell.models.real.cache import KvCache
 from draftcell.models.real.choice import Chooser
+from draftcell.models.real.grammars import NoAnswerError
 from draftcell.models.real.markers import ESCAPE
 from draftcell.models.real.model import PASS_TOKENS, Model
 from draftcell.models.real.prompts import Prompt, split_prompt
@@ -25,6 +26,7 @@ PATIENCE_S = 0.7
 SLOW_PATIENCE_S = 4.0  # a pass that is only slow ends sooner than a successor could prefill every session again
 STILL_S = 0.5
 COSTLY_KEPT = 256
+TYPICAL_GRAMMAR_S = 0.02  # for one check
 SHORT_CHARS = 8192  # tokenised in 4 ms, which is less than a wait for the next tick
 BAD_GRAMMAR = "grammar is not supported as it is: {}"
 
@@ -51,6 +53,7 @@ class RealVerifier:
         self._loop = asyncio.get_running_loop()
         self._cache = self._empty_cache()
         self._chooser = Chooser(model.text, model.vocabulary, exact=True)
+        self._chooser.grammars.orders()  # so that the first grammar need not wait for it
         self._prompt = lru_cache(2 * MAX_SEATS)(partial(split_prompt, model.text))
         model.text.count(ESCAPE)  # the first escape builds a second tokenizer, which would stall the server
         self._costly: deque[Request] = deque(maxlen=COSTLY_KEPT)
@@ -78,10 +81,17 @@ class RealVerifier:
         def read() -> tuple[str, float]:
             began = time.monotonic()
             self._prompt(request)
-            return grammar and self._chooser.grammars.prepare(grammar), time.monotonic() - began
+            seconds = time.monotonic() - began
+            try:
+                problem, trial_s = self._chooser.grammars.trial(grammar) if grammar else ("", 0.0)
+            except NoAnswerError:
+                return UNVETTED, seconds
+            return problem and BAD_GRAMMAR.format(problem), seconds + trial_s
 
         def answer(problem: str, seconds: float) -> None:
-            done(BAD_GRAMMAR.format(problem) if problem else self.objection(request), seconds)
+            while request in self._costly:  # it may have been another phone's, of which this one must not hear
+                self._costly.remove(request)
+            done(problem or self.objection(request), seconds)
 
         if grammar or len(request.text) > SHORT_CHARS:
             work = self._loop.run_in_executor(self._readers[bool(grammar)], read)
@@ -104,10 +114,10 @@ class RealVerifier:
         ]
         work = self._loop.run_in_executor(self._model.thread, self._verify, copies)
 
-        def answer(work: asyncio.Future[Verified]) -> None:
-            answered = zip(jobs, work.result().verdicts, strict=True)
-            self._costly.extend(job.request for job, verdict in answered if job.check and not verdict.tokens)
-            done(work.result())
+        def answer(work: asyncio.Future[tuple[Verified, list[Request]]]) -> None:
+            verified, costly = work.result()
+            self._costly.extend(costly)
+            done(verified)
 
         work.add_done_callback(answer)
 
@@ -122,11 +132,15 @@ class RealVerifier:
         self._cache.drop(key)
         self._cache.settle()
 
-    def _verify(self, jobs: list[tuple[Job, Prompt]]) -> Verified:
+    def _verify(self, jobs: list[tuple[Job, Prompt]]) -> tuple[Verified, list[Request]]:
+        """With the requests whose grammars will give no more tokens."""
         start = self._clock.time()
         try:
             verdicts = run_batch(self._model, self._cache, self._chooser, jobs)
         except BaseException:
             self._cache = self._empty_cache()  # the old one lists slots that the pass never filled
             raise
-        return Verified(verdicts, start, self._clock.time(), cached=self._cache.tokens)
+        empty = [job for (job, _), verdict in zip(jobs, verdicts, strict=True) if job.check and not verdict.tokens]
+        typical = not empty and all(verdict.spent_s < TYPICAL_GRAMMAR_S for verdict in verdicts)
+        costly = [job.request for job in empty if self._chooser.matches[job.session].costly]
+        return Verified(verdicts, start, self._clock.time(), typical, self._cache.tokens), costly
