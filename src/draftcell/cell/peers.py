@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from draftcell.cell.link_texts import LinkTexts
+from draftcell.cell.peer_checks import sound
 from draftcell.ports import Clock, Link, Network
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, PeerMessage
@@ -81,6 +82,8 @@ class Peers:
     def objection(self, theirs: peer.Greeting) -> tuple[str, str] | None:
         """Why a server is refused, and the two sides."""
         ours, sender = self.greeting, theirs.sender
+        if theirs.to not in ("", ours.sender.name):
+            return f"{ours.sender.name} answers at that address", f"it dialled {theirs.to}"
         if (theirs.version, theirs.model) != (ours.version, ours.model):
             return OTHER_MODEL, f"it runs {theirs.model} (protocol {theirs.version}), and this one {ours.model}"
         if theirs.fleet and ours.fleet != theirs.fleet:
@@ -120,7 +123,7 @@ class Peers:
             return None
         self._dialled_at[name] = now
         outbound = self.outbound[name] = Outbound(self, name, self.fleet.peer_url(server))
-        outbound.send(peer.encode(replace(self.greeting, link=next(self._links))))
+        outbound.send(peer.encode(replace(self.greeting, link=next(self._links), to=name)))
         return outbound
 
 
@@ -193,7 +196,7 @@ class Inbound:
         self.poke_at = now + POKE_AFTER_S
         self._received += 1
         try:
-            message = self._texts.decode(data) if self._sender else peer.greetings.decode(data)
+            message = sound(self._texts.decode(data)) if self._sender else peer.greetings.decode(data)
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             self.link.close(f"not a message between servers: {error}")
             return

@@ -51,6 +51,8 @@ class Credentials:
         grant = self._verify(audience, credential) if self._secrets else Grant(credential, math.inf)
         if not 0 < len(grant.name) <= MAX_NAME_CHARS:
             raise TokenError(f"the token's name must have from 1 to {MAX_NAME_CHARS} characters")
+        if grant.name != grant.name.encode(errors="replace").decode():  # JSON can spell what UTF-8 cannot
+            raise TokenError("the token's name has half of a character: cut names by code points, not UTF-16 units")
         self.confirm(grant, revocable=audience != "peer")  # a phone may have a server's name
         return grant
 

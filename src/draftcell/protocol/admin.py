@@ -5,6 +5,9 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import force_setattr
 
+from draftcell.protocol.phone import Count
+from draftcell.protocol.ranges import Erasing
+
 ERASE_WITHIN_S = 10.0  # that a server waits for its standbys, and then for its disk
 
 Role = Literal["primary", "standby", "reserve", "catching up", "spare"]
@@ -74,7 +77,7 @@ class Erasure(Struct, forbid_unknown_fields=True):
     """POST /erase"""
 
     phone: str
-    before: dict[int, int] = {}  # by cell: the second that its primary named. A primary names one if there is none.
+    before: dict[Count, Erasing] = {}  # by cell: the second that its primary named. It names one if there is none.
 
 
 class Erased(Struct):

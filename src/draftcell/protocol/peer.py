@@ -5,7 +5,8 @@ from collections.abc import Sequence
 import msgspec
 from msgspec import Struct
 
-from draftcell.protocol.phone import Finish, Request
+from draftcell.protocol.phone import Count, Finish, Request
+from draftcell.protocol.ranges import Amount, Hash, RankCode, Rate, Seconds, Serial, Slots
 
 VERSION = 1
 NO_PROCESS = 0  # a start that names a disk and no running process
@@ -21,11 +22,11 @@ class Member(Struct, array_like=True, frozen=True, gc=False):
 class Record(Struct, frozen=True, gc=False):
     """Who holds a cell. Each process that it lists has all that phones were shown, but for `quorum` and `skips`."""
 
-    epoch: int
-    version: int  # counts every swap, so that no value comes twice
+    epoch: Count
+    version: Serial  # counts every swap, so that no value comes twice
     primary: Member
     standbys: tuple[Member, ...]
-    quorum: int = 0  # during a recovery: the whole copies that the primary must merge, short of all
+    quorum: Count = 0  # during a recovery: the whole copies that the primary must merge, short of all
     unmerged: tuple[str, ...] = ()  # servers whose disks may hold more than those of the listed processes
     skips: bool = False  # acks may skip one standby, so whoever takes over must first merge another server's copy
     reserve: Member | None = None  # awaited while a standby is skipped
@@ -56,12 +57,12 @@ class Piece(Struct, array_like=True, gc=False):
     """Part of a session, from position `start` to the sender's end. A piece that starts at 0 has the head."""
 
     session: bytes
-    touched: int
-    start: int
+    touched: Count
+    start: Count
     tokens: bytes  # four bytes each, little-endian
     finish: Finish
     head: Head | None
-    before: int | None = None  # the running hash of any tokens before `start`; the last release gives none
+    before: Hash | None = None  # the running hash of any tokens before `start`; the last release gives none
     overrules: bool = False  # a whole piece that replaces a reply which differs from it
 
 
@@ -70,12 +71,12 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
 
     healthy: bool
     draining: bool
-    seats: int  # in the cells that it leads
-    phones: int  # of this cell, that have a link to it
-    room: int = 0  # further sessions that it could serve in time, beside any that it is about to inherit
+    seats: Count  # in the cells that it leads
+    phones: Count  # of this cell, that have a link to it
+    room: Amount = 0  # further sessions that it could serve in time, beside any that it is about to inherit
     cold: bool = False  # another standby's cache holds much more of the cell's text
-    lag_s: float = 0.0  # the most that its host or its disk has lately added to a wait
-    cells: int = 0  # others that it leads, or is about to inherit
+    lag_s: Seconds = 0.0  # the most that its host or its disk has lately added to a wait
+    cells: Count = 0  # others that it leads, or is about to inherit
 
     @property
     def willing(self) -> bool:
@@ -98,6 +99,7 @@ class Greeting(Struct, array_like=True):
     model: str
     link: int = 0  # counts the sender's links, so that one that opens late cannot displace a newer one
     fleet: str = ""  # its id and record store, if the sender knows them
+    to: str = ""  # the server that it means to reach; the last release does not say
 
 
 class Echo(Struct, array_like=True, gc=False):
@@ -109,14 +111,14 @@ class Echo(Struct, array_like=True, gc=False):
 
 
 class Message(Struct, array_like=True, tag=True, gc=False):
-    cell: int
+    cell: Count
 
 
 class Step(Message):
     """Between a primary and one standby. `sync` numbers the attempts to bring that standby into step."""
 
-    epoch: int
-    sync: int
+    epoch: Count
+    sync: Serial
 
 
 class Lead(Step):
@@ -134,32 +136,32 @@ class Join(Step):
 class Compare(Step):
     """Every write after `seq` follows this."""
 
-    seq: int
-    sums: dict[int, int]
-    first: int  # earlier seconds are left out
-    most: int  # sessions to list in the answer, roughly
-    clock: int
-    erasures: dict[bytes, int]  # all that the primary knows of
+    seq: Serial
+    sums: dict[Count, int]
+    first: Count  # earlier seconds are left out
+    most: Count  # sessions to list in the answer, roughly
+    clock: Count
+    erasures: dict[bytes, Count]  # all that the primary knows of
     text_sums: dict[int, int] = {}
 
 
 class Holdings(Step):
     whole: bool
-    clock: int
-    mark: int
-    seconds: list[int]  # whose sums differ
-    sessions: dict[bytes, tuple[int, int]]  # of those seconds: each one's length, and when it was touched
+    clock: Count
+    mark: Count
+    seconds: list[Count]  # whose sums differ
+    sessions: dict[bytes, tuple[Count, Count]]  # of those seconds: each one's length, and when it was touched
     more: bool  # later seconds differ too
-    erasures: dict[bytes, int]
+    erasures: dict[bytes, Count]
     hashes: dict[bytes, int] = {}  # of those sessions' replies
-    in_step_epoch: int = 0  # the last in which this copy held all that its primary did
+    in_step_epoch: Count = 0  # the last in which this copy held all that its primary did
 
 
 class Fill(Step):
-    seq: int
+    seq: Serial
     pieces: list[Piece]
-    wanted: list[tuple[bytes, int]]  # sessions that the standby has more of, and from where
-    most_bytes: int  # of those in the answer, roughly
+    wanted: list[tuple[bytes, Count]]  # sessions that the standby has more of, and from where
+    most_bytes: Count  # of those in the answer, roughly
 
 
 class Filled(Step):
@@ -168,22 +170,22 @@ class Filled(Step):
 
 
 class Write(Step):
-    seq: int
-    sent_at: float
+    seq: Serial
+    sent_at: Seconds
     record: Record
     deaf: bool
     in_step: bool  # with this write, the standby has everything
-    clock: int
-    mark: int
+    clock: Count
+    mark: Count
     pieces: list[Piece]
-    erasures: dict[bytes, int]  # new ones
+    erasures: dict[bytes, Count]  # new ones
 
 
 class Confirm(Step):
     """Everything up to `seq` is on the standby's disk."""
 
-    seq: int
-    sent_at: float
+    seq: Serial
+    sent_at: Seconds
     condition: Condition
 
 
@@ -196,8 +198,8 @@ class Decline(Step):
 class Handover(Step):
     reason: str
     unhealthy: bool = False  # so the successor should not wait for the sender to become its standby
-    lag_s: float = 0.0  # the sender's, if that is the reason. A successor whose own is no better stays out.
-    cooldown_s: float = 0.0  # the cell's
+    lag_s: Seconds = 0.0  # the sender's, if that is the reason. A successor whose own is no better stays out.
+    cooldown_s: Seconds = 0.0  # the cell's
     forced: bool = False  # it is neither a drain nor the return home
 
 
@@ -234,17 +236,17 @@ class Witness(Message):
     whole: bool  # its copy once completed a catch-up
     condition: Condition
     holds: bool = True  # its copy has sessions
-    clock: int = 0
+    clock: Count = 0
 
 
 class Fetch(Message):
     """Another cell's primary asks for the session of a rider who has moved there."""
 
     session: bytes
-    for_cell: int
+    for_cell: Count
     phone: str
     migration: int = 0  # repeated in each answer, so that a late one cannot settle a later migration
-    position: int = 0  # that the rider has reached
+    position: Count = 0  # that the rider has reached
 
 
 class Fetched(Message):
@@ -263,10 +265,10 @@ class Need(Message):
 class Offer(Message):
     """Room in the lender's next batch."""
 
-    slots: int
-    drafted_tokens: int
-    within_s: float  # when to expect the verdicts
-    sent_at: float
+    slots: Slots
+    drafted_tokens: Count
+    within_s: Seconds  # when to expect the verdicts
+    sent_at: Seconds
     hashes: bool = False  # its verdicts will come with hashes, unlike those of the last release
 
 
@@ -275,7 +277,7 @@ class Excerpt(Struct, array_like=True, gc=False):
 
     session: bytes
     request: Request | None  # unless it has that
-    start: int
+    start: Count
     tokens: bytes  # to the reply's end
     whole: int | None = None  # the running hash of the reply up to there
 
@@ -284,48 +286,48 @@ class Warm(Message):
     """A primary's orders to a server whose verifier has a cache. Polls are numbered upwards, across epochs."""
 
     poll: int
-    orders: list[tuple[Excerpt, int, float]]  # what to prefill, its rank, and within how many seconds if it is urgent
+    orders: list[tuple[Excerpt, RankCode, float]]  # what to prefill, its rank, and within how many seconds if urgent
     forget: list[bytes]
-    claim: int  # the cache that the cell would need there if its primary were lost
+    claim: Amount  # the cache that the cell would need there if its primary were lost
     cold: bool  # another standby should take over first, since its cache is much warmer
-    sessions: int | None = None  # that the cell counts on it to check; None from the last release
+    sessions: Count | None = None  # that the cell counts on it to check; None from the last release
 
 
 class Stock(Message):
     """All that a helper holds of the cell, and what more it could do."""
 
     poll: int
-    texts: dict[bytes, tuple[int, int, int]]  # the reply's length, the tokens not yet cached, and its rank if queued
-    tokens_s: float = 0.0  # that it would prefill in a recovery; 0 if its verifier is not working
-    urgent_tokens: int = 0  # in its queue, for any cell
-    room: int = 0  # in its cache, for sessions that it might inherit
-    free: int = 0  # in its cache, for more warm text
+    texts: dict[bytes, tuple[Count, Amount, RankCode]]  # the reply's length, its uncached tokens, its rank if queued
+    tokens_s: Rate = 0.0  # that it would prefill in a recovery; 0 if its verifier is not working
+    urgent_tokens: Amount = 0  # in its queue, for any cell
+    room: Amount = 0  # in its cache, for sessions that it might inherit
+    free: Amount = 0  # in its cache, for more warm text
     idle: bool = False  # it has no riders of its own
     leaving: bool = False
     prefixes: list[bytes] = []  # the keys of the first parts that it holds whole
     hashes: bool = False  # as in an offer
-    sessions: int = 0  # that it checks for all other cells
-    turns_s: float = 0.0  # that its verifier can give, with no drafts
+    sessions: Count = 0  # that it checks for all other cells
+    turns_s: Rate = 0.0  # that its verifier can give, with no drafts
     leaving_s: float = 0.0  # within which it should have nothing left to check, if it is leaving
 
 
 class Loan(Struct, array_like=True, gc=False):
     excerpt: Excerpt
-    draft: list[int]
+    draft: list[Count]
     parents: Sequence[int]
     hosted: bool = False  # the lender alone checks this session, so it must keep the text
 
 
 class Borrow(Message):
     serial: int
-    offered_at: float | None  # None for turns that are due, and need no offer
+    offered_at: Seconds | None  # None for turns that are due, and need no offer
     loans: list[Loan]
     waited_s: float = 0.0  # the longest of their waits
 
 
 class Lent(Message):
     serial: int
-    verdicts: list[tuple[list[int], Finish]]  # for the first loans; the lender had no room for any others
+    verdicts: list[tuple[list[Count], Finish]]  # for the first loans; the lender had no room for any others
     hashes: list[int] = []  # for each verdict, the running hash of the reply that it was computed from
 
 
