@@ -4,7 +4,7 @@ import json
 import re
 import secrets
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from functools import cached_property
 from operator import itemgetter
 
@@ -24,8 +24,9 @@ class Markers:
     or that the chat template spells. Other added tokens, such as runs of spaces, are ordinary text.
     """
 
-    def __init__(self, tokenizer: Tokenizer, template: str) -> None:
+    def __init__(self, tokenizer: Tokenizer, template: str, controls: Container[int]) -> None:
         self._tokenizer = tokenizer
+        self._controls = controls
         self._markers: dict[int, AddedToken] = {
             number: token
             for number, token in tokenizer.get_added_tokens_decoder().items()
@@ -45,7 +46,7 @@ class Markers:
             starts = [
                 end - len(text[start:end].lstrip())
                 for number, start, end in self._find(text)
-                if self._markers[number].special or not by_model
+                if number in self._controls or not by_model
             ]
             if not starts:
                 return text

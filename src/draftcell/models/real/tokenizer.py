@@ -43,23 +43,26 @@ class RealText:
         self._opening: list[int] = framed.ids[: framed.sequence_ids.index(0)] if 0 in framed.sequence_ids else []
         core.post_processor = None  # it would trim the tokens' offsets
         self._core = core
-        self._markers = Markers(core, str(library.chat_template))
         self._blank = library.bos_token_id or library.eos_token_id or 0
-
-        added = core.get_added_tokens_decoder()
-        self.controls: Mapping[str, int] = {token.content: number for number, token in added.items() if token.special}
-        vocabulary = sorted(core.get_vocab().items())
-        byte_level = isinstance(core.decoder, decoders.ByteLevel)
-        self._pieces = {
-            number: _bytes_of(spelling, byte_level and number not in added)
-            for spelling, number in vocabulary
-            if spelling not in self.controls
-        }
 
         generation, config = (_read(files.folder / name) for name in ("generation_config.json", "config.json"))
         ends = [table.get("eos_token_id") for table in (generation, config, config.get("text_config") or {})]
         self.end_tokens = frozenset(token for named in (*ends, library.eos_token_id) for token in _listed(named))
         self.stop_strings: tuple[str, ...] = tuple(filter(None, _listed(generation.get("stop_strings"))))
+
+        added = core.get_added_tokens_decoder()
+        vocabulary = sorted(core.get_vocab().items())
+        byte_level = isinstance(core.decoder, decoders.ByteLevel)
+        self._pieces = {
+            number: _bytes_of(spelling, byte_level and number not in added) for spelling, number in vocabulary
+        }
+        # Many fine-tuned models do not mark their end token as special.
+        silent = {number for number, token in added.items() if token.special} | (self.end_tokens & self._pieces.keys())
+        spellings = {number: self._pieces.pop(number).decode(errors="replace") for number in sorted(silent)}
+        self.controls: Mapping[str, int] = {
+            added[number].content if number in added else spelling: number for number, spelling in spellings.items()
+        }
+        self._markers = Markers(core, str(library.chat_template), silent)
 
         # A drafter need only mean the same by each id. Servers must also split prompts and end replies alike.
         self.tokenizer = int.from_bytes(sha256(json.dumps(vocabulary).encode()).digest()[:6]) + 2
