@@ -191,3 +191,63 @@ def test_new_weights_written_over_the_file_do_not_change_a_loaded_model(runner, 
     assert bench.alone(Request("Next train?", 0, 30)).tokens == reply
     old.write_bytes(b"")  # as `cp` begins; a read of a mapped page would now end the process
     assert bench.alone(Request("Next train?", 0, 30)).tokens == reply
+
+
+def test_an_end_token_that_is_not_marked_special_has_no_text(runner, tmp_path):
+    end = load_text(save_tiny_model(tmp_path, added=["<|end|>"], template=TEMPLATE + "<|end|>")).encode("<|end|>")[-1]
+    edit(tmp_path, "generation_config.json", eos_token_id=end)
+    bench = Bench(runner, str(tmp_path))
+    requests = (Request("x", seed, 30, 10.0) for seed in range(500))
+    request = next(request for request in requests if bench.alone(request).tokens[-1] == end)
+    tokens, finish, shown = read(bench, request)
+    before = b"".join(map(bench.text.piece, tokens[:-1])).decode(errors="replace")
+    assert (finish, shown) == (Finish.END_TOKEN, before)
+    assert read(bench, request, ("<|end|>",)) == (tokens, Finish.STOP_STRING, before)
+    assert bench.text.encode(bench.text.chat_prompt([ChatMessage("assistant", "<|end|>")])).count(end) == 1
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        {"no_repeat_ngram_size": 3},
+        {"num_beams": 4},
+        {"forced_eos_token_id": 0},
+        {"suppress_tokens": [0]},
+        {"bad_words_ids": [[5]]},
+        {"min_new_tokens": 1},
+        {"repetition_penalty": 1.1},
+    ],
+    ids=lambda setting: next(iter(setting)),
+)
+@pytest.mark.parametrize("file", ["generation_config.json", "config.json"])
+def test_a_generation_setting_that_is_not_applied_is_refused_by_name(runner, tmp_path, file, setting):
+    Path(save_tiny_model(tmp_path), "generation_config.json").write_text("{}")
+    if file == "config.json":  # where older checkpoints have them
+        (tmp_path / "generation_config.json").unlink()
+    edit(tmp_path, file, **setting)
+    with pytest.raises(UserError, match=next(iter(setting))):
+        Bench(runner, str(tmp_path))
+
+
+def test_generation_settings_that_ask_for_nothing_keep_the_fingerprint(runner, tiny, tmp_path):
+    idle = {"repetition_penalty": 1.0, "num_beams": 1, "min_length": 0, "suppress_tokens": [], "token_healing": False}
+    edit(save_tiny_model(tmp_path), "generation_config.json", chat_format="chatml", max_new_tokens=5, **idle)
+    assert Bench(runner, str(tmp_path)).verifier.fingerprint == tiny.verifier.fingerprint
+
+
+@pytest.mark.parametrize("cap", [50.0, 1.0])
+def test_the_soft_cap_of_attention_is_applied(runner, tmp_path, cap):
+    shape = {"family": "Gemma2", "head_dim": 16, "sliding_window": 20, "tie_word_embeddings": False}
+    folder = save_tiny_model(tmp_path, attn_logit_softcapping=cap, query_pre_attn_scalar=1, **shape)
+    prompts = [f"{number} ak bl cm " * (3 + number) for number in range(8)]
+    replies = generate(folder, prompts, 30)
+    sessions = Bench(runner, folder).finish([Session(Request(prompt, 0, 30)) for prompt in prompts])
+    assert [session.tokens for session in sessions] == replies
+    edit(folder, "config.json", attn_logit_softcapping=None)
+    assert generate(folder, prompts, 30) != replies, "the cap must matter, or this shows nothing"
+
+
+def test_a_term_of_attention_that_is_not_applied_is_refused_by_name(runner, tmp_path):
+    folder = save_tiny_model(tmp_path, family="GptOss", head_dim=16, num_local_experts=2, num_experts_per_tok=1)
+    with pytest.raises(UserError, match="s_aux"):
+        Bench(runner, folder)

@@ -17,7 +17,7 @@ FAMILIES = {
     "Mixtral": {},
     "Qwen3": {},
     "Phi3": {},
-    "Gemma2": {"head_dim": 16, "sliding_window": 20, "attn_logit_softcapping": None},
+    "Gemma2": {"head_dim": 16, "sliding_window": 20},
     "GPT2": {},
     "GPTNeoX": {},
 }

@@ -10,12 +10,14 @@ from transformers import AttentionInterface
 from transformers.activations import ACT2CLS
 from transformers.pytorch_utils import Conv1D
 
+from draftcell.errors import UserError
 from draftcell.models.real.cache import Floats
 from draftcell.models.real.kernels.matmul import Linear
 from draftcell.models.real.passes import Pass
 
 _ACTIVATIONS: Any = tuple(kind[0] if isinstance(kind, tuple) else kind for kind in ACT2CLS.values())
 _UNROLLED_FLOATS = 256  # a multiple of what torch's loops take at a time
+_NOT_TERMS = {"dropout", "position_ids", "cache_position", "logits_to_keep"}
 
 
 class LibraryNetwork:
@@ -51,13 +53,18 @@ def _attend(
     work: Pass,
     scaling: float | None = None,
     sliding_window: int | None = None,
-    **_: object,
+    softcap: float | None = None,
+    **others: object,
 ) -> tuple[Tensor, None]:
     """Has the signature of the library's attention functions; `work` comes from the call to the model."""
+    # The trial may miss a term that is small, or that counts only in a long text.
+    for name in others.keys() - _NOT_TERMS:
+        if isinstance(others[name], Tensor | float):
+            raise UserError(f"the model's attention ({type(module).__name__}) takes {name}, which is not supported")
     keys, values = work.cache.layer(module.layer_idx, key.shape[1], key.shape[3], value.shape[3])
     keys[:, work.rows.slots], values[:, work.rows.slots] = key[0].numpy(), value[0].numpy()
     queries = query[0].transpose(0, 1).contiguous().numpy()
-    mixed = work.attend(queries, keys, values, scaling or key.shape[3] ** -0.5, sliding_window)
+    mixed = work.attend(queries, keys, values, scaling or key.shape[3] ** -0.5, sliding_window, softcap)
     return torch.from_numpy(mixed)[None], None
 
 

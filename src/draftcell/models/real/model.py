@@ -15,6 +15,7 @@ from transformers import AutoModelForCausalLM
 from draftcell.errors import UserError
 from draftcell.models.real.cache import NO_IDS, Floats, Ids, KvCache, Span
 from draftcell.models.real.files import ModelFiles
+from draftcell.models.real.generation import check_generation
 from draftcell.models.real.kernels.threads import pin_threads
 from draftcell.models.real.lengths import longest_text, turning_points
 from draftcell.models.real.library import LibraryNetwork
@@ -59,6 +60,8 @@ class Model:
         numba.set_num_threads(self.threads)
         torch.set_num_threads(self.threads)
         network = files.load_weights(AutoModelForCausalLM, dtype=torch.float32).requires_grad_(False)
+        if exact:
+            check_generation(files.name, network.generation_config)
         config = network.config
         self.vocabulary: int = network.get_input_embeddings().num_embeddings
         self.context_tokens = min(context_tokens, longest_text(config))

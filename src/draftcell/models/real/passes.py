@@ -35,10 +35,12 @@ class Pass:
         self._groups: dict[tuple[int, int], Groups] = {}
         self._threads = get_num_threads()
 
-    def attend(self, queries: Floats, keys: Floats, values: Floats, scale: float, window: int | None) -> Floats:
+    def attend(
+        self, queries: Floats, keys: Floats, values: Floats, scale: float, window: int | None, cap: float | None = None
+    ) -> Floats:
         """The keys and values are a layer of the cache, in which those of this pass are already stored."""
         kind = queries.shape[1] // len(keys), window or NO_WINDOW
         if kind not in self._groups:
             self._groups[kind] = group_keys(self.rows, *kind)
-        mixed: Floats = attend(queries, keys, values, self._groups[kind], float(scale), self._threads)
+        mixed: Floats = attend(queries, keys, values, self._groups[kind], float(scale), float(cap or 0), self._threads)
         return mixed

@@ -100,15 +100,17 @@ def group_keys(rows: Rows, sharing: int, window: int) -> Groups:
 
 
 @kernel
-def attend(queries: Floats, keys: Floats, values: Floats, groups: Groups, scale: float, threads: int) -> Floats:
-    """Queries and the result are [row, head, width]. Keys and values are [head, slot, width]."""
+def attend(
+    queries: Floats, keys: Floats, values: Floats, groups: Groups, scale: float, cap: float, threads: int
+) -> Floats:
+    """Queries and the result are [row, head, width]. Keys and values are [head, slot, width]. A `cap` of 0 is none."""
     outputs = np.empty((len(queries), queries.shape[1], values.shape[2]), np.float32)
     starts, counts, slots, masks = groups
     for thread in prange(threads):
         for task in range(np.int64(thread), len(keys) * len(counts), threads):
             head, group = divmod(task, len(counts))
             own = slice(starts[group], starts[group] + counts[group] + TILE)
-            _attend_group(queries, keys, values, slots[own], masks[own], head, group, np.float32(scale), outputs)
+            _attend_group(queries, keys, values, slots[own], masks[own], head, group, np.float32(scale), cap, outputs)
     return outputs
 
 
@@ -122,6 +124,7 @@ def _attend_group(
     head: int,
     group: int,
     scale: np.float32,
+    cap: float,
     outputs: Floats,
 ) -> None:
     sharing = queries.shape[1] // len(keys)
@@ -131,7 +134,10 @@ def _attend_group(
         row, member = divmod(group * LANES + lane, sharing)
         for column in range(len(columns)):
             columns[column, lane] = queries[row, head * sharing + member, column] * scale
-    sums = _mix(_scores(columns, keys[head], slots, masks), values[head], slots)
+    scores = _scores(columns, keys[head], slots, masks)
+    if cap:
+        _soften(scores.reshape(-1), np.float32(cap))
+    sums = _mix(scores, values[head], slots)
     for lane in range(lanes):
         row, member = divmod(group * LANES + lane, sharing)
         for column in range(values.shape[2]):
@@ -158,6 +164,15 @@ def _scores(columns: Floats, keys: Floats, slots: Longs, masks: NDArray[np.uint3
             highest = maximum(score, highest)
     store(scores, count * LANES, highest)
     return scores
+
+
+@serial_kernel
+def _soften(scores: Floats, cap: np.float32) -> None:
+    """Each score that is not masked becomes cap * tanh(score / cap), by our `exp`, which always rounds alike."""
+    one, rate = np.float32(1), np.float32(2) / cap
+    for at in range(len(scores)):
+        grown = exp(scores[at] * rate)
+        scores[at] = cap * (grown - one) / (grown + one) if scores[at] > -np.inf else scores[at]
 
 
 @serial_kernel
