@@ -6,6 +6,8 @@ import os
 import signal
 import sys
 
+from draftcell.streams import open_closed_streams
+
 INTERRUPTED = 130
 # With Python's usual ones, imports and simulations spend a tenth of their time searching live objects for garbage.
 GC_THRESHOLDS = 50_000, 10, 5
@@ -16,6 +18,7 @@ def main() -> None:
     usual = signal.getsignal(signal.SIGINT)
     if usual is signal.default_int_handler:
         signal.signal(signal.SIGINT, _exit_now)
+    open_closed_streams()
     gc.set_threshold(*GC_THRESHOLDS)
     from draftcell.cli.commands import one_line_errors, parse
 

@@ -5,7 +5,10 @@ import logging
 import os
 import resource
 import signal
-from typing import Any
+import traceback
+from typing import Any, NoReturn
+
+from draftcell.streams import finish_log, never_wait_for
 
 MOST_FILES = 65_536
 CRASHED = 70  # an exit status
@@ -15,6 +18,7 @@ log = logging.getLogger(__name__)
 
 def prepare() -> None:
     """Log to standard error, and allow enough sockets: the usual 1,024 is a third of what a full cell needs."""
+    never_wait_for("stderr")
     logging.basicConfig(format="%(asctime)s %(message)s")
     logging.getLogger("draftcell").setLevel(logging.INFO)
     for library in ("picows", "aiofastnet"):  # they have a line for every connection
@@ -29,11 +33,22 @@ def crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """An error in the core may have left its state half changed. A restart is safe, and going on is not."""
     error = context.get("exception")
     # A library's fault on one connection has already closed that connection, and never reached the core.
-    if not isinstance(error, Exception) or isinstance(error, OSError) or "transport" in context:
+    if not isinstance(error, Exception) or "transport" in context or (isinstance(error, OSError) and not _ours(error)):
         log.debug("%s", context["message"])
         return
-    log.critical("stopping after an internal error", exc_info=error)
+    stop_at_once("stopping after an internal error", error)
+
+
+def stop_at_once(why: str, error: Exception | None = None) -> NoReturn:
+    log.critical(why, exc_info=error)
+    finish_log()
     os._exit(CRASHED)
+
+
+def _ours(error: Exception) -> bool:
+    """Whether it cut short any of this package's code."""
+    modules = (frame.f_globals.get("__package__") or "" for frame, _ in traceback.walk_tb(error.__traceback__))
+    return any(module.partition(".")[0] == "draftcell" for module in modules)
 
 
 def stop_signal(*numbers: signal.Signals) -> asyncio.Event:

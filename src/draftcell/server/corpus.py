@@ -80,7 +80,10 @@ async def _index(file: str, model: ModelSettings) -> Ids:
         ("-P", "-m", "draftcell.server.indexer", msgspec.json.encode(model), file),
         asyncio.subprocess.PIPE,
     )
-    child = await asyncio.create_subprocess_exec(sys.executable, *arguments, stdout=pipe, stderr=pipe)
+    try:
+        child = await asyncio.create_subprocess_exec(sys.executable, *arguments, stdout=pipe, stderr=pipe)
+    except OSError as error:
+        raise UserError(f"{file}: cannot start indexing it: {error.strerror}") from None
     try:
         output, errors = await child.communicate()
     finally:

@@ -40,6 +40,7 @@ from draftcell.storage.binding import Binding
 from draftcell.storage.folder import DataFolder
 from draftcell.storage.records import CellRecords, open_store
 from draftcell.storage.store import Store
+from draftcell.streams import finish_log
 
 CLOCK_SLOT_S = 0.00005
 DIAL_WITHIN_S = 2.0
@@ -167,6 +168,7 @@ def _record_batch(
 
 def _start_again() -> None:
     """Become a new process start, as a supervisor would make after a crash."""
+    finish_log()
     os.execv(sys.executable, sys.orig_argv)
 
 

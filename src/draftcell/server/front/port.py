@@ -5,8 +5,6 @@ it reads all that has come just before it gives out turns, or at a timer once th
 """
 
 import asyncio
-import logging
-import os
 import select
 import socket
 import subprocess
@@ -22,14 +20,12 @@ from draftcell.engine.loop import BatchLoop
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.errors import UserError
 from draftcell.net.clock import RealClock
-from draftcell.net.process import CRASHED
+from draftcell.net.process import stop_at_once
 from draftcell.net.websocket import MOST_PINGS
 from draftcell.ports import Link
 from draftcell.server.front import MODULE, wire
 from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 from draftcell.settings import Fleet
-
-log = logging.getLogger(__name__)
 
 PROGRAM = (sys.executable, "-P", "-m", MODULE)
 SILENT_S = 4 * wire.BEAT_S
@@ -181,8 +177,7 @@ class PhonePort:
                 self._read()
             return
         if not data:
-            log.critical("stopping, since the process that holds the phones' links has ended")
-            os._exit(CRASHED)
+            stop_at_once("stopping, since the process that holds the phones' links has ended")
         self._heard_at = time.monotonic()
         connections, offset_s = self._connections, self._clock.offset_s
         for body in self._frames.cut(data):
