@@ -197,3 +197,14 @@ class ExtendsItsJobs(HasNoCache):
         tokens = super().check(job, states)
         job.tokens.insert(0, tokens[0])
         return tokens
+
+
+class OnAnotherDriver(Verifier):
+    """It agrees with itself. Its replies follow the file that its argument names, or one variable of its server's."""
+
+    def __init__(self, engine, settings):
+        super().__init__(engine, settings)
+        self.driver = len(Path(engine.flag_file).read_text() if engine.flag_file else os.environ["PLANTED_DRIVER"])
+
+    def choose(self, request, recent, state):
+        return super().choose(request, recent, state + self.driver)

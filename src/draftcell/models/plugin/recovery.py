@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from draftcell.models.base import Job, Part
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.models.plugin.process import Deadlines, HungError, VerifierProcess
+from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
 from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings
 
@@ -15,8 +16,6 @@ TRIES_ALONE = 3
 CANARY_KEY, CANARY = b"canary", Request("Hello", 0, 1)
 
 log = logging.getLogger(__name__)
-
-Work = tuple[Job, tuple[Part, ...]]  # a job, and the parts of its request
 
 
 class Supervisor:
@@ -33,6 +32,12 @@ class Supervisor:
             canary,
         )
         self._blame = blame
+        self._rehearsal: Rehearsal | None = None
+
+    def rehearse(self, rehearsal: Rehearsal) -> Tokens:
+        """From now on, each new process must give the same replies."""
+        self._rehearsal = rehearsal
+        return rehearsal.run(self.traits, self._settings.max_batch, self.attempt, self.process.forget)
 
     def run(self, batch: list[Work]) -> list[list[int]]:
         """A failed batch is halved until it passes. A job that only ever fails gets no tokens, and is blamed.
@@ -108,7 +113,12 @@ class Supervisor:
         self.process = VerifierProcess(self._settings, self._deadlines)
         if self.process.traits != self.traits:
             raise EngineError(f"it has started again as another model: {self.process.traits}")
-        return self._try_canary()
+        if (rehearsal := self._rehearsal) is None:
+            return self._try_canary()
+        before = rehearsal.replies
+        if self.rehearse(rehearsal) != before:
+            raise EngineError("it has started again, and gives other trial replies than it did")
+        return None
 
     def _try_canary(self) -> None:
         self.attempt([self._canary])

@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verified
 from draftcell.models.plugin.find import describe, find_engine, loading
 from draftcell.models.plugin.interfaces import EngineError
-from draftcell.models.plugin.recovery import CANARY, CANARY_KEY, Supervisor, Work
+from draftcell.models.plugin.recovery import CANARY, CANARY_KEY, Supervisor
+from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
 from draftcell.models.text import stops_of
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
@@ -64,6 +65,10 @@ class PluginVerifier:
             self._watching.cancel()
         self._thread.shutdown()
         self._supervisor.process.close()
+
+    async def rehearse(self, earlier: Tokens) -> Tokens:
+        """Its trial replies, which come sooner if they are the `earlier` ones. Call it while nothing is cached."""
+        return await self._loop.run_in_executor(self._thread, self._supervisor.rehearse, Rehearsal(self.parts, earlier))
 
     def objection(self, request: Request) -> str:
         if request in self._blamed:
