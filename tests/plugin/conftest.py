@@ -13,7 +13,7 @@ def installed(tmp_path, monkeypatch):
     """The example's entry points and those of the planted engines, as an installer would record them."""
     points = tomllib.loads((EXAMPLE / "pyproject.toml").read_text())["project"]["entry-points"]
     (group,) = points
-    planted = {"planted": "planted_engines:Planted", "weighted": "planted_engines:Weighted"}
+    planted = {name.lower(): f"planted_engines:{name}" for name in ("Planted", "Weighted", "Unruly")}
     lines = [f"{name} = {target}" for name, target in (points[group] | planted).items()]
     (record := tmp_path / "site" / "announcer-0.1.0.dist-info").mkdir(parents=True)
     (record / "METADATA").write_text("Name: announcer\nVersion: 0.1.0\n")

@@ -1,13 +1,15 @@
 """The example engine with one fault planted in it, which the plug-in's argument names."""
 
 import os
+import re
+import subprocess
 import time
 from pathlib import Path
 
-from announcer import Announcer, Drafter, Verifier
+from announcer import Announcer, Bytes, Drafter, Verifier
 from msgspec.structs import replace
 
-from draftcell.models.plugin import EngineError
+from draftcell.models.plugin import EngineError, Part
 
 
 class Planted(Announcer):
@@ -208,3 +210,88 @@ class OnAnotherDriver(Verifier):
 
     def choose(self, request, recent, state):
         return super().choose(request, recent, state + self.driver)
+
+
+def misbehave(call, text):
+    """If the text says so, as "parts hangs" does."""
+    if f"{call} raises" in text:
+        raise SystemError("a bug \ud83d")
+    if f"{call} exits" in text:
+        os._exit(1)
+    if f"{call} hangs" in text:
+        re.match("(a+)+$", "a" * 99 + "b")  # which holds the interpreter's lock, so no thread could give up on it
+
+
+class UnrulyText(Bytes):
+    def chat_prompt(self, messages, tools=()):
+        misbehave("chat_prompt", messages[0].content)
+        return super().chat_prompt(messages, tools)
+
+    def count(self, prompt):
+        misbehave("count", prompt)
+        return super().count(prompt)
+
+    def encode(self, text):
+        misbehave("encode", text)
+        return list(text.encode())
+
+    def piece(self, token):
+        misbehave("piece", {300: "piece raises", 600: "piece exits", 900: "piece hangs"}.get(token, ""))
+        return super().piece(token)
+
+
+class UnrulyVerifier(Verifier):
+    vocabulary, obeys, patience_s = 1000, frozenset({"grammar"}), 0.3
+    broken = False
+
+    def verify(self, jobs):
+        for job in jobs:
+            misbehave("verify", job.request.prompt)
+            self.broken |= "verify breaks" in job.request.prompt
+        if self.broken:
+            raise EngineError("the accelerator has met an illegal address, and needs a new process")
+        return super().verify(jobs)
+
+    def choose(self, request, recent, state):
+        return int(request.prompt) if request.prompt.isdigit() else super().choose(request, recent, state)
+
+
+class UnrulyDrafter(Drafter):
+    def guess(self, request, tokens):
+        if "guess sleeps" in request.prompt:
+            time.sleep(1000)
+        return super().guess(request, tokens)
+
+
+class Unruly(Announcer):
+    """Each call fails as its input tells it to. Its argument is a folder for the starts' orders and records."""
+
+    text = UnrulyText()
+
+    def __init__(self, argument):
+        super().__init__("")
+        self.folder = Path(argument)
+
+    def verifier(self, settings):
+        orders = (self.folder / "orders").read_text()
+        worker = subprocess.Popen(["sleep", "1000"], close_fds=False).pid if "has a worker" in orders else 0
+        with (self.folder / "starts").open("a") as starts:
+            print(os.getpid(), worker, file=starts)
+        misbehave("start", orders)
+        time.sleep(2 * ("loads for 2 s" in orders))
+        return UnrulyVerifier(self, settings)
+
+    def drafter(self, threads):
+        return UnrulyDrafter(self.learn())
+
+    def objection(self, request):
+        misbehave("objection", request.prompt)
+        return ""
+
+    def slow_objection(self, request):
+        misbehave("slow_objection", request.decoding.grammar)
+        return ""
+
+    def parts(self, session, request):
+        misbehave("parts", request.prompt)
+        return (Part(session, -1),) if "parts lies" in request.prompt else super().parts(session, request)

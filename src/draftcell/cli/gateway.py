@@ -15,7 +15,7 @@ from draftcell.errors import UserError
 from draftcell.gateway.access import Access
 from draftcell.gateway.app import Gateway
 from draftcell.gateway.pool import Pool
-from draftcell.models.load import STAND_IN
+from draftcell.models.load import STAND_IN, for_many_users
 from draftcell.net.credentials import is_loopback
 from draftcell.net.process import prepare, stop_signal
 from draftcell.net.tls import server_context
@@ -90,6 +90,7 @@ def gateway(
     count = phones or (most if source.tokens else usual)
     if count > most:
         raise UserError(f"--phones {count}: each needs a token, and {options.token_file} has {most}")
+    source.text = for_many_users(source.model, source.text)
     prepare()
 
     async def run() -> None:

@@ -7,6 +7,7 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import cache
+from threading import Event
 from typing import TYPE_CHECKING
 
 from draftcell.errors import UserError
@@ -76,6 +77,17 @@ def load_text(name: str) -> Text:
         from draftcell.models.real.tokenizer import RealText
 
         return RealText(ModelFiles(name))
+
+
+def for_many_users(name: str, text: Text) -> Text:
+    """A plug-in's runs in another process, so that one user's text cannot end this one, or hang it for good."""
+    if not name.startswith(PLUGIN):
+        return text
+    from draftcell.models.plugin.find import loading
+    from draftcell.models.plugin.reader import Reader, ShownText
+
+    with loading(name):
+        return ShownText(Reader(name, Event()))
 
 
 def load_drafter(name: str, threads: int = 1) -> RankedDrafter:

@@ -2,10 +2,14 @@
 
 import asyncio
 import logging
+import weakref
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from operator import index
+from queue import Empty, SimpleQueue
+from threading import Thread, current_thread
 
 from draftcell.models.base import Guesses
 from draftcell.models.plugin.find import describe, find_engine, loading
@@ -13,6 +17,9 @@ from draftcell.models.plugin.interfaces import EngineError
 from draftcell.protocol.phone import Request
 
 MOST_GUESSES = 4
+EXIT_WITHIN_S = 5.0
+
+Steps = SimpleQueue[Callable[[], None] | None]
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +32,10 @@ class PluginDrafter:
         with loading(model):
             self._drafter = engine.drafter(threads)
         self.tokenizer = engine.text.tokenizer
-        self._thread = ThreadPoolExecutor(1, "drafter")
+        self._steps = Steps()
+        thread = Thread(target=_take_steps, args=(self._steps,), name="drafter", daemon=True)
+        thread.start()
+        weakref.finalize(self, _stop, self._steps, thread)
         self._step: asyncio.Future[Guesses] | None = None
         self._failed = False
 
@@ -33,13 +43,17 @@ class PluginDrafter:
         self, request: Request, tokens: Sequence[int], path: Sequence[int], done: Callable[[Guesses], object]
     ) -> None:
         self.abandon()
-        self._step = asyncio.wrap_future(self._thread.submit(self.checked_guess, request, [*tokens, *path]))
+        step = Future[Guesses]()
+        self._steps.put(partial(self._take, step, request, [*tokens, *path]))
+        self._step = asyncio.wrap_future(step)
         self._step.add_done_callback(partial(self._finish, done))
 
     def abandon(self) -> None:
         if self._step is not None:
             self._step.cancel()
             self._step = None
+        with suppress(Empty):  # or steps would pile up behind one that has hung
+            self._steps.get_nowait()
 
     def checked_guess(self, request: Request, tokens: Sequence[int]) -> Guesses:
         """Blocks."""
@@ -50,6 +64,13 @@ class PluginDrafter:
             raise EngineError("a guess must be a token id and a confidence from 0 to 1")
         return guesses
 
+    def _take(self, step: Future[Guesses], request: Request, tokens: Sequence[int]) -> None:
+        if step.set_running_or_notify_cancel():
+            try:
+                step.set_result(self.checked_guess(request, tokens))
+            except BaseException as error:
+                step.set_exception(EngineError(describe(error)))
+
     def _finish(self, done: Callable[[Guesses], object], step: asyncio.Future[Guesses]) -> None:
         if step.cancelled():
             return
@@ -59,3 +80,16 @@ class PluginDrafter:
             self._failed = True
         elif step is self._step:
             done(step.result())
+
+
+def _take_steps(steps: Steps) -> None:
+    for step in iter(steps.get, None):
+        step()
+        del step  # which would keep its drafter alive
+
+
+def _stop(steps: Steps, thread: Thread) -> None:
+    """An executor would keep an app from exiting for as long as a step hangs. Exiting in mid-step can abort it."""
+    steps.put(None)
+    if thread is not current_thread():
+        thread.join(EXIT_WITHIN_S)

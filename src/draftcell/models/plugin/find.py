@@ -11,7 +11,7 @@ from draftcell.models.plugin.interfaces import Engine, EngineError
 GROUP = "draftcell.engines"
 
 
-def describe(error: Exception) -> str:
+def describe(error: BaseException) -> str:
     said = " ".join(str(error).split())
     return said if isinstance(error, EngineError) else f"{type(error).__name__}: {said}"
 

@@ -1,30 +1,24 @@
 """A server's end of the process that runs a plug-in's verifier."""
 
-import subprocess
-import sys
 import time
 from collections.abc import Sequence
-from multiprocessing import Pipe
 
 import msgspec
 
 from draftcell.models.base import Job
+from draftcell.models.plugin.child import Child, Program
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.models.plugin.worker import Step, Traits
 from draftcell.protocol.phone import Request, encode
 from draftcell.settings import ModelSettings
 
-PROGRAM = (sys.executable, "-P", "-m", "draftcell.models.plugin.worker")
+WORKER = "draftcell.models.plugin.worker"
 STUCK_S = 60.0  # for a process's first batch, which may compile kernels
 PATIENCES = 3  # so a server has handed its cells over before it gives a batch up
 MOST_TEXTS = 8192  # of a verifier with no cache, which is not told of every session's end
 
 decode_traits = msgspec.msgpack.Decoder(Traits | str).decode
 decode_tokens = msgspec.msgpack.Decoder(list[list[int]] | str).decode
-
-
-class HungError(EngineError):
-    """The process did not answer in time, and has been killed."""
 
 
 class Deadlines:
@@ -46,18 +40,14 @@ class Deadlines:
 class VerifierProcess:
     """Owns the process, and knows what it has been sent and what it has cached. Every call blocks."""
 
-    def __init__(self, settings: ModelSettings, deadlines: Deadlines) -> None:
+    def __init__(self, program: Program, settings: ModelSettings, deadlines: Deadlines) -> None:
         self._deadlines = deadlines
         self._warm = False
         self.held: dict[bytes, int] = {}  # tokens, by key
         self._sent: dict[bytes, tuple[Request, Sequence[int]]] = {}  # and its reply
         self._forgotten: list[bytes] = []
-        self._pipe, far = Pipe()
-        with far:
-            self._process = subprocess.Popen(
-                [*PROGRAM, str(far.fileno())], stdin=subprocess.PIPE, pass_fds=[far.fileno()]
-            )
-        traits = decode_traits(self._call(settings, None))
+        self._child = Child(program, encode(settings))
+        traits = decode_traits(self._child.loaded())
         if isinstance(traits, str):
             self.close()
             raise EngineError(traits.removeprefix(f"model {settings.name} cannot be loaded: "))
@@ -65,11 +55,10 @@ class VerifierProcess:
 
     @property
     def running(self) -> bool:
-        return self._process.poll() is None
+        return self._child.running
 
     def close(self) -> None:
-        with self._process, self._pipe:
-            self._process.kill()
+        self._child.close()
 
     def forget(self, key: bytes) -> None:
         self.held.pop(key, None)
@@ -84,7 +73,7 @@ class VerifierProcess:
         size, began = sum(1 + len(job.draft) + job.prefill for job in jobs), time.monotonic()
         within_s = self._deadlines.within_s(size, self.traits.patience_s) if self._warm else STUCK_S
         try:
-            answer = decode_tokens(self._call((forgotten, list(map(self._step, jobs))), within_s))
+            answer = decode_tokens(self._child.call(encode((forgotten, list(map(self._step, jobs)))), within_s))
             if isinstance(answer, str):
                 raise EngineError(answer)
             if len(answer) != len(jobs):
@@ -111,17 +100,6 @@ class VerifierProcess:
         request, added = job.request if new else None, list(reply[kept:])
         parents = list(job.parents[: len(job.draft)])
         return Step(job.session, request, kept, added, job.draft, parents, job.cached, job.prefill, job.check)
-
-    def _call(self, message: object, within_s: float | None) -> bytes:
-        try:
-            self._pipe.send_bytes(encode(message))
-            if self._pipe.poll(within_s):
-                return self._pipe.recv_bytes()
-        except (EOFError, OSError):
-            self.close()
-            raise EngineError("its process has ended") from None
-        self.close()
-        raise HungError(f"it did not answer in {within_s:.1f} s")
 
 
 def _check(job: Job, tokens: list[int], vocabulary: int) -> None:

@@ -2,12 +2,15 @@
 
 import logging
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from threading import Event
 
 from msgspec.structs import replace
 
 from draftcell.models.base import Job, Part
+from draftcell.models.plugin.child import Program
 from draftcell.models.plugin.interfaces import EngineError
-from draftcell.models.plugin.process import Deadlines, HungError, VerifierProcess
+from draftcell.models.plugin.process import WORKER, Deadlines, VerifierProcess
 from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
 from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings
@@ -21,16 +24,19 @@ log = logging.getLogger(__name__)
 class Supervisor:
     """Owns the verifier's process, and starts another when it ends. Every call blocks."""
 
-    def __init__(self, settings: ModelSettings, canary: tuple[Part, ...], blame: Callable[[Request], object]) -> None:
-        self._deadlines = Deadlines()
-        self.process = VerifierProcess(settings, self._deadlines)
+    def __init__(
+        self,
+        settings: ModelSettings,
+        parts: Callable[[bytes, Request], tuple[Part, ...]],
+        blame: Callable[[Request], object],
+        closed: Event,
+    ) -> None:
+        self._start = partial(VerifierProcess, Program(WORKER, closed), settings, Deadlines())
+        self.process = self._start()
         self.traits = self.process.traits
         self.detours = 0  # times that it has spent on more than the batch
         self._settings = settings
-        self._canary = (
-            Job(CANARY_KEY, CANARY, (), 0, [], cached=canary[-1].tokens if self.traits.cache_tokens else 0),
-            canary,
-        )
+        self._parts = parts
         self._blame = blame
         self._rehearsal: Rehearsal | None = None
 
@@ -44,16 +50,12 @@ class Supervisor:
 
         Raises `EngineError` if the verifier cannot answer anything.
         """
+        self.revive()
         for _ in range(TRIES_ALONE if len(batch) == 1 else 1):
-            try:
-                return self.attempt(batch)
-            except EngineError as error:
-                log.warning("the engine failed a batch of %d: %s", len(batch), error)
-                self.detours += 1
-                if isinstance(error, HungError):
-                    return self._single_out(batch)
-            if len(batch) == 1 or not self.process.running:
-                self._mend()
+            if (answers := self._try(batch)) is not None:
+                return answers
+            if self._mend():
+                return [self._alone(work) for work in batch]
         if half := len(batch) // 2:
             return self.run(batch[:half]) + self.run(batch[half:])
         self._blame(batch[0][0].request)
@@ -70,22 +72,23 @@ class Supervisor:
         if not self.process.running:
             self._mend()
 
-    def _single_out(self, batch: list[Work]) -> list[list[int]]:
-        """Each hang costs a deadline and a restart, so the jobs run one by one, and one more hang is proof enough."""
-        self._mend()
-        answers = []
-        for work in batch:
-            try:
-                answers += self.attempt([work])
-            except EngineError as error:
-                log.warning("the engine failed a batch of 1: %s", error)
-                self._mend()
-                if isinstance(error, HungError):
-                    self._blame(work[0].request)
-                    answers.append([])
-                else:
-                    answers += self.run([work])
-        return answers
+    def _try(self, batch: list[Work]) -> list[list[int]] | None:
+        try:
+            return self.attempt(batch)
+        except EngineError as error:
+            log.warning("the engine failed a batch of %d: %s", len(batch), error)
+            self.detours += 1
+            return None
+
+    def _alone(self, work: Work) -> list[int]:
+        """Its batch cost a restart, and halves would cost one each. A second restart, for it alone, is proof enough."""
+        for _ in range(TRIES_ALONE):
+            if (answers := self._try([work])) is not None:
+                return answers[0]
+            if self._mend():
+                break
+        self._blame(work[0].request)
+        return []
 
     def _lost(self, batch: list[Work]) -> Iterator[Job]:
         """Prefills of the text that the server takes to be cached, and that a failure has lost."""
@@ -101,27 +104,30 @@ class Supervisor:
                 if own:
                     break
 
-    def _mend(self) -> None:
-        """Returns once the verifier has answered a harmless request, in a new process if need be."""
+    def _mend(self) -> bool:
+        """Returns once the verifier has answered a harmless request. True if that took a new process."""
+        self.detours += 1
         if self.process.running:
             try:
-                return self._try_canary()
+                self._try_canary()
+                return False
             except EngineError as error:
                 log.warning("the engine failed a harmless request: %s", error)
         self.process.close()
         log.warning("the engine is starting again")
-        self.process = VerifierProcess(self._settings, self._deadlines)
+        self.process = self._start()
         if self.process.traits != self.traits:
             raise EngineError(f"it has started again as another model: {self.process.traits}")
         if (rehearsal := self._rehearsal) is None:
-            return self._try_canary()
-        before = rehearsal.replies
-        if self.rehearse(rehearsal) != before:
+            self._try_canary()
+        elif rehearsal.replies != self.rehearse(rehearsal):
             raise EngineError("it has started again, and gives other trial replies than it did")
-        return None
+        return True
 
     def _try_canary(self) -> None:
-        self.attempt([self._canary])
+        parts = self._parts(CANARY_KEY, CANARY)
+        cached = parts[-1].tokens if self.traits.cache_tokens else 0
+        self.attempt([(Job(CANARY_KEY, CANARY, (), 0, [], cached=cached), parts)])
         self.process.forget(CANARY_KEY)
 
 

@@ -5,17 +5,20 @@ import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from functools import lru_cache, partial
 from hashlib import blake2b
+from threading import Event, Lock
 
 from msgspec.structs import replace
 
 from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verified
-from draftcell.models.plugin.find import describe, find_engine, loading
-from draftcell.models.plugin.interfaces import EngineError
-from draftcell.models.plugin.recovery import CANARY, CANARY_KEY, Supervisor
+from draftcell.models.plugin import reading
+from draftcell.models.plugin.find import loading
+from draftcell.models.plugin.reader import Reader, ReadError, ReadText
+from draftcell.models.plugin.recovery import Supervisor
 from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
-from draftcell.models.text import stops_of
+from draftcell.models.stops import Stops
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import SESSION_ID_BYTES, Finish, Request
@@ -23,6 +26,7 @@ from draftcell.settings import ModelSettings
 
 MOST_BLAMED = 256
 LOOK_EVERY_S = 1.0
+GRAMMAR_WITHIN_S = 10.0
 BLAMED = "the engine keeps failing on this request, and answers others"
 UNREADABLE = "the engine cannot read this request"
 
@@ -30,19 +34,29 @@ log = logging.getLogger(__name__)
 
 
 class PluginVerifier:
-    """Owns the thread that waits for the verifier's process. It weeds drafts, and decides where replies end.
+    """Owns the plug-in's processes, and the threads that wait for them. It weeds drafts, and decides where replies end.
 
     Unless it is `forgiving`, the first failure of a batch is raised.
     """
 
     def __init__(self, settings: ModelSettings, clock: Clock, forgiving: bool = True) -> None:
-        self._engine = find_engine(settings.name)
-        self._parts = lru_cache(4 * MAX_SEATS)(self._engine.parts)
+        self._closed = Event()
         self._blamed: dict[Request, None] = {}
-        with loading(settings.name):
-            self._supervisor = Supervisor(settings, self.parts(CANARY_KEY, CANARY), self._blame)
+        self._blaming = Lock()
+        with ExitStack() as stack, loading(settings.name):
+            self._new_reader = partial(Reader, settings.name, self._closed)
+            self._reader = stack.enter_context(closing(self._new_reader()))  # the server's thread waits for this one
+            self._parts = lru_cache(4 * MAX_SEATS)(self._ask_parts)
+            self._objection = lru_cache(4 * MAX_SEATS)(self._ask_objection)
+            self._vetters: dict[bool, tuple[Reader, ThreadPoolExecutor]] = {}
+            self._stack = stack
+            if forgiving:
+                self._vetter(grammars=False)
+            self._supervisor = Supervisor(settings, self._parts, self._blame, self._closed)
+            stack.callback(lambda: self._supervisor.process.close())  # the process may be replaced
+            self.text = ReadText(self._reader)
+            self._stack = stack.pop_all()
         self._traits = traits = self._supervisor.traits
-        self.text = self._engine.text
         self.tokenizer = self.text.tokenizer
         limited = traits.cache_tokens and traits.cache_sequences < NO_LIMIT
         self.cache_sequences = traits.cache_sequences - 1 if limited else NO_LIMIT  # one is for the harmless request
@@ -56,56 +70,52 @@ class PluginVerifier:
         self._run = self._supervisor.run if forgiving else self._supervisor.attempt
         self._clock = clock
         self._loop = asyncio.get_running_loop()
-        self._thread = ThreadPoolExecutor(1, "engine")
-        self._reader = ThreadPoolExecutor(1, "grammars")
-        self._watching = self._loop.create_task(self._watch()) if forgiving else None
+        self._thread = self._stack.enter_context(ThreadPoolExecutor(1, "engine"))
+        if forgiving:
+            watching = self._loop.create_task(self._watch())
+            watching.add_done_callback(lambda _: self.close())  # the loop cancels it as the server stops
+            self._stack.callback(watching.cancel)
 
     def close(self) -> None:
-        if self._watching is not None:
-            self._watching.cancel()
-        self._thread.shutdown()
-        self._supervisor.process.close()
+        """It waits for no call, however long that had been given."""
+        self._closed.set()
+        self._stack.close()
 
     async def rehearse(self, earlier: Tokens) -> Tokens:
         """Its trial replies, which come sooner if they are the `earlier` ones. Call it while nothing is cached."""
-        return await self._loop.run_in_executor(self._thread, self._supervisor.rehearse, Rehearsal(self.parts, earlier))
+        rehearsal = Rehearsal(self._parts, earlier)
+        return await self._loop.run_in_executor(self._thread, self._supervisor.rehearse, rehearsal)
 
     def objection(self, request: Request) -> str:
-        if request in self._blamed:
-            return BLAMED
-        try:
-            reason = self._engine.objection(request)
-            tokens = 0 if reason else sum(part.tokens for part in self.parts(b"", request))
-        except Exception as error:
-            log.warning("the engine cannot read a request: %s", describe(error))
-            return UNREADABLE
-        if tokens >= self.context_tokens:
-            return f"the prompt has {tokens} tokens, and prompt and reply must fit in {self.context_tokens}"
-        return reason
+        return self._read(request, lambda: self._objection(request))
 
     def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
-        began = time.monotonic()
-        reason = self.objection(request)
-        quick_s = time.monotonic() - began
+        """In a process of its own, so a request that hangs the reading delays only other new requests."""
+        grammar = bool(request.decoding and request.decoding.grammar)
+        reader, thread = self._vetter(grammar)
+
+        def objection() -> str:
+            if (reason := reader.call(reading.first_objection, request, self.context_tokens)) or not grammar:
+                return reason
+            return reader.call(reading.slow_objection, request, within_s=GRAMMAR_WITHIN_S)
 
         def read() -> tuple[str, float]:
+            reader.ready()  # which the phone does not pay for
             began = time.monotonic()
-            try:
-                reason = self._engine.slow_objection(request)
-            except Exception as error:
-                log.warning("the engine cannot read a grammar: %s", describe(error))
-                reason = UNREADABLE
-            return reason, quick_s + time.monotonic() - began
+            return self._read(request, objection), time.monotonic() - began
 
-        if reason or request.decoding is None or not request.decoding.grammar:
-            done(reason, quick_s)
-        else:
-            self._loop.run_in_executor(self._reader, read).add_done_callback(lambda work: done(*work.result()))
+        work = self._loop.run_in_executor(thread, read)
+        work.add_done_callback(lambda work: self._closed.is_set() or done(*work.result()))
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
-        if not (parts := tuple(self._parts(session, request))) or parts[-1].key != session:
-            raise EngineError("the last of its parts must have the session as its key")
-        return parts
+        """A session that another server admitted may fail here. It is then held as one token until its turn ends it."""
+        if not (self._blamed and request in self._blamed):
+            try:
+                return self._parts(session, request)
+            except ReadError as error:
+                log.warning("%s: %s", UNREADABLE, error)
+                self._blame(request)
+        return (Part(session, 1),)
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         """If the engine cannot answer anything, a callback on the server's thread raises."""
@@ -117,7 +127,28 @@ class PluginVerifier:
             self.forget(lent)
 
     def forget(self, session: bytes) -> None:
-        self._thread.submit(lambda: self._supervisor.process.forget(session))
+        if not self._closed.is_set():
+            self._thread.submit(lambda: self._supervisor.process.forget(session))
+
+    def _ask_parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
+        return self._reader.call(reading.parts, session, request)
+
+    def _ask_objection(self, request: Request) -> str:
+        return self._reader.call(reading.objection, request, self.context_tokens)
+
+    def _vetter(self, grammars: bool) -> tuple[Reader, ThreadPoolExecutor]:
+        """Apart, so that a request with no grammar never waits for another's."""
+        if grammars not in self._vetters:
+            reader = self._stack.enter_context(closing(self._new_reader()))
+            self._vetters[grammars] = reader, self._stack.enter_context(ThreadPoolExecutor(1, "requests"))
+        return self._vetters[grammars]
+
+    def _read(self, request: Request, objection: Callable[[], str]) -> str:
+        try:
+            return BLAMED if request in self._blamed else objection()
+        except ReadError as error:
+            log.warning("%s: %s", UNREADABLE, error)
+            return UNREADABLE
 
     async def _watch(self) -> None:
         """An idle standby must not find out at a takeover that its verifier has ended."""
@@ -125,11 +156,14 @@ class PluginVerifier:
             while True:
                 await asyncio.sleep(LOOK_EVERY_S)
                 await self._loop.run_in_executor(self._thread, self._supervisor.revive)
+                await self._loop.run_in_executor(self._vetter(grammars=False)[1], self._reader.ready)
         except Exception as error:
             self._loop.call_exception_handler({"message": "the engine cannot start again", "exception": error})
 
     def _prepare(self, job: Job) -> Work:
         parts = self.parts(job.session, job.request)
+        if self.cache_tokens and job.check and job.cached + job.prefill != parts[-1].tokens + job.position:
+            self._blame(job.request)  # its parts are not those by which it was cached, so its text would be wrong
         draft, parents = _usable(job, self._traits.vocabulary, self._room(job, parts) - 1)
         return replace(job, tokens=job.tokens[: job.position], draft=draft, parents=parents), parts
 
@@ -152,6 +186,8 @@ class PluginVerifier:
         done: Callable[[Verified], object],
         work: asyncio.Future[tuple[list[list[int]], Verified]],
     ) -> None:
+        if self._closed.is_set():
+            return
         answers, verified = work.result()
         verified.verdicts = [self._verdict(*each, tokens) for each, tokens in zip(batch, answers, strict=True)]
         done(verified)
@@ -164,13 +200,20 @@ class PluginVerifier:
         else:
             verdict = Verdict(tokens, Finish.LENGTH if len(tokens) >= self._room(job, parts) else Finish.NOT_YET)
         if tokens and (request.stop or self.text.stop_strings):
-            return stops_of(self.text, request.stop).cut(job, verdict)
+            stops = Stops((*request.stop, *self.text.stop_strings), self.text.sure_piece, self.text.controls)
+            try:
+                return stops.cut(job, verdict)
+            except ReadError as error:
+                log.warning("the engine cannot read a reply: %s", error)
+                self._blame(request)
+                return Verdict([], Finish.NOT_YET)
         return verdict
 
     def _blame(self, request: Request) -> None:
-        self._blamed[request] = None
-        if len(self._blamed) > MOST_BLAMED:
-            del self._blamed[next(iter(self._blamed))]
+        with self._blaming:
+            self._blamed[request] = None
+            if len(self._blamed) > MOST_BLAMED:
+                del self._blamed[next(iter(self._blamed))]
 
 
 def _with_own_keys(jobs: list[Job]) -> list[Job]:

@@ -1,9 +1,5 @@
 """The process of a plug-in's verifier, and what it and its server tell each other."""
 
-import os
-import signal
-import sys
-import threading
 import traceback
 from multiprocessing.connection import Connection
 from operator import index
@@ -14,6 +10,7 @@ from msgspec import Meta, Struct
 
 from draftcell.errors import UserError
 from draftcell.models.base import Job
+from draftcell.models.plugin.child import run_child
 from draftcell.models.plugin.find import describe, find_engine, loading
 from draftcell.models.plugin.interfaces import BlockingVerifier, EngineError
 from draftcell.protocol.phone import Request, encode
@@ -84,15 +81,7 @@ def serve(verifier: BlockingVerifier, server: Connection) -> None:
         server.send_bytes(answer)
 
 
-def _end_with_the_server() -> None:
-    os.read(0, 1)
-    os._exit(0)
-
-
 def main(server: Connection) -> None:
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # these are for the server, which may need to drain
-        signal.signal(number, signal.SIG_IGN)
-    threading.Thread(target=_end_with_the_server, daemon=True).start()
     settings = msgspec.msgpack.decode(server.recv_bytes(), type=ModelSettings)
     try:
         with loading(settings.name):
@@ -106,7 +95,4 @@ def main(server: Connection) -> None:
 
 
 if __name__ == "__main__":
-    try:
-        main(Connection(int(sys.argv[1])))
-    except (EOFError, ConnectionError):
-        sys.exit()
+    run_child(main)

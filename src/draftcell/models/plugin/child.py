@@ -1,0 +1,140 @@
+"""The processes in which a server runs a plug-in's code, since only a process can be stopped wherever it has hung."""
+
+import os
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import time
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from threading import Event
+from typing import NoReturn
+
+import psutil
+
+from draftcell.models.plugin.interfaces import EngineError
+
+FIRST_START_S = 3600.0  # which may download weights
+RESTART_S = 60.0  # besides twice the first start
+STEP_S = 0.05
+TRANSFER_S = 2  # with no progress in the middle of a message
+END_WITHIN_S = 10.0
+# It leads the group, and ends it when the server's end of its input closes. No plug-in's code runs in it, so it acts
+# even if the engine has hung or died, and it keeps the group's number from being used again.
+KEEPER = ("/bin/sh", "-c", "trap '' INT TERM HUP; read _; kill -s KILL 0")
+
+
+class HungError(EngineError):
+    """The process did not answer in time, and has been killed."""
+
+
+class ClosedError(Exception):
+    """The server is stopping, and waits for no answer."""
+
+
+class Program:
+    """One module that runs a plug-in's code. It owns how long that first took to load."""
+
+    def __init__(self, module: str, closed: Event) -> None:
+        self.module = module
+        self.closed = closed
+        self.first_start_s: float | None = None
+
+
+class Child:
+    """Owns one process, and the group of all that it starts, such as the workers that hold an accelerator."""
+
+    def __init__(self, program: Program, first_message: bytes) -> None:
+        """It loads meanwhile, and `loaded` waits for that."""
+        self._program, self._began = program, time.monotonic()
+        try:
+            near, far = socket.socketpair()
+            for option in (socket.SO_SNDTIMEO, socket.SO_RCVTIMEO):
+                near.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", TRANSFER_S, 0))
+            self._pipe = Connection(near.detach())
+            self._keeper = subprocess.Popen(KEEPER, stdin=subprocess.PIPE, process_group=0)
+            with far:
+                command = sys.executable, "-P", "-m", program.module, str(far.fileno())
+                self._process = subprocess.Popen(
+                    command, stdin=subprocess.DEVNULL, pass_fds=[far.fileno()], process_group=self._keeper.pid
+                )
+            self._pipe.send_bytes(first_message)
+        except OSError as error:
+            raise EngineError(f"its process cannot be started: {error}") from None
+
+    @property
+    def running(self) -> bool:
+        return not self._pipe.closed and self._process.poll() is None
+
+    def loaded(self) -> bytes:
+        first_s = self._program.first_start_s
+        answer = self.call(None, FIRST_START_S if first_s is None else RESTART_S + 2 * first_s)
+        self._program.first_start_s = first_s or time.monotonic() - self._began
+        return answer
+
+    def call(self, message: bytes | None, within_s: float) -> bytes:
+        """Blocks. If it raises, the group has ended."""
+        try:
+            if message is not None:
+                self._pipe.send_bytes(message)
+            return self._receive(within_s)
+        except BlockingIOError:
+            self.close()
+            raise HungError(f"it did not answer in {within_s:.1f} s") from None
+        except (EOFError, OSError):
+            self.close()
+            raise EngineError("its process has ended") from None
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        """Waits a while for the group to end, as the next process needs the memory that it holds."""
+        if self._pipe.closed:
+            return
+        self._pipe.close()
+        group, until = self._keeper.pid, time.monotonic() + END_WITHIN_S
+        with suppress(ProcessLookupError, PermissionError):
+            os.killpg(group, signal.SIGKILL)
+        while (self._process.poll() is None or _runs(group)) and time.monotonic() < until:
+            time.sleep(STEP_S / 10)
+        self._keeper.communicate()
+
+    def _receive(self, within_s: float) -> bytes:
+        """Steps are counted, so that a pause of the whole machine is no hang. A worker may keep the pipe open."""
+        for _ in range(int(within_s / STEP_S) + 1):
+            if self._program.closed.is_set():
+                raise ClosedError
+            ended = self._process.poll() is not None
+            if self._pipe.poll(0 if ended else STEP_S):
+                return self._pipe.recv_bytes()
+            if ended:
+                raise EOFError
+        raise BlockingIOError
+
+
+def _runs(group: int) -> bool:
+    for pid in psutil.pids():
+        with suppress(OSError, psutil.Error):
+            if os.getpgid(pid) == group and psutil.Process(pid).status() != psutil.STATUS_ZOMBIE:
+                return True
+    return False
+
+
+def run_child(main: Callable[[Connection], None]) -> NoReturn:
+    """The far end. It does not wait for a plug-in's threads or workers as it exits."""
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # these are for the server, which may need to drain
+        signal.signal(number, signal.SIG_IGN)
+    signal.signal(signal.SIGTTOU, signal.SIG_IGN)  # a terminal may stop a background group that writes to it
+    try:
+        main(Connection(int(sys.argv[1])))
+    except (EOFError, ConnectionError):
+        pass
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(1)

@@ -1,0 +1,105 @@
+"""The process in which a plug-in's `Engine` reads requests and tokens, and all that a server asks of it there.
+
+Each answer is checked and made of plain values here, so that none of a plug-in's objects reaches the server.
+"""
+
+import pickle
+from collections.abc import Sequence
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from operator import index
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta
+
+from draftcell.errors import UserError
+from draftcell.models.base import NO_LIMIT, Part
+from draftcell.models.plugin.child import run_child
+from draftcell.models.plugin.find import describe, find_engine
+from draftcell.models.plugin.interfaces import Engine, EngineError
+from draftcell.models.text import ChatMessage, Tool
+from draftcell.protocol.phone import Request
+
+Count = Annotated[int, Meta(ge=0, lt=NO_LIMIT)]
+# The tokenizer's fingerprint, control tokens, stop strings and end tokens, and whether it encodes and takes grammars.
+Facts = tuple[int, dict[str, Count], tuple[Annotated[str, Meta(min_length=1)], ...], tuple[Count, ...], bool, bool]
+
+
+def facts(engine: Engine) -> Facts:
+    text = engine.text
+    text.count("Hello")  # a tokenizer that loads at its first use does so now
+    controls = {spelling: index(token) for spelling, token in text.controls.items()}
+    ends = sorted(map(index, getattr(text, "end_tokens", ())))
+    can = bool(getattr(text, "encode", None)), bool(getattr(text, "takes_grammars", False))
+    found: Facts = msgspec.convert((text.tokenizer, controls, tuple(text.stop_strings), ends, *can), Facts)
+    return found
+
+
+def parts(engine: Engine, session: bytes, request: Request) -> tuple[Part, ...]:
+    pairs = [(part.key, index(part.tokens)) for part in engine.parts(session, request)]
+    if not pairs or pairs[-1][0] != session:
+        raise EngineError("the last of its parts must have the session as its key")
+    return tuple(Part(*pair) for pair in msgspec.convert(pairs, list[tuple[bytes, Count]], builtin_types=[bytes]))
+
+
+def objection(engine: Engine, request: Request, context_tokens: int) -> str:
+    if reason := engine.objection(request):
+        return _plain(reason)
+    tokens = sum(part.tokens for part in parts(engine, b"", request))
+    too_long = f"the prompt has {tokens} tokens, and prompt and reply must fit in {context_tokens}"
+    return too_long if tokens >= context_tokens else ""
+
+
+def first_objection(engine: Engine, request: Request, context_tokens: int) -> str:
+    """It tries all that the server's own thread will wait for, so a request that hangs any of it is never admitted."""
+    if not (reason := objection(engine, request, context_tokens)):
+        with suppress(Exception):  # which costs only guesses
+            encode(engine, request.text)
+    return reason
+
+
+def slow_objection(engine: Engine, request: Request) -> str:
+    return _plain(engine.slow_objection(request) or "")
+
+
+def chat_prompt(engine: Engine, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> str:
+    return _plain(engine.text.chat_prompt(messages, tools))
+
+
+def count(engine: Engine, prompt: str) -> int:
+    return index(engine.text.count(prompt))
+
+
+def encode(engine: Engine, text: str) -> list[int]:
+    return msgspec.convert(list(map(index, engine.text.encode(text))), list[Count])  # type: ignore[attr-defined]
+
+
+def pieces(engine: Engine, tokens: range) -> list[bytes | None]:
+    """None where the engine fails."""
+    found: list[bytes | None] = [None] * len(tokens)
+    for place, token in enumerate(tokens):
+        with suppress(Exception):
+            found[place] = bytes(memoryview(engine.text.piece(token)))
+    return found
+
+
+def _plain(text: str) -> str:
+    return text.encode(errors="replace").decode()
+
+
+def main(server: Connection) -> None:
+    """Answers each call with its value or with why there is none. The first names the model."""
+    model, answer = server.recv_bytes().decode(), tuple[Any, ...]()
+    function, arguments = facts, ()
+    while True:
+        try:
+            answer = function(find_engine(model), *arguments), None
+        except Exception as error:
+            answer = None, _plain(str(error) if isinstance(error, UserError) else describe(error))
+        server.send_bytes(pickle.dumps(answer))
+        function, arguments = pickle.loads(server.recv_bytes())
+
+
+if __name__ == "__main__":
+    run_child(main)

@@ -1,0 +1,250 @@
+"""Every call into a plug-in may raise, end its process or hang. That costs one request, and a bounded time."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import closing, suppress
+
+import psutil
+import pytest
+from real_fleet import until
+
+from draftcell.models.base import Job, Verdict
+from draftcell.models.chats import rendered
+from draftcell.models.conformance import verify
+from draftcell.models.plugin import ChatMessage, EngineError
+from draftcell.models.plugin.verifier import BLAMED, UNREADABLE, PluginVerifier
+from draftcell.models.text import reply_text
+from draftcell.net.clock import RealClock
+from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.phone import Decoding, Finish, Request
+from draftcell.settings import ModelSettings
+
+pytestmark = pytest.mark.cluster
+
+FAULTS = ["raises", "exits", "hangs"]
+FIRST, NOTHING = Verdict(list(b"T"), Finish.NOT_YET), Verdict([], Finish.NOT_YET)
+
+
+class Engine:
+    def __init__(self, folder):
+        self.model, self._folder = f"plugin:unruly:{folder}", folder
+        self.order("")
+
+    def order(self, orders):
+        (self._folder / "orders").write_text(orders)
+
+    def starts(self):
+        """The verifier's process and its worker, for each."""
+        with suppress(FileNotFoundError):
+            return [tuple(map(int, line.split())) for line in (self._folder / "starts").read_text().splitlines()]
+        return []
+
+    def run(self, script):
+        async def run():
+            with closing(PluginVerifier(ModelSettings(name=self.model, fixed_ms=0), RealClock())) as verifier:
+                await script(verifier)
+
+        asyncio.run(run())
+
+    def app(self, script):
+        """A process that must end by itself."""
+        start = """
+import asyncio, os, sys
+from draftcell.models.load import load_drafter, load_verifier
+from draftcell.net.clock import RealClock
+from draftcell.protocol.phone import Request
+from draftcell.settings import ModelSettings
+async def main(model):
+"""
+        command = [sys.executable, "-c", f"{start}{script}\nasyncio.run(main(sys.argv[1]))", self.model]
+        return subprocess.Popen(command)
+
+
+@pytest.fixture
+def engine(tmp_path):
+    return Engine(tmp_path)
+
+
+def job(prompt, seed=0, **fields):
+    return Job(b"%12d" % seed, Request(prompt, seed, 9, **fields), (), 0, [], prefill=len(prompt))
+
+
+async def vet(verifier, request):
+    done = asyncio.get_running_loop().create_future()
+    verifier.vet(request, lambda reason, seconds: done.set_result(reason))
+    return await done
+
+
+def ended(pid):
+    with suppress(psutil.NoSuchProcess):
+        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+@pytest.mark.parametrize(
+    "prompt",
+    [f"{call} {fault}" for call in ("objection", "parts", "count") for fault in FAULTS[:2]]
+    + ["parts hangs", "parts lies", "encode exits"],
+)
+def test_a_new_request_that_the_engine_cannot_read_is_refused_while_batches_run(engine, prompt):
+    async def script(verifier):
+        vetting = asyncio.ensure_future(vet(verifier, Request(prompt, 0, 9)))
+        await asyncio.sleep(0)
+        assert await verify(verifier, [job("Hi")]) == [FIRST]
+        assert not (vetting.done() and "hangs" in prompt)
+        assert await vetting == UNREADABLE
+        assert await vet(verifier, Request("Hi", 0, 9)) == ""
+
+    engine.run(script)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_grammar_that_the_engine_cannot_read_is_refused_and_the_next_is_read(engine, fault, monkeypatch):
+    monkeypatch.setattr("draftcell.models.plugin.verifier.GRAMMAR_WITHIN_S", 1, raising=False)
+
+    async def script(verifier):
+        for grammar, reason in [(f"slow_objection {fault}", UNREADABLE), ("start: /a/", "")]:
+            assert await vet(verifier, Request("Hi", 0, 9, decoding=Decoding(grammar=grammar))) == reason
+
+    engine.run(script)
+
+
+@pytest.mark.parametrize("fault", [*FAULTS, "lies"])
+def test_an_inherited_session_that_the_engine_cannot_split_ends_alone(engine, fault):
+    async def script(verifier):
+        bad = job(f"parts {fault}", 1)
+        assert verifier.parts(bad.session, bad.request)[-1].key == bad.session
+        assert await verify(verifier, [job("Hi"), bad]) == [FIRST, NOTHING]
+        assert verifier.objection(bad.request) == BLAMED
+
+    engine.run(script)
+
+
+def test_a_session_that_was_cached_by_other_parts_gets_no_token(engine):
+    async def script(verifier):
+        (short := job("Hello")).prefill = 1
+        assert await verify(verifier, [short]) == [NOTHING]
+
+    engine.run(script)
+
+
+@pytest.mark.parametrize("token", [300, 600, 900], ids=FAULTS)
+def test_a_token_that_the_engine_cannot_spell_ends_only_a_reply_that_has_stop_strings(engine, token):
+    async def script(verifier):
+        jobs = [job(str(token), 1, stop=("never",)), job(str(token), 2), job("Hi", 3, stop=("T",))]
+        verdicts = [NOTHING, Verdict([token], Finish.NOT_YET), Verdict(list(b"T"), Finish.STOP_STRING)]
+        assert await verify(verifier, jobs) == verdicts
+        assert [verifier.objection(each.request) for each in jobs] == [BLAMED, "", ""]
+        assert reply_text(verifier.text, [*b"A", token, *b"B"]) == "AB"
+
+    engine.run(script)
+
+
+@pytest.mark.parametrize("fault", FAULTS[:2])
+def test_a_failing_template_or_encoder_costs_only_shared_text_and_guesses(engine, fault):
+    async def script(verifier):
+        assert rendered(verifier.text, [ChatMessage("user", f"chat_prompt {fault}")], ()) == ""
+        assert verifier.text.encode(f"encode {fault}") == []
+        assert verifier.text.encode("Hi") == list(b"Hi")
+
+    engine.run(script)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_reading_process_that_is_killed_or_stopped_costs_no_request(engine, number):
+    async def script(verifier):
+        assert await vet(verifier, Request("Hi", 0, 9)) == ""
+        readers = [each for each in psutil.Process().children() if "draftcell.models.plugin.reading" in each.cmdline()]
+        assert len(readers) == 2
+        for reader in readers:
+            reader.send_signal(number)
+        assert await vet(verifier, Request("Hello", 0, 9)) == ""
+        assert await verify(verifier, [job("Hello")]) == [FIRST]
+
+    engine.run(script)
+
+
+@pytest.mark.parametrize("fault", ["exits", "hangs", "breaks"])
+def test_a_request_that_needs_a_new_process_costs_two_whatever_the_batch(engine, fault):
+    async def script(verifier):
+        for _ in range(2):  # until then, a batch is given a minute
+            await verify(verifier, [job("Hi")])
+        jobs = [job(f"verify {fault}" if seed == 11 else "Hi", seed) for seed in range(32)]
+        for _ in range(2):
+            assert await verify(verifier, jobs) == [FIRST] * 11 + [NOTHING] + [FIRST] * 20
+        assert len(engine.starts()) == 1 + 2
+
+    engine.run(script)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a request that crashes the engine makes others wait")
+def test_a_request_that_crashes_the_engine_keeps_no_other_waiting_for_its_restart(engine):
+    async def script(verifier):
+        engine.order("loads for 2 s")
+        began = time.monotonic()
+        assert await verify(verifier, [job("Hi"), job("verify exits", 1)]) == [FIRST, NOTHING]
+        if (waited_s := time.monotonic() - began) > PROMISED_WAIT_S:
+            raise TimeoutError(f"the other request waited {waited_s:.1f} s")
+
+    engine.run(script)
+
+
+def test_a_restart_that_hangs_is_given_up(engine, monkeypatch):
+    monkeypatch.setattr("draftcell.models.plugin.child.RESTART_S", 3)
+
+    async def script(verifier):
+        engine.order("start hangs")
+        with pytest.raises(EngineError, match="did not answer"):
+            await verify(verifier, [job("verify exits")])
+        assert all(ended(process) for process, _ in engine.starts())
+
+    engine.run(script)
+
+
+def test_an_engines_workers_end_before_it_starts_again(engine):
+    async def script(verifier):
+        os.kill(engine.starts()[0][0], signal.SIGKILL)
+        assert await verify(verifier, [job("Hi")]) == [FIRST]
+        assert [ended(worker) for _, worker in engine.starts()] == [True, False]
+
+    engine.order("has a worker")
+    engine.run(script)
+    assert all(ended(pid) for start in engine.starts() for pid in start)
+
+
+@pytest.mark.parametrize("killed", [False, True])
+def test_a_server_ends_while_its_engine_hangs_and_leaves_no_process(engine, tmp_path, killed):
+    engine.order("has a worker")
+    script = f"""
+    verifier = load_verifier(ModelSettings(name=model), RealClock())
+    open({str(tmp_path / "loaded")!r}, "w").close()
+    while not os.path.exists({str(tmp_path / "stop")!r}):
+        await asyncio.sleep(0.05)
+    """
+    server = engine.app(script)
+    try:
+        until((tmp_path / "loaded").exists)
+        engine.order("has a worker, and its start hangs")
+        os.kill(engine.starts()[0][0], signal.SIGKILL)
+        until(lambda: len(engine.starts()) == 2)
+        server.kill() if killed else (tmp_path / "stop").touch()
+        assert server.wait(25) == -signal.SIGKILL * killed
+        until(lambda: all(ended(pid) for start in engine.starts() for pid in start))
+    finally:
+        server.kill()
+
+
+def test_an_app_ends_while_its_drafter_hangs(engine):
+    script = """
+    load_drafter(model).guess(Request("guess sleeps", 0, 9), [], [], print)
+    await asyncio.sleep(0.5)
+    """
+    app = engine.app(script)
+    try:
+        assert app.wait(30) == 0
+    finally:
+        app.kill()
