@@ -10,6 +10,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from draftcell.cell.agreement import Agreement
 from draftcell.cell.link_texts import LinkTexts
 from draftcell.cell.peer_checks import sound
 from draftcell.ports import Clock, Link, Network
@@ -29,6 +30,7 @@ SHARED_SETTINGS = ("servers", "cells", "standbys", "lend", "retention_s", "contr
 KEPT_TRIPS, STEADY_TRIPS = 8, 3
 MOST_DISPLACED = 1000
 OTHER_MODEL = "servers of one fleet must run the same model and protocol"
+OTHER_REPLIES = "servers of one fleet must run engines that give the same replies"
 OTHER_FLEET = "servers of one fleet must share one record store: etcd, or one SQLite file on one machine"
 OTHER_PROCESS = "another process has this name, and answers at its address in the fleet file"
 
@@ -52,6 +54,7 @@ class Peers:
         lost: Callable[[str], object],
     ) -> None:
         self.greeting = greeting
+        self.agreement = Agreement()
         self.clock = clock
         self.receive = receive
         self.lost = lost
@@ -93,6 +96,8 @@ class Peers:
             outbound = self.outbound.get(sender.name) or self._dial(sender.name)
             if outbound is None or outbound.start != sender.start:
                 return OTHER_PROCESS, "stop the one that runs elsewhere"
+        if not self.agreement.heard(sender.name, theirs.replies):
+            return OTHER_REPLIES, "its data folder and this one's were settled on different replies of the same model"
         return None
 
     def failed(self, name: str, reason: str) -> None:
@@ -123,7 +128,8 @@ class Peers:
             return None
         self._dialled_at[name] = now
         outbound = self.outbound[name] = Outbound(self, name, self.fleet.peer_url(server))
-        outbound.send(peer.encode(replace(self.greeting, link=next(self._links), to=name)))
+        greeting = replace(self.greeting, link=next(self._links), to=name, replies=self.agreement.replies)
+        outbound.send(peer.encode(greeting))
         return outbound
 
 
@@ -166,6 +172,9 @@ class Outbound:
             return
         if echo is None or not 0 < echo.received - self._echoed <= len(self._sent_at):
             return
+        if not peers.agreement.heard(self._name, echo.replies) and (inbound := peers.inbound.get(self._name)):
+            inbound.link.close(OTHER_REPLIES)  # it was greeted before the two had settled
+            inbound.closed(OTHER_REPLIES)
         covered = [self._sent_at.popleft() for _ in range(echo.received - self._echoed)]
         self._echoed, self.start, self.settings = echo.received, echo.start, echo.settings or self.settings
         peers.trips_s.setdefault(self._name, deque(maxlen=KEPT_TRIPS)).append(peers.clock.time() - covered[-1])
@@ -189,6 +198,7 @@ class Inbound:
         self._received = 0
         self._texts = LinkTexts()
         self._told: dict[str, int] | None = None
+        self._told_replies: peer.Replies | None = None
 
     def received(self, data: bytes) -> None:
         peers = self._peers
@@ -204,11 +214,12 @@ class Inbound:
             self._greeted(message)
         if self._sender is None:
             return
-        if now >= self._echo_at:
+        if now >= self._echo_at or self._told_replies is not peers.agreement.replies:
             # After a stall this answers an old message, which would pass for distance. So a fresh one is echoed too.
             self._echo_at = now + (HEARTBEAT_S / 10 if now > self._echo_at + LATE_S else LATE_S)
             news, self._told = None if self._told is peers.settings else peers.settings, peers.settings
-            self.link.send(peer.encode(peer.Echo(self._received, news, peers.greeting.sender.start)))
+            replies = self._told_replies = peers.agreement.replies
+            self.link.send(peer.encode(peer.Echo(self._received, news, peers.greeting.sender.start, replies)))
         if not isinstance(message, peer.Greeting):
             peers.receive(self._sender, message)
 

@@ -76,6 +76,8 @@ class BatchLoop:
 
     def _step(self) -> None:
         """Plan, and verify."""
+        if self.runner.objection():
+            return
         now = self._clock.time()
         batch = self._planner.plan(now, max(self.runner.due_at, now), self.schedulers, bool(self.runner.batches))
         if batch is None and self.runner.idle:

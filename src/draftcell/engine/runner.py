@@ -26,6 +26,7 @@ class BatchRunner:
         self, verifier: Verifier, prefill: Prefill, cost: VerifierCost, clock: Clock, on_batch: OnBatch | None
     ) -> None:
         self.measured = False  # the verifier's cost is known, so admission can follow it
+        self.objection: Callable[[], str] = str  # why the verifier must be given no more work, if it must not
         self.batches = 0
         self.due_at = 0.0
         self.rested_at = 0.0  # when it last had nothing to run. Idle time up to then is no delay of this process.
@@ -45,7 +46,7 @@ class BatchRunner:
 
     @property
     def idle(self) -> bool:
-        return self.measured and not self.batches
+        return self.measured and not (self.batches or self.objection())
 
     @property
     def slow(self) -> bool:
@@ -63,7 +64,9 @@ class BatchRunner:
         return self.due_at - self.last_s * (self.batches > 1)
 
     def hung(self, now: float, since: float = -inf) -> bool:
-        """Time before `since` is not counted."""
+        """Time before `since` is not counted. A verifier that may not work is of as little use."""
+        if self.objection():
+            return True
         due_at = max(self.due_at, since + self.last_s)
         return self.measured and self.batches > 0 and now > due_at + self._verifier.patience_s
 

@@ -50,17 +50,13 @@ async def load_tried_verifier(settings: ModelSettings, clock: Clock, server: str
     return verifier
 
 
-async def try_engine(verifier: Verifier, name: str, passed_before: bool = False) -> None:
-    """One that has passed before need only answer, which also warms it up."""
-    from draftcell.models.conformance import ALONE, Examiner, NonconformingError, try_briefly
+async def try_engine(verifier: Verifier, name: str) -> None:
+    from draftcell.models.conformance import NonconformingError, try_briefly
     from draftcell.models.plugin.interfaces import EngineError
-    from draftcell.models.plugin.recovery import CANARY
 
     try:
-        await (Examiner(verifier, ALONE, [CANARY], None, 0).run() if passed_before else try_briefly(verifier))
+        await try_briefly(verifier)
     except (NonconformingError, EngineError) as error:
-        if passed_before:
-            raise UserError(f"model {name} fails a harmless request: {error}") from None
         advice = "Quantised weights are the usual cause, and `draftcell conform` tells more"
         raise UserError(f"model {name} fails its trial for exact replies: {error}. {advice}") from None
 

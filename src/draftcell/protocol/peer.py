@@ -91,6 +91,13 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
         return not self.willing, self.cold, self.lacks(sessions), not home, self.cells, self.seats
 
 
+class Replies(Struct, array_like=True, frozen=True, gc=False):
+    """Hashes of a plug-in engine's trial replies."""
+
+    own: int
+    fleet: int  # 0 until two servers have been seen to share one
+
+
 class Greeting(Struct, array_like=True):
     """The first message on a link."""
 
@@ -100,6 +107,7 @@ class Greeting(Struct, array_like=True):
     link: int = 0  # counts the sender's links, so that one that opens late cannot displace a newer one
     fleet: str = ""  # its id and record store, if the sender knows them
     to: str = ""  # the server that it means to reach; the last release does not say
+    replies: Replies | None = None
 
 
 class Echo(Struct, array_like=True, gc=False):
@@ -108,6 +116,7 @@ class Echo(Struct, array_like=True, gc=False):
     received: int  # messages, so that the sender can time the last of them
     settings: dict[str, int] | None  # checksums of the fleet file's parts, whenever they have changed
     start: int = 0  # of the process that answers
+    replies: Replies | None = None
 
 
 class Message(Struct, array_like=True, tag=True, gc=False):
@@ -329,6 +338,7 @@ class Lent(Message):
     serial: int
     verdicts: list[tuple[list[Count], Finish]]  # for the first loans; the lender had no room for any others
     hashes: list[int] = []  # for each verdict, the running hash of the reply that it was computed from
+    objections: dict[bytes, str] = {}  # by session: why its verifier will never give a token
 
 
 FromPrimary = Lead | Compare | Fill | Write | Handover
