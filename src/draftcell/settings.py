@@ -28,6 +28,7 @@ Port = Annotated[int, Meta(ge=1, le=65_535)]
 Milliseconds = Annotated[float, Meta(ge=0, le=60_000)]
 Jitter = Annotated[float, Meta(ge=0, le=10)]  # a batch takes up to this fraction longer
 TokenLimit = Annotated[int, Meta(ge=1, le=2**31)]
+BatchTokens = Annotated[int, Meta(ge=2, le=2**31)]  # a sequence takes one, so one alone could never prefill
 LEAST_FLOOR_TOKENS_S = 2.0
 PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "tetris", "naive", "verifier-only"]
 
@@ -46,7 +47,7 @@ class ModelSettings(Table, frozen=True, kw_only=True):
     per_token_ms: Milliseconds = 0.0
     prefill_token_ms: Milliseconds = 0.0  # above 0, the stand-in has a cache and must prefill a text to check it
     jitter: Jitter = 0.0
-    max_batch_tokens: TokenLimit | None = None  # sequences, drafted tokens and prefilled tokens together
+    max_batch_tokens: BatchTokens | None = None  # sequences, drafted tokens and prefilled tokens together
     cache_tokens: TokenLimit | None = None
     threads: Annotated[int, Meta(ge=1, le=256)] = 8  # this and the rest are a real model's
     context_tokens: Annotated[int, Meta(ge=16, le=32_768)] = 8192  # prompt and reply together

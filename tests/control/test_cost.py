@@ -37,3 +37,12 @@ def test_one_small_batch_does_not_vouch_for_full_ones():
     cost = VerifierCost(64)
     cost.observe(1, 0, 0.1)
     assert sessions(cost) <= 12
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_short_prompts_in_uneven_batches_never_make_prefill_look_free(seed):
+    cost, rng = VerifierCost(64), random.Random(seed)
+    for batch in range(20_000):
+        prefilled = 256 if batch == 5 else 15 * (batch % 200 == 0)
+        cost.observe(2, rng.randint(0, 8), (0.03 + 0.0001 * prefilled) * rng.uniform(1, 1.2), prefilled)
+        assert batch < 5 or 0.00005 < cost.prefill_token_s < 0.0003

@@ -14,7 +14,7 @@ from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.offers import Offers
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.planner import BatchPlanner
-from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.prefill.state import Prefill, slots
 from draftcell.engine.runner import BatchRunner, OnBatch
 from draftcell.engine.seating.connections import PhoneListener
 from draftcell.errors import UserError
@@ -59,7 +59,7 @@ class Node:
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
-        cost = VerifierCost(verifier.max_batch)
+        cost = VerifierCost(slots(verifier))
         prefill = Prefill(verifier, cost)
         offers = Offers(cost, verifier.max_batch_tokens, clock, self._send)
         lender = self.lender = Lender(prefill, offers, cost, clock, self._send)

@@ -73,7 +73,7 @@ class BatchPlanner:
         guests += lender.take_offered(space)
         jobs += _jobs_of(guests)
         if not jobs and not queued and prefill.needed:
-            jobs = prefill.queue.take(Rank.SPARE, pace.tokens(pace.chunk_s), space.slots, space)
+            jobs = prefill.queue.take(Rank.SPARE, pace.chunk(pace.chunk_s), space.slots, space)
             prefills = len(jobs)
         return Batch(jobs, prefills, taken, guests, space.reserved) if jobs else None
 
@@ -129,7 +129,7 @@ class BatchPlanner:
         """So many of the batch's tokens are `kept` for its turns, up to three quarters."""
         queue, pace = self._prefill.queue, self._prefill.pace
         spare_s = max(spare_s, self._least_s if queue.waiting[Rank.URGENT] else 0.0)
-        tokens = min(pace.tokens(spare_s), max(space.tokens - kept, space.tokens // 4))
+        tokens = min(pace.chunk(spare_s), max(space.tokens - kept, space.tokens // 4, 1))
         jobs: list[Job] = []
         for rank in PRESSING if slots > 0 else ():
             if queue.waiting[rank]:

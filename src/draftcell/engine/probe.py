@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from draftcell.control.estimates.cost import FIRST_CHUNK
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.models.base import Job, Verifier
@@ -9,13 +10,12 @@ from draftcell.protocol.phone import Request
 
 PROBE = b"probe "
 DRAFTED = 4
-PREFILLED = 256
-LONG_PROMPT = "Hello there. " * PREFILLED
+LONG_PROMPT = "Hello there. " * FIRST_CHUNK
 
 
 def probes(verifier: Verifier, prefill: Prefill, now: float) -> Iterator[tuple[list[Job], int]]:
     """Batches of different shapes, each with the cache that it reserves. The first only warms the model up."""
-    cache, size = prefill.cache, verifier.max_batch
+    cache, size = prefill.cache, prefill.max_batch
     texts = [cache.open(PROBE + b"%d" % n, Request("Hello", n, 16)) for n in range(size)]
     shapes = [(1, 0), (1, 0), (size, 0), *[(size, 0)] * prefill.needed, (size, DRAFTED)]
     for sequences, drafted in shapes:
@@ -30,7 +30,7 @@ def probes(verifier: Verifier, prefill: Prefill, now: float) -> Iterator[tuple[l
         prefill.close(text, now)
     if prefill.needed:
         text = cache.open(PROBE, Request(LONG_PROMPT, 0, 16))
-        most = min(PREFILLED, cache.limit // 2, verifier.context_tokens // 2)
+        most = min(FIRST_CHUNK, cache.limit // 2, verifier.context_tokens // 2)
         if jobs := cache.prefill(text, most, Space(now, size, verifier.max_batch_tokens)):
             yield jobs, 0
         prefill.close(text, now)

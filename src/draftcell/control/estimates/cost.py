@@ -1,5 +1,7 @@
 """What a batch costs on one verifier, learnt from the batches that it has run."""
 
+from math import sqrt
+
 import numpy as np
 
 from draftcell.protocol.limits import PROMISED_WAIT_S
@@ -9,6 +11,8 @@ REFIT_EVERY = 16
 GUESS_S = 0.03  # until the first batch ends
 LEAST_PREFILL_S = 1e-7
 DELAY_SMOOTHING = 0.05
+DOUBT = 4  # standard errors
+FIRST_CHUNK = 256  # tokens
 
 RESERVE_S = 0.7  # of the promised wait, kept for a fault, such as a standby that falls silent
 LONGEST_WAIT_S = PROMISED_WAIT_S - RESERVE_S  # that anything is planned for
@@ -18,7 +22,8 @@ TURNS_PART = 0.9  # of a verifier's time, the most that bare turns may need
 class VerifierCost:
     """Fits `fixed_s + per_sequence_s * sequences + per_token_s * drafted + prefill_token_s * prefilled`.
 
-    The fit is by fading least squares.
+    The fit is by fading least squares. Short prompts say little about prefill, whose fitted cost can then fall to
+    nothing. So that cost is never put below its own doubt, and `most_prefill` bounds a batch whatever it is.
     """
 
     def __init__(self, max_batch: int) -> None:
@@ -27,6 +32,9 @@ class VerifierCost:
         self.per_sequence_s = 0.0
         self.per_token_s = 0.0
         self.prefill_token_s = LEAST_PREFILL_S
+        self._fitted_prefill_s = LEAST_PREFILL_S
+        self._proven_tokens_s = 0.0  # the quickest prefill of any batch, with all of its time counted
+        self._largest_prefill = 0
         self.busy_s = self.prefill_s = 0.0  # in all its batches so far
         self._error = 0.0  # of a prediction, as a part of it
         self._batches = 0
@@ -39,13 +47,20 @@ class VerifierCost:
         self._fresh.append((1, sequences, drafted, prefilled, seconds))
         self._batches += 1
         self.busy_s += seconds
-        self.prefill_s += prefilled * self.prefill_token_s
+        self.prefill_s += prefilled * self._fitted_prefill_s
         if self._batches > REFIT_EVERY:
             error = abs(seconds / self.predict(sequences, drafted, prefilled) - 1)
             self._error += DELAY_SMOOTHING * (min(error, 1 - TURNS_PART) - self._error)
-        if len(self._fresh) >= REFIT_EVERY or self._batches < 4 * REFIT_EVERY or sequences > self.largest:
-            self.largest = max(self.largest, sequences)
+        self._proven_tokens_s = max(self._proven_tokens_s, prefilled / max(seconds, LEAST_PREFILL_S))
+        unlike_any = sequences > self.largest or prefilled > 2 * self._largest_prefill
+        self.largest, self._largest_prefill = max(self.largest, sequences), max(self._largest_prefill, prefilled)
+        if len(self._fresh) >= REFIT_EVERY or self._batches < 4 * REFIT_EVERY or unlike_any:
             self._refit()
+
+    @property
+    def most_prefill(self) -> int:
+        """Tokens that are sure to fit in half a wait, or in two fixed costs of a verifier that is slower than that."""
+        return max(int(self._proven_tokens_s * max(LONGEST_WAIT_S / 2, 2 * self.fixed_s)), FIRST_CHUNK)
 
     def predict(self, sequences: int, drafted: int, prefilled: int = 0) -> float:
         checks_s = self.fixed_s + self.per_sequence_s * sequences + self.per_token_s * drafted
@@ -66,11 +81,17 @@ class VerifierCost:
         # Full batches cannot tell the fixed cost from the cost of a sequence, so the slopes are held gently in place.
         hold = np.array([0.0, 0.05, 0.05, 0.05])
         left = self._moments[:4, :4] + np.diag(hold)
-        right = self._moments[:4, 4] + hold * (0.0, self.per_sequence_s, self.per_token_s, self.prefill_token_s)
+        right = self._moments[:4, 4] + hold * (0.0, self.per_sequence_s, self.per_token_s, self._fitted_prefill_s)
         terms = [0, 1, 2, 3]
         while (fit := np.linalg.solve(left[np.ix_(terms, terms)], right[terms])).min() < 0:
             del terms[int(fit.argmin())]
         costs = np.zeros(4)
         costs[terms] = fit
         costs = np.maximum(costs, (1e-5, 0, 0, LEAST_PREFILL_S))
-        self.fixed_s, self.per_sequence_s, self.per_token_s, self.prefill_token_s = costs.tolist()
+        self.fixed_s, self.per_sequence_s, self.per_token_s, self._fitted_prefill_s = costs.tolist()
+        self.prefill_token_s = self._fitted_prefill_s
+        if self._proven_tokens_s:
+            misfit = np.append(costs, -1.0)
+            variance = max(misfit @ self._moments @ misfit, 0.0) / self._moments[0, 0]
+            doubt_s = DOUBT * sqrt(variance * max(np.linalg.inv(left)[3, 3], 0.0))
+            self.prefill_token_s = max(self._fitted_prefill_s, min(doubt_s, 1 / self._proven_tokens_s))

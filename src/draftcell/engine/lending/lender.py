@@ -164,7 +164,7 @@ class Lender:
             for loan in loans:
                 if loan is not None and self._lacks(*loan, most_prefill):
                     loan = None
-                elif loan is not None and not self._prefill.check(*loan, most_prefill, space):
+                elif loan is not None and not self._check(*loan, most_prefill, space):
                     break
                 group.loans.append(loan)
             slots -= len(group.loans)
@@ -173,6 +173,12 @@ class Lender:
             else:
                 self.answer([group], iter(()))
         return taken
+
+    def _check(self, text: CachedText, job: Job, most_prefill: int, space: Space) -> bool:
+        """The borrower does not know how many tokens this batch has left. A draft leaves one for each slot."""
+        most = max(space.tokens - space.slots - (text.own_missing() if self._prefill.needed else 0), 0)
+        job.draft, job.parents = job.draft[:most], job.parents[:most]
+        return self._prefill.check(text, job, most_prefill, space)
 
     def _lacks(self, text: CachedText, job: Job, most_prefill: int) -> bool:
         """A check cannot prefill a shared part, however short. The borrower takes such a text for cached, and will ask

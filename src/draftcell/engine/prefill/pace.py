@@ -10,7 +10,10 @@ TOP_UP_PART = 0.25  # of a batch's time, that one check may spend on prefill
 
 
 class PrefillPace:
-    """Owns the sizes of prefill chunks, as tokens."""
+    """Owns the sizes of prefill chunks, as tokens.
+
+    Estimates choose a size, but never one that no batch could hold, and never nothing.
+    """
 
     def __init__(self, cost: VerifierCost, max_batch_tokens: int) -> None:
         self.spare_s = inf  # for prefill, that the deadlines left in the last batch
@@ -32,14 +35,24 @@ class PrefillPace:
         return self.batch_s / self._cost.max_batch / self._cost.prefill_token_s
 
     @property
+    def with_any_check(self) -> float:
+        """What every check of a full batch may prefill. The queue would spend a slot on it, which costs as much."""
+        slots = self._cost.max_batch
+        return min(self.slot_tokens, min(self._max_batch_tokens - slots, self._cost.most_prefill) // slots)
+
+    @property
     def top_up(self) -> int:
         """A text that lacks no more than this counts as cached."""
-        return max(min(self.tokens(TOP_UP_PART * self.batch_s), self._max_batch_tokens // 8), 1)
+        return max(min(self.chunk(TOP_UP_PART * self.batch_s), self._max_batch_tokens // 8), 1)
 
     @property
     def with_checks(self) -> int:
         """The most that a cell's checks may prefill in one batch."""
-        return max(min(self.tokens(min(self.spare_s, self.chunk_s)), self._max_batch_tokens // 4), self.top_up)
+        return max(min(self.chunk(min(self.spare_s, self.chunk_s)), self._max_batch_tokens // 4), self.top_up)
+
+    def chunk(self, seconds: float) -> int:
+        """For one batch to prefill in that time."""
+        return min(self.tokens(seconds), self._cost.most_prefill)
 
     def tokens(self, seconds: float) -> int:
         return max(int(seconds / self._cost.prefill_token_s), 1)

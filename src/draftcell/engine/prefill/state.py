@@ -12,12 +12,17 @@ REFRESH_EVERY_S = 0.25
 PRESSING = Rank.URGENT, Rank.NEW, Rank.NEEDED
 
 
+def slots(verifier: Verifier) -> int:
+    """The sequences that a batch can be counted on to hold. Each takes a token, and with a cache may prefill one."""
+    return min(verifier.max_batch, verifier.max_batch_tokens // (2 if verifier.cache_tokens else 1))
+
+
 class Prefill:
     """Owns this server's cache, its queue of texts, its budget and its pace."""
 
     def __init__(self, verifier: Verifier, cost: VerifierCost) -> None:
         self.needed = verifier.cache_tokens > 0  # otherwise any session can be checked at once
-        self.max_batch = verifier.max_batch
+        self.max_batch = cost.max_batch
         self.cache = Cache(verifier)
         self.queue = PrefillQueue(self.cache)
         self.budget = CacheBudget(self.cache)

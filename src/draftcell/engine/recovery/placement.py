@@ -195,9 +195,9 @@ class Placement:
         return self.texts[seat].missing() <= self._allowance(seat, self.prefill.pace.top_up)
 
     def _allowance(self, seat: int, most: int) -> float:
-        """For its next check to prefill. The queue would spend a slot on it, so that much is always allowed."""
+        """For its next check to prefill."""
         pace, others = self.prefill.pace, self.with_checks - self._with_check.get(seat, 0)
-        return min(max(pace.with_checks - others, pace.slot_tokens), most)
+        return min(max(pace.with_checks - others, pace.with_any_check), most)
 
     def bring_home(self, seat: int) -> None:
         text, queue, rank = self.texts[seat], self.prefill.queue, self._rank(seat)

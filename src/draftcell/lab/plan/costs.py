@@ -4,7 +4,7 @@ import asyncio
 from statistics import median
 
 from draftcell.control.estimates.cost import VerifierCost
-from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.prefill.state import Prefill, slots
 from draftcell.engine.probe import probes
 from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.models.base import NO_LIMIT, Job, Verifier
@@ -15,7 +15,7 @@ ROUNDS = 5
 
 async def measure_costs(verifier: Verifier) -> VerifierSpec:
     """The engine as a scenario's verifier. Each shape's median time counts, so a warm-up or a hiccup does not."""
-    cost, times = VerifierCost(verifier.max_batch), dict[tuple[int, int, int], list[float]]()
+    cost, times = VerifierCost(slots(verifier)), dict[tuple[int, int, int], list[float]]()
     prefill = Prefill(verifier, cost)
     for _ in range(ROUNDS):
         for jobs, reserved in probes(verifier, prefill, asyncio.get_running_loop().time()):

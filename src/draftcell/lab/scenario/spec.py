@@ -15,6 +15,7 @@ from draftcell.errors import UserError
 from draftcell.models.standin.recording import Recording, load_recording
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
 from draftcell.settings import (
+    BatchTokens,
     CellSettings,
     ControlSettings,
     FileName,
@@ -130,7 +131,7 @@ class VerifierSpec(Table, frozen=True, kw_only=True):
     per_token_ms: Milliseconds = 0.0
     prefill_token_ms: Milliseconds = 0.0
     jitter: Jitter = 0.0
-    max_batch_tokens: TokenLimit | None = None
+    max_batch_tokens: BatchTokens | None = None
     cache_tokens: TokenLimit | None = None
 
 
