@@ -143,3 +143,19 @@ def test_more_riders_than_the_engine_has_sequences_take_turns(tmp_path):
         asyncio.run(run())
         assert not any("the engine" in fleet.log(name) for name in "abc")
         assert fleet.cell("a")["epoch"] == 1
+
+
+def test_a_server_whose_engine_has_changed_holds_its_copy_and_makes_no_token(tmp_path, monkeypatch):
+    def restart(name, driver):
+        fleet.kill(name)
+        monkeypatch.setenv("PLANTED_DRIVER", driver)
+        fleet.start(name)
+
+    monkeypatch.setenv("PLANTED_DRIVER", "")
+    with real_fleet(tmp_path, model=ModelSettings(name="plugin:planted:OnAnotherDriver", fixed_ms=10)) as fleet:
+        for name in "bc":
+            restart(name, "newer")
+            until(lambda: "gives other trial replies than the fleet's" in fleet.log(name))  # noqa: B023
+            fleet.settled("a")
+        assert "other trial replies" in fleet.run("status").stdout
+        asyncio.run(ride(fleet, 1, None, [(50, lambda: restart("a", ""))]))

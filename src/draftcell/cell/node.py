@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from draftcell.cell.agreement import Agreement
 from draftcell.cell.cell import Cell
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.health import concerns
@@ -98,6 +99,11 @@ class Node:
         """Refuse from now on any server that differs in one of these."""
         self._peers.greeting.fleet = f"fleet {fleet}.{generation}, with its records {records}"
         self.resources.generation = generation
+
+    def compare_engines(self, agreement: Agreement) -> None:
+        """Call before any link opens. From then on the verifier works only while the agreement has no objection."""
+        self._peers.agreement = agreement
+        self.resources.loop.runner.objection = lambda: agreement.objection
 
     def drain(self, stopping: bool = False) -> None:
         """Move this server's work to the others. `drained` says when that is done."""

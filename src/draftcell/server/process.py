@@ -134,6 +134,7 @@ async def _build_node(
         on_batch = partial(_record_batch, History(launch.history), number, verifier, fleet)
     start = secrets.randbits(48) + 1
     node = Node(launch.name, start, fleet, clock, network, disk, records, verifier, security.credentials, on_batch)
+    node.compare_engines(trial.agreement)
     stack.callback(node.stop)
     stack.callback(clock.stop)
     (me,) = [server for server in fleet.servers if server.name == launch.name]

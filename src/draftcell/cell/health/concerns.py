@@ -26,7 +26,7 @@ MANY_PHONES = 10
 
 def of_server(resources: Resources, probes: Probes, now: float) -> Iterator[Concern]:
     if resources.loop.runner.hung(now):
-        yield Concern("verifier", "the verifier has hung")
+        yield Concern("verifier", resources.loop.runner.objection() or "the verifier has hung")
     if resources.stalls.stalling:
         lost = min(resources.stalls.total_s / PROMISED_WAIT_S, 1)
         yield Concern("stalls", f"the process is not running for {lost:.0%} of the time")

@@ -1,0 +1,147 @@
+"""Engines with one fingerprint, each of which agrees with itself, and which do not agree with each other."""
+
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+from simulated import MODEL_SEED, events, flowing, running
+
+from draftcell.cell.agreement import Agreement
+from draftcell.cell.node import Node
+from draftcell.protocol.peer import Replies
+
+ODD, ODDER = MODEL_SEED + 1, MODEL_SEED + 2
+LONG_REPLIES = {"count": 6, "reply_tokens": [2000, 3000]}
+
+
+class Engines:
+    """Each server's engine is the stand-in with some seed, which stands for the hash of its trial replies too."""
+
+    def __init__(self, monkeypatch):
+        self.seeds, self.kept, self.last_release = {}, {}, set()
+        monkeypatch.setattr("draftcell.lab.sim.machine.Node", self._node)
+
+    def _node(self, name, *ports):
+        node, seed = Node(name, *ports), self.seeds.get(name, MODEL_SEED)
+        node.resources.verifier._settings = replace(node.resources.verifier._settings, seed=seed)
+        if name not in self.last_release:
+            node.compare_engines(Agreement(seed, self.kept.get(name, 0), partial(self.kept.__setitem__, name)))
+        return node
+
+    def change(self, sim, name, seed, new_disk=False):
+        start = (sim.faults.wipe if new_disk else sim.faults.kill)(sim.machines[name])
+        self.seeds[name] = seed
+        if new_disk:
+            self.kept.pop(name, None)
+        start()
+        sim.run_for(6)
+
+
+@pytest.fixture
+def engines(monkeypatch):
+    return Engines(monkeypatch)
+
+
+def barred(sim):
+    alive = [machine for machine in sim.machines.values() if machine.process.alive]
+    return [machine.name for machine in alive if "other trial replies" in machine.node.status().problem]
+
+
+@pytest.mark.parametrize("odd", ["s0", "s1", "s2"])
+def test_one_odd_server_makes_no_token_and_stops_no_founding_recovery_or_failover(engines, odd):
+    engines.seeds[odd] = ODD
+    sim = running(LONG_REPLIES, for_s=10)
+    assert barred(sim) == [odd]
+    assert len(flowing(sim)) == 6
+    sim.faults.power_cut()()
+    sim.run_for(8)
+    assert len(flowing(sim)) == 6
+    start = sim.faults.kill(sim.primary())
+    sim.run_for(5)
+    assert len(flowing(sim)) == 6
+    start()
+    sim.run_for(5)
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+def test_an_odd_standby_slows_no_failover(engines):
+    sim = running(LONG_REPLIES)
+    engines.change(sim, "s1", ODD)
+    sim.faults.inject("kill")
+    sim.run_for(5)
+    assert sim.primary().name == "s2"
+    sim.conclude()
+
+
+def test_an_odd_neighbour_checks_no_turn_for_a_packed_cell(engines):
+    engines.seeds["s1"] = ODD
+    sim = running(LONG_REPLIES | {"count": 40}, servers=4, lend=True, for_s=10)
+    assert sim.machines["s1"].node.lender.sequences == 0 < sum(m.node.lender.sequences for m in sim.machines.values())
+    sim.conclude()
+
+
+@pytest.mark.parametrize("new_disk", [False, True])
+def test_engines_that_change_one_at_a_time_never_go_on_with_the_saved_replies(engines, new_disk):
+    sim = running(LONG_REPLIES)
+    for name in ("s2", "s1"):
+        engines.change(sim, name, ODD, new_disk)
+        assert len(flowing(sim)) == 6
+    engines.change(sim, "s0", ODD, new_disk)
+    assert barred(sim) == ["s0", "s1", "s2"]
+    assert not flowing(sim)
+    engines.change(sim, "s1", MODEL_SEED)
+    sim.run_for(10)
+    assert len(flowing(sim)) == 6
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+def test_engines_that_all_differ_make_no_token(engines):
+    engines.seeds = {"s1": ODD, "s2": ODDER}
+    sim = running(LONG_REPLIES, for_s=10)
+    assert barred(sim) == ["s0", "s1", "s2"]
+    assert not [row for row in events(sim, "ack") if row["tokens"]]
+
+
+def test_a_fleet_serves_throughout_an_upgrade_and_finds_the_server_that_came_back_odd(engines):
+    engines.last_release = {"s0", "s1", "s2"}
+    sim = running(LONG_REPLIES)
+    for name, seed in [("s0", MODEL_SEED), ("s1", MODEL_SEED), ("s2", ODD)]:
+        engines.last_release.remove(name)
+        engines.change(sim, name, seed)
+        assert len(flowing(sim)) == 6
+    assert barred(sim) == ["s2"]
+    sim.conclude()
+
+
+def test_two_pairs_that_settled_apart_pass_no_text(engines):
+    sim = running(LONG_REPLIES, servers=5)
+    for name in ("s2", "s3"):
+        engines.kept[name] = ODD
+        engines.change(sim, name, ODD)
+    sim.run_for(10)
+    assert not {"s2", "s3"} & {machine.name for machine in sim.members()}
+    assert len(flowing(sim)) == 6
+    sim.conclude()
+
+
+@pytest.mark.parametrize(
+    ("heard", "fleet", "works"),
+    [
+        ([], 0, True),
+        ([("b", None)], 0, True),
+        ([("b", Replies(1, 0))], 1, True),
+        ([("b", Replies(2, 0))], 0, False),
+        ([("b", Replies(2, 0)), ("b", Replies(2, 0))], 0, False),
+        ([("b", Replies(2, 0)), ("c", Replies(1, 0))], 1, True),
+        ([("b", Replies(2, 0)), ("c", Replies(2, 0))], 2, False),
+        ([("b", Replies(1, 2))], 2, False),
+        ([("b", Replies(2, 1))], 1, True),
+        ([("b", Replies(1, 0)), ("c", Replies(2, 0)), ("d", Replies(2, 0)), ("e", Replies(2, 0))], 1, True),
+    ],
+)
+def test_the_fleets_hash_is_the_first_that_two_servers_share(heard, fleet, works):
+    kept = []
+    agreement = Agreement(1, 0, kept.append)
+    assert all(agreement.heard(*each) for each in heard)
+    assert (kept, not agreement.objection) == ([fleet] if fleet else [], works)
+    assert agreement.heard("z", Replies(3, 3)) == (not fleet)
