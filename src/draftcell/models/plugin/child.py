@@ -17,6 +17,7 @@ from typing import NoReturn
 import psutil
 
 from draftcell.models.plugin.interfaces import EngineError
+from draftcell.streams import finish_log, never_wait_for
 
 FIRST_START_S = 3600.0  # which may download weights
 RESTART_S = 60.0  # besides twice the first start
@@ -130,6 +131,8 @@ def run_child(main: Callable[[Connection], None]) -> NoReturn:
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # these are for the server, which may need to drain
         signal.signal(number, signal.SIG_IGN)
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)  # a terminal may stop a background group that writes to it
+    never_wait_for("stdout")
+    never_wait_for("stderr")
     try:
         main(Connection(int(sys.argv[1])))
     except (EOFError, ConnectionError):
@@ -137,4 +140,5 @@ def run_child(main: Callable[[Connection], None]) -> NoReturn:
     except BaseException:
         traceback.print_exc()
     finally:
+        finish_log()
         os._exit(1)
