@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 One server was off when the model was switched. Later etcd was replaced, and `adopt-store` was given that server's folder. The others then refused to start, running the command again with their folders

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 With `repetition_penalty` in `generation_config.json`, greedy replies were not those of `generate`. Gemma 2 was listed as tested, but its test turned off the soft cap on

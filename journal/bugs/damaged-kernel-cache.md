@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 The power failed just after a machine's first start, and left the files of Numba's cache empty. Every later start ended with `EOFError`.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 Many fine-tuned models name `<|im_end|>` as their end token, and do not mark it special. Every reply of such a model ended with that spelling, so a reply under a schema was

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 `test_a_token_holds_one_seat_and_only_the_owner_resumes` failed now and then, once on a clean clone. A link whose seat had been taken read

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 A clean-up job emptied each running server's data folder in turn. `status` stayed green, and acks went on. A reply that began after the last deletion was gone after a power cut.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 With three servers and SmolLM2-135M, one request stopped a cell for good. Its grammar had 54 bytes:

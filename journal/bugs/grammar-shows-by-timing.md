@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 A phone timed asks with six schemas, each with a prompt that was too long, so that none left a session. The schema that another phone had used was answered sooner.

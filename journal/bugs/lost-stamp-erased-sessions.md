@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 A fleet had switched its model once. Its folders then lost `lineage.json`. Each server deleted all of its sessions, and logged that they were "from before the model was switched".

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 A killed server was started with `entries.sqlite-wal` deleted or cut short. It reported nothing, and a copy with 10 of 1,710 tokens counted as whole. With `entries.sqlite` deleted it

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 A test marked `models` once ran into the limit of 300 s, and nobody had noted which. While grammars were being moved into processes, it happened here at a load of 17, to

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 - A rider went from one cell to another and back while the two could not reach each other. The first cell went on from its own 16 tokens, where 65 had been acknowledged.

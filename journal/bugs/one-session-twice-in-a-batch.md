@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 A rider leaves a cell and the `Leave` is lost, so that cell goes on with the reply for 10 s. The rider resumes in a cell that uses the same verifier, as after a

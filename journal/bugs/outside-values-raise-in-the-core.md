@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 A backend signed a phone's token whose name ended in half an emoji, as JavaScript's `name.slice(0, 64)` can leave it. The phone said hello to all three

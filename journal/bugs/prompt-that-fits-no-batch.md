@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 With no fault, a prompt that was longer than `max_batch_tokens` was admitted and never had a turn. It took a slot in every batch, so a batch's worth of them stopped the cell.

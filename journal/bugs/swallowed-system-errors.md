@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 A grammar's trial could not start its process, and the ask was never answered. Nothing was logged.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 A server's standard error was a pipe whose collector had stopped reading. The next line, which a failover always has, blocked the loop, and the cell stood still until the pipe was read again.

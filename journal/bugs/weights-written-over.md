@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0.3.0
+
 ## How it showed
 
 An operator copied a new fp32 checkpoint over the old one, to use it after the next `switch-model`. The next reply was neither model's, and it was acknowledged.
