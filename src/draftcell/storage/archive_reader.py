@@ -59,7 +59,7 @@ class SegmentReader:
     def _pieces(self, query: str, *values: object) -> list[Piece]:
         with self._reporting():
             rows = (db := self._db()).execute(query, (self._cell, *values)).fetchall()
-            return _read(db, self._segments, rows) if rows else []
+            return read_rows(db, self._segments, rows) if rows else []
 
     @contextmanager
     def _reporting(self) -> Iterator[None]:
@@ -83,12 +83,12 @@ def check_sessions(db: sqlite3.Connection, segments: Segments) -> Iterator[int]:
             yield len(segment.read(place, min(READ_AHEAD_BYTES, size - place)))
         after = b""
         while rows := db.execute(query, (number, after)).fetchall():
-            _read(db, segments, rows)
+            read_rows(db, segments, rows)
             after = rows[-1][1]
             yield len(rows) * SESSION_COST_BYTES
 
 
-def _read(db: sqlite3.Connection, segments: Segments, rows: list[Row]) -> list[Piece]:
+def read_rows(db: sqlite3.Connection, segments: Segments, rows: list[Row]) -> list[Piece]:
     @cache
     def text(segment: Segment, digest: str) -> str:
         query = "SELECT place, size FROM texts WHERE segment = ? AND digest = ?"

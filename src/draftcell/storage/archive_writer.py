@@ -13,6 +13,8 @@ from draftcell.ports import ArchiveChange
 from draftcell.protocol.peer import Head, Piece
 from draftcell.sessions import texts
 from draftcell.sessions.table import TOKEN_BYTES
+from draftcell.storage.archive_reader import read_rows
+from draftcell.storage.entries import checking
 from draftcell.storage.segments import Segment, Segments, packed
 
 _HOLE = (
@@ -43,6 +45,9 @@ class ArchiveWrite:
         ours = [segment for segment in segments.open.values() if segment.span.cell == cell]
         self._expired = [segment for segment in ours if segment.span.until <= change.mark]
         self._drop(_ids(self._expired))
+        for segment in ours:
+            if segment.span.since < change.mark < segment.span.until:
+                self._expire_part(segment, change.mark)
         for session, head in change.removed:
             self._remove(_ids(ours), session, head)
         in_order = sorted(change.added, key=lambda piece: piece.touched)
@@ -59,6 +64,15 @@ class ArchiveWrite:
         if ids:
             self.statements.append(f"DELETE FROM segments WHERE id IN ({ids})")
             self.statements += [f"DELETE FROM {table} WHERE segment IN ({ids})" for table in ("sessions", "texts")]
+
+    def _expire_part(self, segment: Segment, mark: int) -> None:
+        """Marks fall between segments, unless the retention has changed. A long one's file could stay for hours."""
+        query = "SELECT * FROM sessions WHERE segment = ? AND touched < ?"
+        with checking():
+            rows = self._db.execute(query, (segment.span.segment, mark)).fetchall()
+            for piece in read_rows(self._db, self._segments, rows):
+                if piece.head is not None:
+                    self._remove(_ids([segment]), piece.session, piece.head)
 
     def _remove(self, ids: str, session: bytes, head: Head) -> None:
         row = f"FROM sessions WHERE segment IN ({ids}) AND id = x'{session.hex()}'"
