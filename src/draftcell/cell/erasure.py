@@ -3,7 +3,7 @@
 from functools import partial
 
 from draftcell.cell.node import Node
-from draftcell.protocol.admin import Erasure
+from draftcell.protocol.admin import Erased, Erasure
 from draftcell.replication.marks import AHEAD_S
 from draftcell.replication.primary import Primary
 from draftcell.sessions.table import owner
@@ -16,6 +16,7 @@ class Erasing:
         self.before = dict(erasure.before)
         self.sessions = 0  # in the cells that this server leads
         self.unconfirmed: set[int] = set()  # cells whose second may have been named by a deposed primary
+        self.left: list[int] = []  # cells whose copy here has a later session of the rider, or is fetching one
         self._led: dict[int, Primary] = {}
         self._name = name = owner(erasure.phone)
         for number, copy in node.copies.items():
@@ -31,6 +32,13 @@ class Erasing:
                 # A cell that has left the fleet file has no primary, and its clock has stopped.
                 copy.erase({name: self.before.get(number, 0) if cell else copy.table.clock + AHEAD_S})
                 copy.save([])
+            fetching = cell and cell.service and cell.service.session_manager.fetching(erasure.phone)
+            if fetching or copy.table.owned_by([name]):
+                self.left.append(number)
+
+    @property
+    def answer(self) -> Erased:
+        return Erased(self.before, self.sessions, self.recorded, self.left)
 
     @property
     def recorded(self) -> dict[int, int]:

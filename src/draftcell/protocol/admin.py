@@ -84,6 +84,7 @@ class Erased(Struct):
     before: dict[int, int]  # those that were given, and those that this server named
     sessions: int  # in the cells that it leads
     recorded: dict[int, int]  # for those cells: the second that the record store has, so far
+    left: list[int] = []  # cells in which this server has a session of the rider all the same
 
 
 class StoredSession(Struct):

@@ -23,7 +23,7 @@ async def erase(node: Node, erasure: Erasure) -> Erased:
     await _purge(node)
     if erasing.sessions:
         logger.info("%s: erased %d sessions of one rider, at an operator's request", node.me.name, erasing.sessions)
-    return Erased(erasing.before, erasing.sessions, erasing.recorded)
+    return erasing.answer
 
 
 async def _purge(node: Node) -> None:

@@ -11,7 +11,7 @@ Two replies that differ are never joined. One replaces the other only when a pri
 import hashlib
 from array import array
 from collections import Counter
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Collection, Container, Iterable, Iterator
 from math import inf
 from operator import itemgetter
 from weakref import WeakValueDictionary
@@ -175,12 +175,16 @@ class Table:
         """Take the erasures that are new, and return the sessions that they remove."""
         if not (new := self.new_erasures(erasures)):
             return []
-        reader = self.archive.reader
-        suspects = self._with_memory([piece for name in new for piece in reader.owned_by(name)] if reader else [])
+        suspects = self.owned_by(new)
         self.erasures = self.erasures | new
         gone = [session for session in suspects if self.erased(session.head.phone, session.touched)]
         self._drop(gone)
         return gone
+
+    def owned_by(self, names: Collection[bytes]) -> list[Session]:
+        reader = self.archive.reader
+        pieces = [piece for name in names for piece in reader.owned_by(name)] if reader else []
+        return [session for session in self._with_memory(pieces) if owner(session.head.phone) in names]
 
     def clear(self) -> None:
         self.sessions.clear()

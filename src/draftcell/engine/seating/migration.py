@@ -62,6 +62,9 @@ class Migrations:
             )
         return True
 
+    def fetching(self, phone: str) -> bool:
+        return any(connection.phone == phone for connection in self._by_connection)
+
     def cancel(self, connection: PhoneConnection) -> None:
         if (migration := self._by_connection.pop(connection, None)) is not None:
             del self._migrations[migration.number]

@@ -50,6 +50,7 @@ class SessionManager:
         self.inherited = False  # the last primary's phones have been given their seats
         self.starts = Starts(scheduler, guard, room)
         self.flush = scheduler.outbox.flush
+        self.fetching = migrations.fetching
         self._send = scheduler.outbox.send
         self._scheduler = scheduler
         self._seats = scheduler.seats
