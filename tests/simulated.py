@@ -3,7 +3,7 @@
 import msgspec
 
 from draftcell.lab.check.target import target_reply
-from draftcell.lab.scenario.spec import Scenario, draw_phones
+from draftcell.lab.scenario.spec import Scenario, VerifierSpec, draw_phones
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.radio import Station
 from draftcell.lab.sim.trial import Trial
@@ -29,6 +29,12 @@ def scenario(*groups, max_batch=8, fixed_ms=60, **keys):
     plan = {"seed": MODEL_SEED, "duration_s": 1000, "uplink": {"capacity_mbit_s": 40}, **keys}
     plan |= {"verifier": {"max_batch": max_batch, "fixed_ms": fixed_ms}, "phones": [RIDERS | table for table in tables]}
     return msgspec.convert(plan, Scenario)
+
+
+def fleet(verifier, *groups, policy="flow", seed=1, **keys):
+    """A fleet that has not begun to run, on verifiers with this table of keys."""
+    plan = msgspec.structs.replace(scenario(*groups, **keys), verifier=VerifierSpec(**verifier), seed=seed)
+    return Trial(plan, ControlSettings(policy=policy), Hardware(), seed)
 
 
 def running(*groups, control=None, hardware=None, for_s=6, **keys):

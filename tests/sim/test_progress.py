@@ -2,18 +2,10 @@
 
 import msgspec
 import pytest
-from simulated import Probe, events, scenario
+from simulated import Probe, events, fleet
 
-from draftcell.lab.scenario.spec import VerifierSpec
-from draftcell.lab.sim.machine import Hardware
-from draftcell.lab.sim.trial import Trial
 from draftcell.protocol import phone as wire
-from draftcell.settings import ControlSettings, ModelSettings
-
-
-def fleet(verifier, *groups, policy="flow", seed=1, **keys):
-    plan = msgspec.structs.replace(scenario(*groups, **keys), verifier=VerifierSpec(**verifier), seed=seed)
-    return Trial(plan, ControlSettings(policy=policy), Hardware(), seed)
+from draftcell.settings import ModelSettings
 
 
 @pytest.mark.parametrize(("max_batch", "max_batch_tokens"), [(4, 512), (1, 2), (4, 3), (64, 8)])

@@ -133,11 +133,11 @@ class Controller:
         if draft.shape:
             self.trust.ranked[seat] = True
         self.estimates.heard(seat, now, draft, size)
-        self.uploads.heard(seat, now, len(draft.tokens))
+        self.uploads.heard(seat, now, len(draft.tokens), draft.stamp)
 
     def alive(self, seat: int, now: float, alive: Alive, size: int) -> None:
         self.estimates.heard(seat, now, alive, size)
-        self.uploads.heard(seat, now)
+        self.uploads.heard(seat, now, stamp=alive.stamp)
 
     def asking(self, seat: int, asking: bool) -> None:
         """The phone, which has no session under way, has begun or ended the upload of a long request."""

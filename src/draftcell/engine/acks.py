@@ -1,5 +1,6 @@
 """Writing acks. A phone that is not drafting does not need each token at once, so its acks are gathered."""
 
+from draftcell.control.estimates.uploads import Uploads
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.seating.seat import Seat
 from draftcell.protocol.phone import NO_DRAFT, Ack, Order, stamp
@@ -11,7 +12,8 @@ GATHER_S = 0.05  # shorter than anyone can see, and ten batches of a fast verifi
 class Acks:
     """Owns the acks that are being gathered, and how far each seat has been sent."""
 
-    def __init__(self, outbox: Outbox) -> None:
+    def __init__(self, outbox: Outbox, uploads: Uploads) -> None:
+        self._uploads = uploads
         self._outbox = outbox
         self._owed: dict[Seat, None] = {}
 
@@ -31,6 +33,8 @@ class Acks:
         if session is not None and seat.connection is not None:
             if (throttle := seat.connection.throttle) is not None and throttle.account.owed_s(now) > UNORDERED_S:
                 order = NO_DRAFT  # so a phone that knows nothing of shares keeps to its own
+            if order.send_at:
+                self._uploads.allowed(seat.number, order.send_max, now)
             tokens = session.tokens[position:].tolist()
             self._outbox.add_message(seat.connection, Ack(seat.ticket, position, tokens, session.finish, at, order))
             seat.sent = position + len(tokens)

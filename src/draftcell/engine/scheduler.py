@@ -38,7 +38,7 @@ class CellScheduler:
         self.meter = meter
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
         self.deadlines = Deadlines(self.controller, self._deadlines_bind)
-        self._acks = Acks(outbox)
+        self._acks = Acks(outbox, self.controller.uploads)
         self.verifier = verifier
 
     @property

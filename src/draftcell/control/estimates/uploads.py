@@ -8,7 +8,8 @@ import numpy as np
 from draftcell.control.estimates.crowd import FLOOR, MOST_SHARES, Flags, Floats, Ints, Uplink
 from draftcell.control.estimates.phones import Estimates
 from draftcell.control.estimates.reserves import CAUTIOUS_CHANNEL, LARGEST_SHARE, Reserves
-from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
+from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_DRAFT_TOKENS, MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
+from draftcell.protocol.phone import STAMP_MS
 
 SILENT_S = ALIVE_EVERY_S + 0.2  # a phone that has not been heard for this long is stuck in an upload, or gone
 RESCUE_DOUBLES_S = 0.5
@@ -24,6 +25,26 @@ LONGEST_EXCUSE_S = 120.0  # a phone that is really gone must give up its seat in
 class Upload:
     tokens: int  # ordered, and not yet heard
     ordered_at: float
+
+
+@dataclass(slots=True)
+class Largest:
+    """The most tokens that one message on its way may hold. A phone that has drafted ahead sends them all together."""
+
+    tokens: int = 0
+    ordered_at: float = -np.inf
+    since: int = 0  # the most that any later order allows
+
+    def allow(self, tokens: int, now: float) -> None:
+        if tokens >= self.tokens:
+            self.tokens, self.ordered_at, self.since = tokens, now, 0
+        else:
+            self.since = max(self.since, tokens)
+
+    def heard(self, stamp: int, now: float) -> None:
+        """Messages come in order, so one that answers a later ack shows that nothing of an earlier order is left."""
+        if now - (now * 1000 - stamp) % STAMP_MS / 1000 > self.ordered_at + 1e-6:
+            self.tokens, self.ordered_at, self.since = self.since, now, 0
 
 
 class Uploads:
@@ -42,7 +63,7 @@ class Uploads:
         self._reserves = reserves
         self._token_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0])
         self._heard_at = array("d", [0.0]) * MAX_SEATS
-        self._unheard_s = [0.0] * MAX_SEATS  # the airtime of a heavy draft that may be under way, on a perfect channel
+        self._largest = [Largest() for _ in range(MAX_SEATS)]  # kept only for heavy drafts
         self._given_s = np.zeros(MAX_SEATS)  # the airtime that each has had while silent
         self._probe_at = np.full(MAX_SEATS, -np.inf)
         self._reviewed_at = 0.0
@@ -50,7 +71,7 @@ class Uploads:
 
     def reset(self, seat: int) -> None:
         self.pending.pop(seat, None)
-        self._unheard_s[seat] = self._given_s[seat] = 0.0
+        self._largest[seat], self._given_s[seat] = Largest(), 0.0
         self._probe_at[seat] = -np.inf
 
     def may_order(self, seat: int, now: float) -> bool:
@@ -64,24 +85,29 @@ class Uploads:
         """The seats whose last probe was never answered."""
         return self._probe_at > now + REPLANNED_S
 
-    def ordered(self, seat: int, tokens: int, now: float, in_pieces: bool = False) -> None:
+    def ordered(self, seat: int, tokens: int, now: float) -> None:
+        """A slow draft, which holds back the seat's next order."""
         if tokens > 0:
             self.pending[seat] = Upload(tokens, now)
-            if self._uplink.padded:  # each piece is a sign of life
-                self._unheard_s[seat] = max(self._unheard_s[seat], self._token_s * (1 if in_pieces else tokens))
+            self.allowed(seat, tokens, now)
+
+    def allowed(self, seat: int, tokens: int, now: float) -> None:
+        """An order lets the phone send so many. Its share may shrink meanwhile, so even a quick draft counts."""
+        if self._uplink.padded:
+            self._largest[seat].allow(min(tokens, MAX_DRAFT_TOKENS), now)
 
     def excused_s(self, seat: int) -> float:
         return LONGEST_EXCUSE_S if self._given_s[seat] < self._needed_s(seat) else 0.0
 
-    def heard(self, seat: int, now: float, tokens: int = 0) -> None:
+    def heard(self, seat: int, now: float, tokens: int = 0, stamp: int | None = None) -> None:
         """Any message came. One without tokens, long after an order, shows that no draft was sent ahead of it."""
         self._heard_at[seat] = now
+        if stamp is not None and self._uplink.padded:
+            self._largest[seat].heard(stamp, now)
         if (upload := self.pending.get(seat)) is None:
-            self._unheard_s[seat] = 0.0
-        elif tokens:
+            return
+        if tokens:
             self.settle(seat, now, tokens)
-            if seat not in self.pending:
-                self._unheard_s[seat] = 0.0
         elif now > upload.ordered_at + ALIVE_EVERY_S / 2 and self._estimates.timed[seat]:
             del self.pending[seat]
             self._estimates.timed[seat] = False  # its pace may have changed
@@ -120,4 +146,4 @@ class Uploads:
         channel = max(shown / MARGIN, reserves.weakest_channel)
         # On an ample uplink a phone that has never been heard is likelier to be gone than to be that weak.
         linking = channel if shown or reserves.thin else CAUTIOUS_CHANNEL / MARGIN
-        return self._unheard_s[seat] / channel + reserves.reconnect_s / linking
+        return self._largest[seat].tokens * self._token_s / channel + reserves.reconnect_s / linking

@@ -168,7 +168,7 @@ class Flow(Controller):
             now, held, remaining, uploads.may_order(seat, now) if slow else seat not in uploads.pending
         )
         if slow:
-            uploads.ordered(seat, bidder.wanted - held, now, in_pieces=True)
+            uploads.ordered(seat, bidder.wanted - held, now)
         if self._grants.on and (order.send_at or seat not in uploads.pending):
             self._grants.forecast.ordered(seat, max(bidder.wanted - held, 0), now)
         return order

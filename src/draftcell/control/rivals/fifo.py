@@ -34,7 +34,7 @@ class Fifo(Controller):
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         self.held[seat] = held
         self.trust.ranked[seat] |= bool(draft.shape)
-        self.uploads.heard(seat, now, len(draft.tokens))
+        self.uploads.heard(seat, now, len(draft.tokens), draft.stamp)
         self._offer(seat, whole=held > 0 and bool(draft.shape))
 
     def returned(self, seats: list[int], now: float) -> None:
