@@ -13,3 +13,11 @@ def test_a_heavy_tree_that_is_caught_by_a_crowd_costs_no_seat():
     sim.run_for(18)
     sim.conclude()
     assert not events(sim, "refuse")
+
+
+def test_a_poll_does_not_make_a_lender_forget_the_turns_that_wait_for_its_batch():
+    sim = fleet({"max_batch": 16, "fixed_ms": 250}, 88, 88, 88, 6, servers=4, lend=True)
+    sim.run_for(9)
+    sim.faults.inject("kill")
+    sim.run_for(6)
+    sim.conclude()

@@ -110,7 +110,11 @@ class Service:
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch)
         placement = Placement(
-            context.cell, resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now)
+            context.cell,
+            resources.prefill,
+            self.helpers,
+            lambda now: self.scheduler.deadlines.left_s(now),
+            seats.running,
         )
         outbox = Outbox(primary, clock, self._next_batch_at)
         self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)

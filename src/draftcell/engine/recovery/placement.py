@@ -4,7 +4,7 @@ At home, a text that lacks little is prefilled with its next check. Any other wa
 has no turn until it is out.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from itertools import islice
 from math import inf
 
@@ -29,7 +29,12 @@ class Placement:
     """Owns the cell's texts in this server's cache, and each one's host. It is empty if the verifier has no cache."""
 
     def __init__(
-        self, cell: int, prefill: Prefill, helpers: Helpers, left_s: Callable[[float], tuple[Ints, Floats]]
+        self,
+        cell: int,
+        prefill: Prefill,
+        helpers: Helpers,
+        left_s: Callable[[float], tuple[Ints, Floats]],
+        running: Callable[[], Mapping[bytes, int]],
     ) -> None:
         self.texts: dict[int, CachedText] = {}
         self.seats: dict[bytes, int] = {}  # by session
@@ -47,6 +52,7 @@ class Placement:
         self._cell = cell
         self._helpers = helpers
         self._left_s = left_s
+        self._running = running
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
         self._queued: dict[int, CachedText] = {}
@@ -219,7 +225,9 @@ class Placement:
 
     def stocked(self, name: str, stock: Stock) -> None:
         """A helper has said what it holds, so some of its sessions may now have turns."""
-        if (helper := self._helpers.answered(name, stock, self.seats)) is None:
+        # With no cache no text is placed, but a helper still needs those of the turns that it is lent.
+        wanted = self._running() if stock.texts and not self.prefill.needed else self.seats
+        if (helper := self._helpers.answered(name, stock, wanted)) is None:
             return
         top_up = self.prefill.pace.top_up
         for seat in np.flatnonzero((self.host == helper.number) & ~self.hosted).tolist():
