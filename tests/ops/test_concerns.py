@@ -171,5 +171,6 @@ def test_the_badge_shows_a_missing_standby_and_a_woken_primary_shows_no_outage(t
         assert metric(fleet, "a", 'longest_wait_seconds{cell="0"}') < 3
         samples = json.loads(fleet.http("a", "/live")[1])["samples"]
         assert not [sample for sample in samples if sample["epoch"] == 1 and sample["at"] > paused_at + 3]
-        assert woken["phones"] == []
+        # It lists the waits from before its pause, and none that was seen after it or that spans it.
+        assert not [name for name, *_, wait_s, _, at in woken["phones"] if wait_s >= 3 or at > paused_at + 3]
         expect(badge).to_have_class("good", timeout=60_000)

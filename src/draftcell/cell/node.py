@@ -53,6 +53,7 @@ class Node:
         """`start` is positive, and differs between any two starts of a server."""
         self.me = Member(name, start)
         self.cells: dict[int, Cell] = {}
+        self.fleet_id = ""
         self._clock = clock
         self._stopped = False
         self._records = records
@@ -98,7 +99,7 @@ class Node:
     def belong_to(self, fleet: str, generation: int, records: str) -> None:
         """Refuse from now on any server that differs in one of these."""
         self._peers.greeting.fleet = f"fleet {fleet}.{generation}, with its records {records}"
-        self.resources.generation = generation
+        self.fleet_id, self.resources.generation = fleet, generation
 
     def compare_engines(self, agreement: Agreement) -> None:
         """Call before any link opens. From then on the verifier works only while the agreement has no objection."""

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import re
 from collections import deque
-from collections.abc import Iterable
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -14,6 +14,7 @@ from draftcell.cell.node import Node
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.replication.context import logger
+from draftcell.replication.primary import Primary
 
 SAMPLE_EVERY_S = 1.0
 PAUSED_S = 2 * SAMPLE_EVERY_S
@@ -21,7 +22,7 @@ KEPT_SAMPLES = 120
 KEPT_EVENTS = 50
 TAKEOVER = re.compile(r"\S+, cell (\d+): primary in epoch (\d+): (.*)")
 RECENT_SAMPLES = 60  # so that a scrape each minute misses no long wait
-WORST_SAMPLES = 30
+WORST_S = 30
 
 
 class Totals(NamedTuple):
@@ -52,6 +53,7 @@ class Phone(Struct, array_like=True):
     share: float
     wait_s: float  # its longest in the last 30 s, counting one that is going on
     running: bool = True
+    at: float = 0.0  # when that wait was seen
 
 
 class Takeover(Struct):
@@ -82,6 +84,23 @@ class View(Struct):
     phones: list[Phone]
     events: list[Event]
     cache: CacheUse | None = None  # if the verifier has one
+    fleet: str = ""  # epochs and history mean nothing from one fleet to another
+
+
+class Second(NamedTuple):
+    at: float
+    waits_s: dict[str, float]  # each phone's longest
+    sample: Sample | None  # the second of a takeover has none: another served part of it, so it would show as a slump
+
+
+@dataclass
+class Term:
+    """One epoch in which this server leads a cell."""
+
+    primary: Primary
+    totals: Totals
+    # A primary that was paused or cut off may have a successor, and then its slump was nobody's.
+    unconfirmed: deque[Second] = field(default_factory=lambda: deque(maxlen=KEPT_SAMPLES))
 
 
 class Live(logging.Handler):
@@ -91,11 +110,9 @@ class Live(logging.Handler):
         self._time = asyncio.get_running_loop().time
         self._events: deque[Event] = deque(maxlen=KEPT_EVENTS)
         self._takeovers: dict[int, Event] = {}  # the last of each cell, which outlasts the other events
-        self._samples: dict[int, deque[Sample]] = {}
-        self._totals: dict[tuple[int, int], Totals] = {}  # by cell and epoch
-        self._unconfirmed: dict[tuple[int, int], deque[Sample]] = {}
+        self._seconds: dict[int, deque[Second]] = {}  # by cell: those in which it surely led, in any epoch
+        self._terms: dict[int, Term] = {}
         self._sampled_at = self._steady_until = 0.0
-        self._worst: dict[tuple[int, int], deque[dict[str, float]]] = {}
 
     def emit(self, record: logging.LogRecord) -> None:
         event = Event(self._time(), record.getMessage())
@@ -114,41 +131,37 @@ class Live(logging.Handler):
             logger.removeHandler(self)
 
     def sample(self) -> None:
-        cells, before, now = self._node.cells, self._totals, self._time()
+        cells, now = self._node.cells, self._time()
         self._steady_until = now + PAUSED_S if now < self._sampled_at + PAUSED_S else now
         self._sampled_at = now
-        self._samples = {number: self._samples.get(number, deque(maxlen=KEPT_SAMPLES)) for number in cells}
-        # A second in which this server took over would show as a slump, since another served the rest of it.
-        self._totals = {_epoch(cell): self._count(cell) for cell in cells.values() if cell.service is not None}
-        self._unconfirmed = {key: self._unconfirmed.get(key, deque(maxlen=KEPT_SAMPLES)) for key in self._totals}
-        self._worst = {key: self._worst.get(key, deque(maxlen=WORST_SAMPLES)) for key in self._totals}
-        for (number, epoch), new in self._totals.items():
-            waits = _waits_s(cells[number])
-            cells[number].meter.forget_worst()
-            self._worst[number, epoch].append(waits)
-            if (old := before.get((number, epoch))) is not None:
-                slots = (new.batches - old.batches) * self._node.resources.verifier.max_batch
-                sample = Sample(
-                    at=new.at,
-                    epoch=epoch,
-                    goodput_tokens_s=round((new.tokens - old.tokens) / (new.at - old.at)),
-                    fill=_ratio(new.sequences - old.sequences, slots) or 0.0,
-                    kept=_ratio(new.accepted - old.accepted, new.drafted - old.drafted),
-                    save_s=_ratio(new.saved_s - old.saved_s, new.saves - old.saves),
-                    wait_s=round(max(waits.values(), default=0.0), 3),
-                )
-                self._unconfirmed[number, epoch].append(sample)
-            # A primary that was paused or cut off may have a successor, and then its slump was nobody's.
-            if _confirmed(cells[number]):
-                self._samples[number] += self._unconfirmed[number, epoch]
-                self._unconfirmed[number, epoch].clear()
+        self._seconds = {number: self._seconds.get(number, deque(maxlen=KEPT_SAMPLES)) for number in cells}
+        before, self._terms = self._terms, {}
+        for number, cell in cells.items():
+            term, primary = before.get(number), cell.service.primary if cell.service else None
+            if term is not None and term.primary is not primary:
+                self._seconds[number] += self._surely_led(cell, term)
+                term = None
+            if primary is None:
+                continue
+            totals, waits_s = self._count(cell), _waits_s(cell)
+            cell.meter.forget_worst()
+            sample = self._sample(term, totals, waits_s) if term else None
+            term = self._terms[number] = term or Term(primary, totals)
+            term.totals = totals
+            term.unconfirmed.append(Second(now, waits_s, sample))
+            if _confirmed(cell):
+                self._seconds[number] += term.unconfirmed
+                term.unconfirmed.clear()
+            for second in self._seconds[number]:
+                if second.at < now - WORST_S:
+                    second.waits_s.clear()  # or a full cell's would take megabytes
 
     def longest_wait_s(self, cell: Cell) -> float:
         """Only waits that were surely this server's doing, so that a failover raises no alert."""
         since, sure = self._time() - RECENT_SAMPLES * SAMPLE_EVERY_S, _confirmed(cell)
-        samples = [*self._samples.get(cell.settings.id, ()), *(self._unconfirmed.get(_epoch(cell), ()) if sure else ())]
+        samples = [second.sample for second in self._history(cell, sure) if second.at > since]
         latest = _waits_s(cell).values() if sure else ()
-        return max([0.0, *latest, *(sample.wait_s for sample in samples if sample.at > since)])
+        return max([0.0, *latest, *(sample.wait_s for sample in samples if sample)])
 
     def view(self, number: int | None) -> View:
         """Without a number, the cell shown is this server's own, or else the first that it holds."""
@@ -156,23 +169,49 @@ class Live(logging.Handler):
         ranked = sorted(node.cells.values(), key=lambda cell: (cell.settings.home != node.me.name, cell.replica.spare))
         cell = next((cell for cell in ranked if number in (None, cell.settings.id)), None)
         about = f"policy {fleet.control.policy}, model {fleet.model.name}, batches of {fleet.model.max_batch}"
-        view = View(self._time(), node.status(), about, None, {}, [], [], list(self._events))
+        view = View(self._time(), node.status(), about, None, {}, [], [], list(self._events), None, node.fleet_id)
         if cell is not None:
             record = cell.replica.record
             holders = filter(None, map(fleet.server, record.names if record else []))
             view.cell = cell.settings.id
             view.servers = {server.name: fleet.admin_url(server) for server in holders}
-            view.samples = list(self._samples.get(view.cell, ()))
             # A stall shows as it grows, unless this process has just been paused and so has probably been replaced.
-            if _confirmed(cell) or view.now < self._steady_until:
-                view.samples += self._unconfirmed.get(_epoch(cell), ())
-                view.phones = _phones(cell, self._worst.get(_epoch(cell)))
+            leading = cell.service is not None and (_confirmed(cell) or view.now < self._steady_until)
+            seconds = self._history(cell, leading)
+            view.samples = [second.sample for second in seconds if second.sample]
+            recent = [second for second in seconds if second.at > view.now - WORST_S]
+            view.phones = _phones(cell, [*recent, Second(view.now, _waits_s(cell), None)] if leading else recent)
             if (takeover := self._takeovers.get(view.cell)) and takeover not in view.events:
                 view.events.insert(0, takeover)
             if (prefill := node.resources.prefill).needed:
                 recovery_s = cell.service.guard.recovery_s if cell.service else None
                 view.cache = CacheUse(prefill.cache.held / prefill.cache.limit, recovery_s)
         return view
+
+    def _history(self, cell: Cell, leading: bool) -> list[Second]:
+        seconds, term = list(self._seconds.get(cell.settings.id, ())), self._terms.get(cell.settings.id)
+        if term is None:
+            return seconds
+        current = leading and cell.service is not None and cell.service.primary is term.primary
+        return [*seconds, *(term.unconfirmed if current else self._surely_led(cell, term))]
+
+    def _surely_led(self, cell: Cell, term: Term) -> list[Second]:
+        """A stall may end, and the cell move on, between two samples. The standbys' last word says whose it was."""
+        until = self._time() - (cell.context.clock.time() - term.primary.fresh_at)
+        return [second for second in term.unconfirmed if second.at <= until]
+
+    def _sample(self, term: Term, new: Totals, waits_s: dict[str, float]) -> Sample:
+        old = term.totals
+        slots = (new.batches - old.batches) * self._node.resources.verifier.max_batch
+        return Sample(
+            at=new.at,
+            epoch=term.primary.epoch,
+            goodput_tokens_s=round((new.tokens - old.tokens) / (new.at - old.at)),
+            fill=_ratio(new.sequences - old.sequences, slots) or 0.0,
+            kept=_ratio(new.accepted - old.accepted, new.drafted - old.drafted),
+            save_s=_ratio(new.saved_s - old.saved_s, new.saves - old.saves),
+            wait_s=round(max(waits_s.values(), default=0.0), 3),
+        )
 
     def _count(self, cell: Cell) -> Totals:
         meter, batches = cell.meter, self._node.resources.loop.runner.meter
@@ -188,10 +227,6 @@ def _confirmed(cell: Cell) -> bool:
     return cell.service is not None and cell.service.primary.serving(cell.context.clock.time())
 
 
-def _epoch(cell: Cell) -> tuple[int, int]:
-    return cell.settings.id, cell.service.primary.epoch if cell.service else 0
-
-
 def _waits_s(cell: Cell) -> dict[str, float]:
     """Each phone's longest wait since the last sample, counting one that is going on."""
     now, meter = cell.context.clock.time(), cell.meter
@@ -202,18 +237,17 @@ def _waits_s(cell: Cell) -> dict[str, float]:
     return waits
 
 
-def _phones(cell: Cell, worst: Iterable[dict[str, float]] | None) -> list[Phone]:
-    if cell.service is None or worst is None:
-        return []
-    scheduler, shares = cell.service.scheduler, cell.service.shares.shares
-    agreement, rows = scheduler.controller.estimates.crowd.agreement.round(3).tolist(), []
-    longest_s = _waits_s(cell)
-    for waits_s in worst:
-        longest_s |= {name: wait_s for name, wait_s in waits_s.items() if wait_s > longest_s.get(name, -1.0)}
-    for name, wait_s in longest_s.items():
-        row = Phone(name, None, 0.0, shares.get(name, 0) / WHOLE_UPLINK, int(wait_s * 100) / 100, running=False)
-        if (seat := scheduler.seats.by_phone.get(name)) is not None and seat.running:
-            row.agreement, row.running = agreement[seat.number], True
-            row.length = int(cell.meter.length[seat.number] * 100) / 100
-        rows.append(row)
+def _phones(cell: Cell, seconds: list[Second]) -> list[Phone]:
+    longest: dict[str, tuple[float, float]] = {}
+    for at, waits_s, _ in seconds:
+        longest |= {name: (wait_s, at) for name, wait_s in waits_s.items() if (wait_s, at) > longest.get(name, (-1, 0))}
+    rows = [Phone(name, None, 0.0, 0.0, int(wait_s * 100) / 100, False, at) for name, (wait_s, at) in longest.items()]
+    if cell.service is not None:
+        scheduler, shares = cell.service.scheduler, cell.service.shares.shares
+        agreement = scheduler.controller.estimates.crowd.agreement.round(3).tolist()
+        for row in rows:
+            row.share = shares.get(row.name, 0) / WHOLE_UPLINK
+            if (seat := scheduler.seats.by_phone.get(row.name)) is not None and seat.running:
+                row.agreement, row.running = agreement[seat.number], True
+                row.length = int(cell.meter.length[seat.number] * 100) / 100
     return rows

@@ -76,8 +76,7 @@ function showHealth({ servers, primary }) {
   document.title = `Cell ${watch.cell} · draftcell`;
 }
 
-function showFigures(primary, samples) {
-  const last = primary && samples.at(-1)?.server === primary.name ? samples.at(-1) : {};
+function showFigures({ primary, latest: last = {} }) {
   $("goodput").textContent = figure(last.goodput_tokens_s);
   $("phones").textContent = figure(primary?.standing.phones);
   $("floor").textContent = figure(primary?.standing.floor_tokens_s, 1);
@@ -158,10 +157,9 @@ async function refresh() {
   if (paused) return;
   const [samples, events] = [watch.samples, watch.merged("events")];
   const failovers = events.filter(({ took }) => took?.cell === watch.cell).map((event) => ({ ...event, ...event.took }));
-  const rows = watch.primary?.view.phones ?? [];
-  const phones = rows.map(([name, agreement, length, share, wait, running = true]) => ({ name, agreement, length, share, wait, running }));
+  const { phones } = watch;
   ranking.take(phones, clock(), $("waiting").matches(":hover") && matchMedia("(hover: hover)").matches);
-  showFigures(watch.primary, samples);
+  showFigures(watch);
   showHistory(samples, failovers);
   showPhones(phones);
   if (getSelection().isCollapsed || !getSelection().containsNode($("waiting"), true)) showRanking();

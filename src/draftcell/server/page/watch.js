@@ -2,23 +2,28 @@
 
 const WITHIN_MS = 900;
 const KEPT_S = 120;
+const WORST_S = 30;
+const CURRENT_S = 2; // a server takes a sample each second
 
 export const clock = () => (performance.timeOrigin + performance.now()) / 1000;
+const isRecent = ({ at }) => at > clock() - WORST_S;
 
 export class Watch {
   cell = null;
+  /** Another fleet may come to answer at the same addresses. Its epochs start again, and its history is its own. */
+  fleet = null;
   /** For each admin URL: the last answer, whether the last call was answered, and what turns its clock into ours. */
   sources = new Map([[location.origin, {}]]);
 
   /** What `restore` needs after a reload. Servers forget what they did before a restart, so the tab keeps it. */
   save() {
     const sources = [...this.sources].filter(([, { samples }]) => samples);
-    const past = ({ view, samples, events }) => ({ view: { status: view.status }, name: view.status.name, samples, events });
-    return { cell: this.cell, sources: sources.map(([url, source]) => [url, { ...past(source), before: source.before }]) };
+    const past = ({ view: { status }, samples, events, phones }) => ({ view: { status }, name: status.name, samples, events, phones });
+    return { cell: this.cell, fleet: this.fleet, sources: sources.map(([url, source]) => [url, { ...past(source), before: source.before }]) };
   }
 
-  restore({ cell, sources }) {
-    this.cell = cell;
+  restore({ cell, fleet, sources }) {
+    [this.cell, this.fleet] = [cell, fleet];
     for (const [url, source] of sources) this.sources.set(url, source);
   }
 
@@ -39,20 +44,25 @@ export class Watch {
     };
     await Promise.all([...this.sources].map(ask));
     await Promise.all([...this.sources].filter(([, source]) => source.up === undefined).map(ask));
+    this.fleet = [...this.sources.values()].find(({ up, view }) => up && view.fleet)?.view.fleet ?? this.fleet;
     return !denied;
   }
 
   #take(source, view) {
     // The offset stays put unless a clock has jumped, so that a line's time does not flicker.
     if (!(Math.abs(clock() - view.now - source.offset) < 1)) source.offset = clock() - view.now;
-    const local = (item) => ({ ...item, at: item.at + source.offset, server: view.status.name });
+    const local = (item) => ({ ...item, at: item.at + source.offset, server: view.status.name, fleet: view.fleet });
     // A restarted server has forgotten what it did, so keep what was seen of its last life.
-    if (source.view && source.view.status.start !== view.status.start) {
-      source.before = { samples: source.samples.slice(-KEPT_S), events: source.events.slice(-KEPT_S) };
+    if (source.samples && source.view.status.start !== view.status.start) {
+      source.before = { samples: source.samples.slice(-KEPT_S), events: source.events.slice(-KEPT_S), phones: source.phones };
     }
     source.view = view;
     source.samples = [...(source.before?.samples ?? []), ...view.samples.map(local)];
     source.events = [...(source.before?.events ?? []), ...view.events.map(local)];
+    const phones = view.phones.map(([name, agreement, length, share, wait, running = true, at = view.now]) =>
+      local({ name, agreement, length, share, wait, running, at }),
+    );
+    source.phones = [...(source.before?.phones ?? []).filter(isRecent), ...phones];
     this.cell ??= view.cell;
     const names = [...this.sources.values()].map((known) => known.view?.status.name);
     for (const [name, url] of Object.entries(view.servers)) {
@@ -68,7 +78,7 @@ export class Watch {
         name: view?.status.name ?? name,
         up,
         view,
-        standing: up ? view.status.cells.find(({ cell }) => cell === this.cell) : undefined,
+        standing: up && this.#ours(view) ? view.status.cells.find(({ cell }) => cell === this.cell) : undefined,
       }))
       .sort((one, other) => one.name.localeCompare(other.name));
   }
@@ -85,8 +95,34 @@ export class Watch {
     return this.merged("samples").filter((sample) => (epoch = Math.max(epoch, sample.epoch)) === sample.epoch);
   }
 
-  /** The samples or events of all servers, oldest first. */
+  /** The primary's sample of the last second, if it has one. */
+  get latest() {
+    const { view, standing } = this.primary ?? {};
+    const last = view?.samples.at(-1);
+    return last && last.epoch === standing.epoch && view.now - last.at < CURRENT_S ? last : undefined;
+  }
+
+  /** Each phone as the primary has it, with its longest recent wait under any primary. */
+  get phones() {
+    const { primary } = this;
+    const seated = new Map(primary?.view.phones.map(([name, agreement, length, share, , running = true]) => [name, { agreement, length, share, running }]));
+    // A deposed primary that is cut off sees waits that no phone has.
+    const deposed = this.servers.filter(({ name, standing }) => standing?.role === "primary" && name !== primary.name);
+    const waits = new Map();
+    for (const { name, wait, server, running } of this.merged("phones").filter(isRecent)) {
+      if (!(running && deposed.some(({ name }) => name === server))) waits.set(name, Math.max(wait, waits.get(name) ?? 0));
+    }
+    return [...waits].map(([name, wait]) => ({ name, wait, agreement: null, running: false, ...seated.get(name) }));
+  }
+
+  /** The samples, events or phones of all servers, oldest first. */
   merged(kind) {
-    return [...this.sources.values()].flatMap((source) => source[kind] ?? []).sort((one, other) => one.at - other.at);
+    const items = [...this.sources.values()].flatMap((source) => source[kind] ?? []);
+    return items.filter((item) => this.#ours(item)).sort((one, other) => one.at - other.at);
+  }
+
+  /** Servers of the last release do not name their fleet. */
+  #ours({ fleet }) {
+    return !fleet || fleet === this.fleet;
   }
 }
