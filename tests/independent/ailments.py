@@ -143,7 +143,7 @@ class Ailments(Combinations):
     async def erase_behind_every_disk(self):
         """Every folder goes back to before the erasure. The phones are away meanwhile, so they lose nothing."""
         visitor, servers = await self.visit(), self.fleet.servers
-        with self.fault("power_cut", self.everyone, stops=True, short_copies=True):
+        with self.fault("power_cut", self.everyone, stops=True):
             self.radio.down.set()
             await asyncio.sleep(1)
             for server in servers:

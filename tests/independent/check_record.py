@@ -27,16 +27,12 @@ from .waits import PROGRESS_S, RESUME_S, Allowance, Wait, judge_waits, outage, p
 
 # New sessions may be refused, but no cell in these runs is full, so one that is kept out this long is stuck.
 ADMISSION_S = 15
-# With a cache, new sessions wait through one recovery after another, and so do replies that were abandoned.
+# With a cache, new sessions wait through one recovery after another.
 CACHED_ADMISSION_S = 45
 # Expiry counts only the time in which the cell was served, and an abandoned reply runs on for 10 s.
 EXPIRY_LATE = 2
-SEAT_KEPT_S = 10
 ACK_BYTES = 256
 GUESSED = 1.3  # times the tokens in an ack of a reply that nobody could guess
-MOVING = "moving"  # stands among the cells of a wait that began with a move
-FORGETS_SHARES = ("restart_shaper", "two_old_disks")  # an old copy does not know who was admitted
-EMPTY_CACHES = ("power_cut", "two_old_disks")
 
 
 def own(phone):
@@ -51,16 +47,13 @@ class Session:
     answer: list
     id: str | None = None
     held: int = 0
-    held_once: int = 0  # before an old copy made tokens again
     served_at: float = 0
     kind: str | None = None  # if its phone never drafts a right token
-    own_tokens: int = 0  # of its prompt, without a named prefix
 
 
 class Request(NamedTuple):
     """An Ask or Resume, with what was already known when it was sent."""
 
-    position: int
     held: int
     newest_epoch: int
 
@@ -74,7 +67,6 @@ class Link:
     relayed: bool = False
     unanswered: dict = field(default_factory=lambda: defaultdict(deque))
     answering: dict = field(default_factory=dict)
-    least_claim: dict = field(default_factory=dict)
     acked_to: dict = field(default_factory=dict)
 
 
@@ -96,11 +88,11 @@ class RecordCheck:
         self.violations, self.counts = [], Counter()
         self.shares = Shares()
         self._sessions, self._tickets, self._owners = {}, {}, {}
-        self._links, self._wants, self._seated_until = {}, {}, {}
+        self._links, self._wants = {}, {}
         self._newest_epoch, self._leaders, self._primaries = defaultdict(int), {}, {}
         self._waits, self._allowances, self._stopped_at = [], [], {}
-        self._prefixes, self._rotated, self._short_until = [{}], False, float("-inf")
-        self._cut, self._in_use, self._disks_stalled = {}, {}, False
+        self._prefixes, self._rotated = [{}], False
+        self._cut, self._cut_from, self._in_use, self._disks_stalled = {}, {}, {}, False
         self._lags, self._gains = [], defaultdict(list)
         for event in events:
             self._t = event["t"]
@@ -128,11 +120,10 @@ class RecordCheck:
     def _on_start(self, event):
         self._mixed = event.get("mixed", False)
         self._model_seed, self._retention_s = event["model_seed"], event.get("retention_s", 900)
-        self._prefill_s, self._urls = event.get("prefill_s", 0), event.get("urls", [])
-        self._shaped = event.get("shaped", True)
-        if not self._shaped:
+        self._urls = event.get("urls", [])
+        if not event.get("shaped", True):
             self.shares.shaper_down(inf)
-        self._admission_s = inf if event.get("full") else CACHED_ADMISSION_S if self._prefill_s else ADMISSION_S
+        self._admission_s = inf if event.get("full") else CACHED_ADMISSION_S if event.get("cached") else ADMISSION_S
 
     def _on_prefixes(self, event):
         self._prefixes.append(event["texts"])
@@ -177,20 +168,15 @@ class RecordCheck:
     def _on_disks(self, event):
         self._disks_stalled = event["stalled"]
 
-    def _on_silent(self, event):
-        """Every phone has been out of reach for so long that its seat may end."""
-        self.shares.finish(self._t)
-
     def _on_switch(self, event):
         self._in_use[event["phone"]] = self._links[event["link"]]
 
     def _on_cut(self, event):
         """To a phone, a primary that it cannot reach has failed. One that asks for no relay may wait for the repair."""
         phone = event["phone"]
+        self._cut_from[phone] = event["server"]
         if event["server"] is not None:
             self._cut[phone] = self._t
-            if not event["relays"]:  # it falls silent, and may lose its seat
-                self.shares.release(phone, self._t)
             self._allowances.append(primary_fault(own(phone), self._t))
         elif not event["relays"]:
             self._allowances.append(outage(own(phone), self._cut[phone], self._t))
@@ -201,12 +187,8 @@ class RecordCheck:
                 self._allowances.append(primary_fault(own(phone), self._t))
         if event["stops"]:
             self._stopped_at[event["kind"]] = self._t
-        if event.get("short_copies"):
-            self._short_until = inf
-        if event["kind"] == "split":
-            self._stopped_at["split"] = self._t
-        if event["kind"] in FORGETS_SHARES:
-            self.shares.shaper_down(float("inf"))
+        if event["kind"] == "restart_shaper":
+            self.shares.shaper_down(inf)
         # The phones' own view says who led. A cell between two primaries may be losing its next one.
         for cell, primary in self._primaries.items():
             if primary in event["servers"] or (primary is None and event["servers"]):
@@ -214,20 +196,10 @@ class RecordCheck:
 
     def _on_repair(self, event):
         if event["stops"]:
-            since, cold_s = self._stopped_at[event["kind"]], self._cold_s() * (event["kind"] in EMPTY_CACHES)
-            self._allowances += [outage(cell, since, self._t, cold_s) for cell in event.get("cells", self._primaries)]
-        if event.get("short_copies"):
-            self._short_until = self._t + RESUME_S
-        if event["kind"] == "split":
-            # A reply cannot be fetched across the split, and the phone's word is never taken.
-            self._allowances.append(outage(MOVING, self._stopped_at["split"], self._t))
-        if event["kind"] in FORGETS_SHARES and self._shaped:
+            since = self._stopped_at[event["kind"]]
+            self._allowances += [outage(cell, since, self._t) for cell in event.get("cells", self._primaries)]
+        if event["kind"] == "restart_shaper":
             self.shares.shaper_down(self._t + RESUME_S)
-
-    def _cold_s(self):
-        """How long one verifier takes to prefill every text that a phone is waiting on."""
-        sessions = (self._tickets.get((phone, want.ticket)) for phone, want in self._wants.items())
-        return self._prefill_s * sum(session.own_tokens + session.held for session in sessions if session)
 
     def _on_open(self, event):
         self._links[event["link"]] = Link(event["server"], event["cell"])
@@ -247,19 +219,18 @@ class RecordCheck:
                 self._sessions[key] = Session(
                     phone, event["request"], reply(self._model_seed, *event["request"]), kind=event.get("kind")
                 )
-                self._sessions[key].own_tokens = (len(event["request"][0].encode()) - event.get("named_bytes", 0)) // 4
             self._tickets[phone, event["ticket"]] = self._sessions[key]
-        is_new = why in ("ask", "probe") or (why == "read_back" and self._prefill_s)
-        # A cache that is full of seated phones' text has no room for one that gave its seat up.
-        no_room = why == "return" and self._admission_s == inf and self._t > self._seated_until[phone]
-        limit_s = self._admission_s if is_new or no_room else RESUME_S
+        limit_s = self._admission_s if why in ("ask", "probe") else RESUME_S
         self._wants[phone] = Want(
             event["ticket"], why, self._t, limit_s, event["cell"], tuple(event["cells"]), event["expect"]
         )
 
     def _on_away(self, event):
-        self._seated_until[event["phone"]] = self._t + SEAT_KEPT_S
-        self._stop_wanting(event["phone"])
+        """A phone that sends no `Leave` keeps its seat until it has been silent for long enough."""
+        if want := self._wants.pop(event["phone"], None):
+            self._progress(event["phone"], want)
+        if not event.get("keeps_seat"):
+            self.shares.release(event["phone"], self._t)
 
     def _on_relink(self, event):
         """The phone dropped its own link, so what follows is a resume."""
@@ -282,17 +253,16 @@ class RecordCheck:
     def _on_send(self, event):
         link, (tag, *fields) = self._links[event["link"]], event["message"]
         if tag == LEAVE:
-            self._seated_until[event["phone"]] = self._t
+            self.shares.release(event["phone"], self._t)
+        elif link is self._in_use.get(event["phone"]) and link.server != self._cut_from.get(event["phone"]):
+            self.shares.heard(event["phone"], self._t)
         self.counts["drafts"] += tag == DRAFT
         self.counts["packed"] += "packed" in event
         self.counts["trees"] += tag == DRAFT and len(fields) > 7
         self.counts["composed"] += tag == COMPOSE
         if tag in (ASK, COMPOSE, RESUME) and (session := self._tickets.get((event["phone"], fields[0]))):
             self.counts["resumes"] += tag == RESUME
-            position = fields[2] if tag == RESUME else 0
-            session.held = max(session.held, min(position, session.held_once))  # it has not forgotten them after all
-            link.least_claim[fields[0]] = min(position, link.least_claim.get(fields[0], position))
-            link.unanswered[fields[0]].append(Request(position, session.held, self._newest_epoch[link.cell]))
+            link.unanswered[fields[0]].append(Request(session.held, self._newest_epoch[link.cell]))
 
     def _on_recv(self, event):
         phone, link, (tag, *fields) = event["phone"], self._links[event["link"]], event["message"]
@@ -366,12 +336,8 @@ class RecordCheck:
             self._broken("gap", f"{who} held {session.held} tokens and got position {position}")
         is_answer = ticket in link.answering
         request = link.answering.pop(ticket, None)
-        # An old copy cannot know that a phone holds more than it claims, but must never serve one that says so.
-        if request and end < (link.least_claim[ticket] if self._t < self._short_until else request.held):
+        if request and end < request.held:
             self._broken("lost", f"{who} had {request.held} tokens acknowledged, and then only {end} were saved")
-        elif request and end < request.held:
-            self.counts["made_again"] += request.held - end
-            session.held_once, session.held = max(session.held_once, session.held), end
         if not is_answer and tokens and position < link.acked_to.get(ticket, 0):
             self._broken("once", f"{who} had position {position} committed again, after {link.acked_to[ticket]}")
         link.acked_to[ticket] = end
@@ -398,8 +364,8 @@ class RecordCheck:
     def _progress(self, phone, want, epoch=0):
         if self._t - want.since > PROGRESS_S:
             who = f"phone {phone} ticket {want.ticket} ({want.why}, cells {list(want.cells)})"
-            cells = (*want.cells, MOVING) if len(want.cells) > 1 else want.cells
-            self._waits.append(Wait(want.since, self._t, want.limit_s, (*cells, own(phone)), who, (want.epoch, epoch)))
+            cells = (*want.cells, own(phone))
+            self._waits.append(Wait(want.since, self._t, want.limit_s, cells, who, (want.epoch, epoch)))
         want.since, want.limit_s, want.epoch = self._t, PROGRESS_S, max(want.epoch, epoch)
         if want.admitted:
             want.cells = (want.cell,)

@@ -97,7 +97,7 @@ class Combinations(Faults):
         await self.crash(self.primary, outage=partial(self.wait, 1, 2))
         await self.wait(1, 4)
         then = self.rng.choice([None, "crash", "power_cut"])
-        with self.fault("restore_etcd", stops=bool(then), short_copies=bool(then)):
+        with self.fault("restore_etcd", stops=bool(then)):
             for member in self.fleet.etcd:
                 member.kill()
                 await asyncio.to_thread(shutil.rmtree, member.data)
@@ -127,7 +127,7 @@ class Combinations(Faults):
         for server in old:
             server.copy_data(server.data.with_suffix(".old"))
         await self.wait(2, 4)
-        with self.fault("two_old_disks", self.everyone, stops=True, short_copies=True):
+        with self.fault("two_old_disks", self.everyone, stops=True):
             self.fleet.cut_power()
             for server in old:
                 shutil.rmtree(server.data)
@@ -157,7 +157,7 @@ class Combinations(Faults):
         """Two neighbours still hear each other, but nobody else. Riders go on moving."""
         pair = [self.primary, (self.primary + self.rng.choice([-1, 1])) % len(self.everyone)]
         wires = [(one, other) for one in pair for other in self.everyone if other not in pair]
-        with self.fault("split", pair, short_copies=True):
+        with self.fault("split", pair):
             self.fleet.wires.cut(wires + [wire[::-1] for wire in wires])
             await self.wait(6, 15)
             self.fleet.wires.heal(reset=self.rng.random() < 0.3)

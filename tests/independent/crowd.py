@@ -1,4 +1,4 @@
-"""The process that holds all the phones, so that their load does not delay the faults or the proxies."""
+"""The processes that hold the phones, so that their load does not delay the faults or the proxies."""
 
 import asyncio
 import gc
@@ -30,14 +30,16 @@ def early_enders(model_seed):
 
 
 class Crowd:
-    def __init__(self, urls, folder, layout, seed, record):
+    def __init__(self, urls, folder, layout, seed, record, part):
         self.layout, self.mixed, cell_weights = layout, bool(layout.released), layout.phones
         self._folder, self._names_at, self.names, self.spellings = folder, 0, [], spellings()
         self.urls, self.cell_weights, self.model_seed, self.record = urls, cell_weights, seed, record
         self.early_enders = early_enders(seed)
         self.radio_up, self.reading_back, self.recent_lag_s = True, False, 0.0
         cells = [cell for cell, count in enumerate(cell_weights) for _ in range(count)]
-        self.riders = [Rider(Phone(n, cell, self, random.Random(f"{seed} {n}"))) for n, cell in enumerate(cells)]
+        mine = list(enumerate(cells))[part :: layout.crowds]
+        self.riders = [Rider(Phone(n, cell, self, random.Random(f"{seed} {n}"))) for n, cell in mine]
+        self.link_ids = itertools.count(part, layout.crowds)
 
     def _renew(self, ssl):
         """Take the credentials and authorities that the operator has handed out."""
@@ -76,13 +78,13 @@ class Crowd:
                 rider.phone.hang_up()
 
 
-def run_crowd(folder, origin, urls, layout, seed, radio, read_back):
+def run_crowd(folder, origin, urls, layout, seed, radio, read_back, part):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     # A full collection would show as a wait that the servers did not cause.
     gc.set_threshold(50_000, 50, 1000)
-    record = Recorder(folder / "phones.jsonl", origin)
+    record = Recorder(folder / f"phones{part}.jsonl", origin)
     try:
-        uvloop.run(Crowd(urls, folder, layout, seed, record).run(trust(folder), radio, read_back))
+        uvloop.run(Crowd(urls, folder, layout, seed, record, part).run(trust(folder), radio, read_back))
     finally:
         record.close()

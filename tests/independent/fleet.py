@@ -85,7 +85,7 @@ class Fleet:
         self.host = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}.1"
         self.wires = Wires()
         self.servers, self.shapers, self.etcd = [], [], []
-        self._free = (port for port in range(24000, 25000) if self._is_free(port))
+        self._free = (port for port in range(layout.first_port, layout.first_port + 300) if self._is_free(port))
         self._ports = [list(itertools.islice(self._free, 3)) for _ in range(layout.servers)]
         self._etcd_urls = []
         self._s = "s" if layout.secure else ""
@@ -144,7 +144,8 @@ class Fleet:
             command = [DRAFTCELL, "serve", "--fleet", "fleet.toml", "--name", f"s{n}", "--data", f"s{n}"]
             for peer, ports in enumerate(self._ports):
                 if peer != n:
-                    command += ["--via", f"s{peer}={self.host}:{await self.wires.lay(n, peer, self.host, ports[1])}"]
+                    await self.wires.lay(n, peer, self.host, via := next(self._free), ports[1])
+                    command += ["--via", f"s{peer}={self.host}:{via}"]
             self.servers.append(Process(f"s{n}", command, self.folder, self.layout.released))
         for process in self.processes:
             process.start()

@@ -76,7 +76,6 @@ class Moments(Pool):
         with self.fault("drop_phones", stops=True):
             self.radio.down.set()
             await asyncio.sleep(SURELY_SEATED_S)
-            self.record("silent")
             await meanwhile
             self.radio.down.clear()
         await self.wait(3, 5)

@@ -1,7 +1,6 @@
 """A phone client written from the protocol page. It judges nothing: it only records."""
 
 import asyncio
-import itertools
 import time
 from dataclasses import dataclass, field
 
@@ -18,7 +17,6 @@ DEAD_S = 2.5
 LOST_S = 1.5
 HEARD_S = 1.25
 NEAR = 6  # in a larger fleet, a phone dials only the members, or this many from its cell's home
-_link_ids = itertools.count()
 
 
 @dataclass(eq=False)
@@ -37,12 +35,11 @@ class Session:
 class Link:
     server: int
     socket: aiohttp.ClientWebSocketResponse
-    id: int = field(default_factory=lambda: next(_link_ids))
+    id: int
     heard_at: float = field(default_factory=time.monotonic)
     outbox: asyncio.Queue = field(default_factory=asyncio.Queue)
     closed: bool = False
     stalled_until: float = 0
-    just_admitted: bool = False
     epoch: int = 0
     first: str = ""  # of the servers in its last status
     relayed: bool = False
@@ -85,14 +82,14 @@ class Phone:
         self.answered.clear()
         self.over.clear()
         cells = sorted({self.cell, session.home} - {None})
-        keys = {"cell": self.cell, "cells": cells, "named_bytes": session.text.named_bytes if session.text else 0}
+        keys = {"cell": self.cell, "cells": cells}
         if self.crowd.layout.corpus and not self.agreement:  # whatever it gains beyond a token a turn was guessed
             keys["kind"] = session.kind
         self.note("want", why=why, ticket=self.ticket, request=session.request, expect=expect, **keys)
         self.request()
 
     def look_away(self, leave):
-        self.note("away")
+        self.note("away", keeps_seat=not leave)
         self.session = None
         if leave and self.primary:
             self.send(self.primary, [LEAVE])
@@ -234,7 +231,7 @@ class Phone:
             return
         finally:
             self.dialling.discard(server)
-        link = Link(server, socket)
+        link = Link(server, socket, next(self.crowd.link_ids))
         self.links.append(link)
         self.note("open", link=link.id, server=server, cell=cell)
         self.crowd.tasks.create_task(self._write(link))
@@ -283,7 +280,7 @@ class Phone:
             return
         if tag == ADMIT:
             self.session.id, self.session.home = fields[1], self.cell
-            link.just_admitted, link.timed_at, self.admitted = True, 0, True
+            link.timed_at, self.admitted = 0, True
             if link is self.primary:
                 self.retry_at = None
             elif link.epoch == self.epoch:  # a request has taken the seat by another way
@@ -333,10 +330,6 @@ class Phone:
             self.request()
             return
         session.answer = follow(self.crowd.model_seed, session.request, session.answer, session.held, position, tokens)
-        if link.just_admitted and link is self.primary:
-            # It claimed less than it held, like an app that restarted, and must not claim more again.
-            session.held = min(session.held, position + len(tokens))
-        link.just_admitted = False
         if position + len(tokens) > session.held:
             session.held, self.token_at = position + len(tokens), time.monotonic()
         self.answered.set()

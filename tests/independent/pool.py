@@ -10,8 +10,6 @@ from .ailments import Ailments
 from .greedy import HABITS, greedy
 
 HOSTED = "draftcell_sessions_on_helpers"
-# After these an old copy may serve for a time, and only a deterministic engine then gives the same tokens.
-MAKE_TOKENS_AGAIN = "two_old_disks", "restore_etcd", "split", "erase_behind_every_disk", "skipped_standby_is_left"
 LENT = "draftcell_lent_sequences_total"
 
 
@@ -26,8 +24,7 @@ class Pool(Ailments):
             more += [self.lose_host, self.lose_host_in_drain, self.lose_drained_host, self.lose_host_at_home]
             more += [self.drain_host, self.lose_heir, self.two_close_together]
         more += [self.drain_two] if layout.servers > 5 else []
-        deck = super().deck() | {fault.__name__: fault for fault in more}
-        return {name: fault for name, fault in deck.items() if not (layout.wavers and name in MAKE_TOKENS_AGAIN)}
+        return super().deck() | {fault.__name__: fault for fault in more}
 
     async def until_led_by_another(self, old, within_s=25):
         deadline = time.monotonic() + within_s

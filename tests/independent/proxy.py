@@ -12,8 +12,8 @@ class Wires:
         self._writers = defaultdict(set)
         self._listeners = []
 
-    async def lay(self, source, sink, host, port):
-        """Return the port on which `source` reaches `sink`, which listens at `port`."""
+    async def lay(self, source, sink, host, via, port):
+        """`source` dials `via` to reach `sink`, which listens at `port`."""
 
         async def carry(reader, writer):
             self._writers[source, sink].add(writer)
@@ -25,8 +25,7 @@ class Wires:
                 )
             self._writers[source, sink].discard(writer)
 
-        self._listeners.append(await asyncio.start_server(carry, host, 0))
-        return self._listeners[-1].sockets[0].getsockname()[1]
+        self._listeners.append(await asyncio.start_server(carry, host, via))
 
     def cut(self, pairs):
         self._cut.update(pairs)

@@ -1,6 +1,7 @@
 """One run: start a fleet and a crowd, play faults from a seed, cut the power, read every session back."""
 
 import asyncio
+import math
 import multiprocessing
 import os
 import random
@@ -9,13 +10,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .crowd import run_crowd
-from .fleet import CACHED_MODEL, Fleet
+from .fleet import Fleet
 from .moments import Moments
 from .radio import Radio
 from .record import Recorder, read, write
 
 READ_BACK_S = 90
 TICK_S = 0.05
+PHONES_A_PROCESS, TLS_PHONES_A_PROCESS = 200, 50
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,12 @@ class Layout:
     long_texts: bool = False  # so that no verifier could prefill a cell's text in time
     may_refuse: bool = False  # the cell cannot hold its crowd
     released: Path | None = None  # the `src` folder of the version that the fleet starts on
+    first_port: int = 24000
+
+    @property
+    def crowds(self):
+        """How many processes hold the phones. They all shake hands at once after a power cut."""
+        return math.ceil(sum(self.phones) / (TLS_PHONES_A_PROCESS if self.secure else PHONES_A_PROCESS))
 
     @property
     def expires(self):
@@ -46,7 +54,7 @@ async def run(layout, seed, for_s, folder, only=()):
     """Return the merged record, which is also left in the folder."""
     origin, rng = time.time(), random.Random(seed)
     record = Recorder(folder / "driver.jsonl", origin)
-    keys = {"prefill_s": CACHED_MODEL["prefill_token_ms"] / 1000 * bool(layout.cache_tokens)}
+    keys = {"cached": bool(layout.cache_tokens)}
     spawn = multiprocessing.get_context("spawn")
     radio, read_back = Radio(spawn), spawn.Event()
     fleet = Fleet(layout, seed, folder)
@@ -54,21 +62,22 @@ async def run(layout, seed, for_s, folder, only=()):
     record("start", model_seed=seed, origin=origin, mixed=bool(layout.released), **keys)
     if layout.released:
         radio.mixed.set()
-    crowd, watch = None, asyncio.create_task(_watch_machine(record))
+    crowds, watch = [], asyncio.create_task(_watch_machine(record))
     try:
         await fleet.start(rng, record)
         arguments = (folder, origin, fleet.urls, layout, seed, radio, read_back)
-        crowd = spawn.Process(target=run_crowd, args=arguments, daemon=True)
-        crowd.start()
+        for part in range(layout.crowds):
+            crowds.append(spawn.Process(target=run_crowd, args=(*arguments, part), daemon=True))
+            crowds[-1].start()
         await asyncio.sleep(5)
         await _play(Moments(fleet, rng, record, radio), for_s, only)
         read_back.set()
-        await asyncio.to_thread(crowd.join, READ_BACK_S)
-        if crowd.exitcode != 0:
+        await asyncio.gather(*(asyncio.to_thread(crowd.join, READ_BACK_S) for crowd in crowds))
+        if any(crowd.exitcode != 0 for crowd in crowds):
             raise RuntimeError(f"the phones did not finish; see {folder}")
     finally:
         watch.cancel()
-        if crowd and crowd.is_alive():
+        for crowd in crowds:
             crowd.kill()
         await fleet.stop()
         record.close()
@@ -106,7 +115,7 @@ async def _play(faults, for_s, only):
 
 
 def _merge(folder, origin):
-    parts = [folder / "driver.jsonl", folder / "phones.jsonl"]
+    parts = [folder / "driver.jsonl", *folder.glob("phones*.jsonl")]
     events = [event for part in parts for event in read(part)]
     for part in folder.glob("shares*.jsonl"):
         events += [event | {"t": round(event["t"] - origin, 6)} for event in read(part)]

@@ -8,6 +8,7 @@ FLOOR = 0.001
 ROUNDING = 1e-9
 # The shaper and the phone are two processes, and hear of one admission over two connections.
 SKEW_S = 0.1
+SEAT_KEPT_S = 10
 
 
 def number(name):
@@ -19,7 +20,7 @@ class Shares:
         self.violations = []
         self.longest_below_floor_s = 0.0
         self._tables, self._epochs = defaultdict(dict), defaultdict(int)
-        self._admitted, self._below_since = {}, {}
+        self._admitted, self._below_since, self._heard_at = {}, {}, {}
         self._blind_until = float("-inf")
 
     def apply(self, event):
@@ -35,7 +36,14 @@ class Shares:
         for phone in touched:
             self._review(phone, t)
 
+    def heard(self, phone, t):
+        """The phone has sent something to its primary. That is too late if its seat had ended."""
+        if t > self._heard_at.get(phone, t) + SEAT_KEPT_S:
+            self.release(phone, t)
+        self._heard_at[phone] = t
+
     def admit(self, phone, cell, t):
+        self._heard_at.setdefault(phone, t)
         self._admitted[phone] = cell
         self._review(phone, t)
 
@@ -55,6 +63,7 @@ class Shares:
             self._below_since.setdefault(phone, t)
         elif phone in self._below_since:
             since = max(self._below_since.pop(phone), self._blind_until)
+            t = min(t, self._heard_at[phone] + SEAT_KEPT_S)
             self.longest_below_floor_s = max(self.longest_below_floor_s, t - since)
             if t - since > SKEW_S:
                 self.violations.append(Violation("floor", since, f"phone {phone} had under 0.1% for {t - since:.2f} s"))

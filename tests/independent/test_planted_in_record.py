@@ -81,6 +81,10 @@ def test_the_good_record_holds():
     assert found({}) == set()
 
 
+def test_a_seat_may_end_after_ten_silent_seconds():
+    assert found({"a": event(5, "away", keeps_seat=True), "b": shares(10.2, 2, {"0": 0}), "last": None}) == set()
+
+
 PLANTED = {
     "a wrong token": ("exact", {"first": recv(1, 0, ACK, 1, 0, [1102, 5], 0, 0, [])}),
     "a token after the end": ("exact", {"stored": recv(20, 1, ACK, 2, 0, [*TOKENS, 9], 2, 0, [])}),
@@ -122,9 +126,38 @@ PLANTED = {
     "prefixes that nobody set": ("prefix", {"a": recv(9, 1, PREFIXES, 7, {"trips": "Hi"})}),
     "erased text on a disk": ("kept", {"a": event(9, "gone", why="erased", files=["s0/a"], answer="unknown_session")}),
     "an erased reply is served": ("kept", {"a": event(9, "gone", why="erased", files=[], answer="served")}),
-    "an old copy serves a phone that holds more": (
+    "an old copy serves a phone that claims less than it was sent": (
         "lost",
-        {"fault": fault(3, [0]) | {"short_copies": True}, "saved": ack(4.2, 1, 0, 0)},
+        {"fault": fault(3, [0]) | {"kind": "two_old_disks", "short_copies": True}, "saved": ack(4.2, 1, 1, 2)},
+    ),
+    "a cold cache earns nothing": (
+        "resume",
+        {
+            "start": event(0, "start", model_seed=1, cached=True, prefill_s=1),
+            "fault": fault(3, [0, 1], stops=True) | {"kind": "power_cut"},
+            "a": fault(5, [], "repair", True) | {"kind": "power_cut"},
+            "last": ack(10.1, 1, 3, 5, 2),
+        },
+    ),
+    "a move during a split": (
+        "resume",
+        {
+            "a": fault(19, []) | {"kind": "split"},
+            "want back": want(14, "move", 2) | {"cells": [0, 1]},
+            "b": fault(19.5, [], "repair") | {"kind": "split"},
+        },
+    ),
+    "a slow return to a full cell": (
+        "resume",
+        {
+            "start": event(0, "start", model_seed=1, full=True),
+            "a": event(2.95, "away"),
+            "want back": want(14, "return", 2),
+        },
+    ),
+    "a silent phone's share goes too soon": (
+        "floor",
+        {"a": event(5, "away", keeps_seat=True), "b": shares(9.5, 2, {"0": 0}), "last": None},
     ),
     "a relay that speaks for another": ("two_primaries", {"a": recv(9, 0, STATUS, 1, True, ["b"], 0, 0, 0, 0, True)}),
     "a token that is on no disk": (
@@ -143,10 +176,7 @@ PLANTED = {
         "resume",
         {"admit back": None, "stored": ack(20, 1, 0, 0, ticket=2), "probe": None, "gave up": event(26, "away")},
     ),
-    "no share after a long silence and a resume": (
-        "floor",
-        {"a": event(3.5, "silent"), "new shares": shares(4, 2, {"0": 0})},
-    ),
+    "no share after a resume": ("floor", {"new shares": shares(4, 2, {"0": 0})}),
     "a server that exits": ("recovery", {"a": event(9, "trouble", what="s0 exited by itself")}),
 }
 

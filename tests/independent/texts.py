@@ -26,7 +26,6 @@ class Text:
     passages: list = field(default_factory=list)
     tail: str = ""  # what follows the passages
     version: int = 0
-    named_bytes: int = 0
 
     @property
     def whole(self):
@@ -39,11 +38,11 @@ class Text:
 
 
 def with_prefix(name, version, prefix, prompt):
-    return Text(prompt, [prefix], [[NAMED, name], None], prompt, version, len(prefix.encode()))
+    return Text(prompt, [prefix], [[NAMED, name], None], prompt, version)
 
 
 def next_turn(before, session_id, reply_text, question):
     blocks, quoted = [*before.blocks, before.prompt], reply_text.encode()
     passages = [[BLOCKS, session_id, 0, len(blocks)], None]
     passages += [[REPLY, session_id, 0, len(quoted), zlib.crc32(quoted)]] if quoted else []
-    return Text(reply_text + question, blocks, passages, question, before.version, before.named_bytes)
+    return Text(reply_text + question, blocks, passages, question, before.version)

@@ -37,8 +37,17 @@ def primary_fault(cell, t, epoch=inf):
     return Allowance(cell, t, t + IN_FLIGHT_S, t + RESUME_S, epoch)
 
 
-def outage(cell, t, repaired_at, prefill_s=0):
-    return Allowance(cell, t, repaired_at + IN_FLIGHT_S, repaired_at + RESUME_S + prefill_s)
+def outage(cell, t, repaired_at):
+    return Allowance(cell, t, repaired_at + IN_FLIGHT_S, repaired_at + RESUME_S)
+
+
+def overlap_s(spans, start, end):
+    """Several processes may have been late at once, and that time counts once."""
+    total_s = 0
+    for low, high in sorted(spans):
+        total_s += max(0, min(high, end) - max(low, start))
+        start = max(start, high)
+    return total_s
 
 
 def judge_waits(waits, allowances, lags=()):
@@ -55,6 +64,6 @@ def judge_waits(waits, allowances, lags=()):
                 due, check = max(due, allowance.deadline), "resume"
         if wait.end > due:
             length_s, late_s = wait.end - wait.start, wait.end - due
-            lag_s = sum(max(0, min(end, wait.end) - max(start, wait.start)) for start, end in lags)
+            lag_s = overlap_s(lags, wait.start, wait.end)
             detail = f"{wait.who} waited {length_s:.2f} s, {late_s:.2f} s too long; the check lagged {lag_s:.2f} s"
             yield Violation(check, wait.start, detail)
