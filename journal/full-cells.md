@@ -13,7 +13,7 @@ free seat, but nothing made one come free.
 | Seats without a share | Used. A token needs only the downlink, and a phone without a share can still use idle airtime. |
 
 The limit of 1,000 comes from the 0.1% floor, so the shares stay at 1,000 and the seats go to 1,200. The verifier must still serve everyone
-in 1.45 s. A rider without a share cannot have the floor, by arithmetic, so the checker excuses that for a moved rider while the table is full.
+in 1.45 s. A rider without a share cannot have the floor, by arithmetic, and [the checker now reports that](bugs/checker-could-not-see-once.md).
 
 Two things went wrong. `flow` priced the uplink with a negative remainder, took its root, and stopped the server with a complex number. And
 after a failover the new primary gave the shares to a different thousand, so a phone that had been admitted lost its floor for 6 s. It now asks

@@ -7,13 +7,14 @@ from simulated import events, flowing, running
 
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.seating.capacity import sessions
+from draftcell.lab.check.verdicts import Verdicts
 from draftcell.protocol.limits import MAX_ADMITTED
 
 LONG_REPLIES = {"reply_tokens": 3000, "join_s": [0, 2]}
 
 
 @pytest.mark.parametrize("riders", [20, 120])
-def test_riders_who_move_into_a_full_cell_resume_at_once(riders):
+def test_riders_who_move_into_a_full_cell_resume_at_once(riders, monkeypatch):
     groups = {"cell": 1, "count": riders + 1, **LONG_REPLIES}, {"cell": 0, "count": 1010, **LONG_REPLIES}
     sim = running(*groups, max_batch=64, fixed_ms=30, for_s=5)
     assert MAX_ADMITTED - 25 < sim.primary().status(0).phones <= MAX_ADMITTED - 20  # a few replies end early
@@ -43,7 +44,15 @@ def test_riders_who_move_into_a_full_cell_resume_at_once(riders):
         sim.run_for(1)
         assert set(map(str, under_way())) <= set(sim.stations[0].table.shares)
     assert not events(sim, "error")
+    if riders <= 20:
+        sim.conclude()
+        return
+    # Over 1,000 phones cannot all have 0.1%. The checker must say so, and find nothing else.
+    found = []
+    monkeypatch.setattr(Verdicts, "broken", lambda verdicts, promise, t, what: found.append(what))
     sim.conclude()
+    assert found and all("had under 0.1% of the uplink" in what for what in found)
+    assert {int(what.split()[2]) for what in found} <= set(range(riders))
 
 
 def test_seats_that_are_kept_for_finished_replies_keep_no_resume_out():

@@ -110,10 +110,9 @@ class Checker:
                 self.waits.fault(event)
                 self._caches.fault(event)
             case events.Repair():
+                self._shares.repair(event)  # while the outage still counts as open
                 self.waits.repair(event)
                 self._caches.repair(event)
-                if event.kind == "restart_shaper":
-                    self._shares.restart(event.cell, event.t)
             case events.Load():
                 self.loads.append(event)
             case events.Read():
@@ -198,7 +197,7 @@ class Checker:
 
     def _admit(self, reply: Reply, t: float) -> None:
         if reply.admitted_s is not None:
-            self._shares.served(reply.phone)
+            self._shares.served(reply.phone, t)
             return  # being admitted again does not restart the wait
         if earlier := self._waiting.get(reply.phone):
             self.verdicts.broken("resume", t, f"{earlier} was never finished, and its phone began another")
@@ -220,7 +219,7 @@ class Checker:
             return
         self._served_cells.add(reply.cell)
         self.waits.served(reply.cell, ack.epoch)
-        self._shares.served(reply.phone)
+        self._shares.served(reply.phone, ack.t)
         self._batches.spend(ack.t, new)
         self.tally.shown(reply, ack.t, new, first)
         if self._has_cache:
@@ -237,7 +236,7 @@ class Checker:
         """The new cell has as long as a failover to take the session up."""
         if reply := self._waiting.get(move.phone):
             self._shares.release(move.phone, move.t)
-            self._shares.admit(move.phone, move.cell, move.t + RESUME_WITHIN_S, moved=True)
+            self._shares.admit(move.phone, move.cell, move.t, moved=True)
             self.tally.seat(reply.cell, move.t, -1)
             self.tally.seat(move.cell, move.t, 1)
         elif not (reply := self._latest.get(move.phone)) or reply.admitted_s is not None:

@@ -45,6 +45,7 @@ class Ack(Base):
     position: Annotated[int, Meta(ge=0)]
     tokens: list[int]
     epoch: int = 0  # of the primary that sent it
+    fresh: bool = False  # it tells of a new commit, unlike the ack after an admission, which repeats what is saved
 
 
 class Leave(Base):

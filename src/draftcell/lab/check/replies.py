@@ -20,7 +20,7 @@ class Reply:
     """One session as its phone saw it, beside what the target alone would produce."""
 
     __slots__ = (
-        "_state", "_target", "admitted_s", "asked_s", "cell", "epoch", "length", "moves",
+        "_state", "_target", "admitted_s", "asked_s", "cell", "committed", "epoch", "length", "moves",
         "phone", "prefix", "progress_s", "prompt_tokens", "recorded", "session", "shown", "stored", "wrong",
     )  # fmt: skip
 
@@ -35,6 +35,7 @@ class Reply:
         self.admitted_s: float | None = None
         self.progress_s = ask.t  # when the current wait began
         self.shown = 0
+        self.committed = 0  # a bit for each position that a fresh ack has told of
         self.epoch = 0  # the latest in this cell to have sent it a new token
         self.moves: tuple[tuple[float, int], ...] = ()  # when its rider moved, and from which cell
         self.stored: int | None = None
@@ -85,6 +86,11 @@ def check_ack(reply: Reply, ack: Ack, verdicts: Verdicts) -> int:
     stop = ack.position + len(ack.tokens)
     if ack.position > reply.shown:
         verdicts.broken("saved", ack.t, f"{reply} had {reply.shown} tokens and was sent position {ack.position}")
+    if ack.fresh and ack.position <= reply.length:
+        positions = (1 << len(ack.tokens)) - 1 << ack.position
+        if twice := reply.committed & positions:
+            verdicts.broken("once", ack.t, f"{reply} had position {twice.bit_length() - 1} committed a second time")
+        reply.committed |= positions
     target = reply.target(ack.position, stop)
     if reply.wrong or ack.tokens != target:
         _explain(reply, ack, target, verdicts)

@@ -3,9 +3,9 @@
 from collections import defaultdict
 from math import fsum, inf
 
-from draftcell.lab.check.events import Shares
+from draftcell.lab.check.events import Repair, Shares
 from draftcell.lab.check.verdicts import Verdicts
-from draftcell.lab.check.waits import IN_FLIGHT_S, RESUME_WITHIN_S, Waits
+from draftcell.lab.check.waits import CUTS_PHONES, IN_FLIGHT_S, RESUME_WITHIN_S, Waits
 
 FLOOR = 0.001  # as promised, whatever the server takes it to be
 ROUNDING = 1e-9
@@ -23,17 +23,14 @@ class ShareTables:
         self._tables: defaultdict[int, dict[str, float]] = defaultdict(dict)
         self._epochs: dict[int, int] = {}
         self._admitted: dict[str, int] = {}  # phone to cell
-        self._moved: set[str] = set()  # during their current reply
         self._short_since_s: dict[str, float] = {}
-        self._owed_from_s: dict[str, float] = {}  # for riders who moved in on a share from an earlier visit
-        self._full_until_s: dict[int, float] = {}  # by cell, when every share was last held
+        self._owed_from_s: dict[str, float] = {}  # for phones that may lose the share they hold before they resume
 
     def apply(self, shares: Shares) -> None:
         cell, t = shares.cell, shares.t
         if shares.epoch < self._epochs.get(cell, 0):
             self._verdicts.broken("fair", t, f"cell {cell} took shares of epoch {shares.epoch} after a later one")
         self._epochs[cell] = max(shares.epoch, self._epochs.get(cell, 0))
-        self._note_if_full(cell, t)
         table = self._tables[cell]
         table.update(shares.set)
         for phone, share in shares.set.items():
@@ -43,49 +40,59 @@ class ShareTables:
                 if share <= 0:
                     del table[phone]
                 if self._admitted.get(phone) == cell:
-                    self._short_since_s.setdefault(phone, max(t, self._owed_from_s.pop(phone, t)))
+                    unseated = self._waits.cut_off_s(cell, t) > SEAT_AT_RISK_S
+                    self._short_since_s.setdefault(phone, inf if unseated else max(t, self._owed_from_s.pop(phone, t)))
             elif phone in self._short_since_s and self._admitted[phone] == cell:
                 self._end_shortage(phone, t)
         if (total := fsum(table.values())) > 1 + ROUNDING:
             self._verdicts.broken("fair", t, f"the shares of cell {cell} added up to {total:.6f} of its uplink")
 
-    def restart(self, cell: int, t: float) -> None:
-        """A restarted shaper knows nothing, and must be told in time for the phones to resume."""
-        self._tables[cell].clear()
-        self._epochs.pop(cell, None)
-        self._short_since_s.update((phone, t + RESUME_WITHIN_S) for phone, at in self._admitted.items() if at == cell)
+    def repair(self, repair: Repair) -> None:
+        """Phones that may have lost their seats, and those of a shaper that knows nothing, have 5 s to resume."""
+        if repair.kind not in CUTS_PHONES:
+            return
+        cell, t = repair.cell, repair.t
+        down_s, restarted = t - self._waits.cut_off_s(cell, t), repair.kind == "restart_shaper"
+        if restarted:
+            self._tables[cell].clear()
+            self._epochs.pop(cell, None)
+        elif t - down_s <= SEAT_AT_RISK_S:
+            return
+        for phone in [phone for phone, at in self._admitted.items() if at == cell]:
+            if self._short_since_s.get(phone, inf) < down_s + SEAT_AT_RISK_S:
+                self._end_shortage(phone, down_s if restarted else t)
+            self._await(phone, cell, t + RESUME_WITHIN_S)
 
     def admit(self, phone: int, cell: int, t: float, moved: bool = False) -> None:
         name = str(phone)
-        (self._moved.add if moved else self._moved.discard)(name)
         self._admitted[name] = cell
-        if self._tables[cell].get(name, 0) < FLOOR - ROUNDING:
+        if moved:
+            self._await(name, cell, t + RESUME_WITHIN_S)
+        elif not self._holds(name, cell):
             self._short_since_s.setdefault(name, t)
-        elif moved:
-            self._owed_from_s[name] = t
 
-    def served(self, phone: int) -> None:
-        """A rider who has moved is owed its share from when the new cell serves it."""
+    def served(self, phone: int, t: float) -> None:
+        """A phone that had time to resume is owed its share from when it has resumed."""
         if self._owed_from_s:
             self._owed_from_s.pop(str(phone), None)
+        if self._short_since_s and self._short_since_s.get(name := str(phone), t) > t:
+            self._short_since_s[name] = t
 
     def release(self, phone: int, t: float) -> None:
         name = str(phone)
         if name in self._short_since_s:
-            self._note_if_full(self._admitted[name], t)
             self._end_shortage(name, t)
         self._admitted.pop(name, None)
         self._owed_from_s.pop(name, None)
 
-    def _note_if_full(self, cell: int, t: float) -> None:
-        if len(self._tables[cell]) * FLOOR >= 1 - ROUNDING:
-            self._full_until_s[cell] = t
+    def _holds(self, phone: str, cell: int) -> bool:
+        return self._tables[cell].get(phone, 0) >= FLOOR - ROUNDING
+
+    def _await(self, phone: str, cell: int, owed_from_s: float) -> None:
+        (self._owed_from_s if self._holds(phone, cell) else self._short_since_s)[phone] = owed_from_s
 
     def _end_shortage(self, phone: str, t: float) -> None:
         since_s, cell = self._short_since_s.pop(phone), self._admitted[phone]
-        # A rider who moves into a cell whose every share is held must wait for one, but not for tokens.
-        none_left_s = self._full_until_s.get(cell, -inf) if phone in self._moved else -inf
-        too_long = t - max(since_s, self._waits.from_s, none_left_s) > self._grace_s
-        if too_long and self._waits.cut_off_s(cell, since_s, t) <= SEAT_AT_RISK_S:
+        if t - max(since_s, self._waits.from_s) > self._grace_s:
             what = f"admitted phone {phone} in cell {cell} had under 0.1% of the uplink for {t - since_s:.3f} s"
             self._verdicts.broken("fair", since_s, what)

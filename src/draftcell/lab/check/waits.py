@@ -92,11 +92,10 @@ class Waits:
                 outage.counted_from_s = min(outage.counted_from_s, repair.t)
                 return
 
-    def cut_off_s(self, cell: int, start_s: float, end_s: float) -> float:
-        """The longest that the cell's phones were dropped by a fault that overlaps this span."""
-        dropped = (outage for outage, _, _ in self._by_cell[cell] if outage.fault.kind in CUTS_PHONES)
-        spans = ((outage.fault.t, outage.counted_from_s) for outage in dropped)
-        return max((up - down for down, up in spans if down <= end_s and start_s <= up + RESUME_WITHIN_S), default=0)
+    def cut_off_s(self, cell: int, t: float) -> float:
+        """For how long the cell's phones have been dropped by faults that are not yet repaired."""
+        faults = (outage.fault for outage, _, _ in self._by_cell[cell] if outage.repaired_s == inf)
+        return max((t - fault.t for fault in faults if fault.kind in CUTS_PHONES), default=0)
 
     def served(self, cell: int, epoch: int) -> None:
         """A primary of this epoch was seen at work. The first new one after a fault of the primary is its takeover."""

@@ -5,18 +5,34 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from draftcell.client.errors import ClientError
+from draftcell.client.links import Line
 from draftcell.client.phone import Phone
 from draftcell.client.session import Listener
 from draftcell.lab.phones.asking import asker_for
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw
 from draftcell.ports import Clock, Network, Timer
-from draftcell.protocol.phone import Request, session_id
+from draftcell.protocol.phone import Ack, Admit, Error, Refuse, Request, session_id
 
 PAUSE_AFTER_ERROR_S = 1.0
 
 
 class Recorder(Protocol):
     def __call__(self, t: float, event: str, **keys: object) -> object: ...
+
+
+class WatchedPhone(Phone):
+    """Notes which acks tell of a new commit: those that follow another ack on the same link, with no admission between.
+
+    The target is a pure function, so the tokens alone cannot show that a position was committed twice.
+    """
+
+    fresh = False  # the message that is being taken
+    _acked_on: Line | None = None
+
+    def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None:
+        line = self.links.primary if by_primary and isinstance(message, Ack) else None
+        self.fresh, self._acked_on = line is not None and line is self._acked_on, line
+        super().answered(message, by_primary)
 
 
 class Rider(Listener):
@@ -33,7 +49,7 @@ class Rider(Listener):
         record: Recorder,
         start: float = 0.0,
     ) -> None:
-        self.phone: Phone | None = None  # while in the station
+        self.phone: WatchedPhone | None = None  # while in the station
         self._spec = spec
         self._clock = clock
         self._record = record
@@ -45,7 +61,7 @@ class Rider(Listener):
         self._vanishing: Timer | None = None
 
         def join() -> None:
-            self.phone = Phone(clock, network, self._asker.drafter, servers, spec.cell, credential)
+            self.phone = WatchedPhone(clock, network, self._asker.drafter, servers, spec.cell, credential)
             if spec.stay_s is not None:
                 self._vanishing = clock.call_at(start + spec.join_s + spec.stay_s, self.vanish)
             self._ask()
@@ -73,8 +89,8 @@ class Rider(Listener):
         self._note("refuse", session=self._session, retry_s=retry_s)
 
     def acked(self, position: int, tokens: list[int]) -> None:
-        epoch = self.phone.links.epoch if self.phone else 0
-        self._note("ack", session=self._session, position=position, tokens=tokens, epoch=epoch)
+        epoch, fresh = (self.phone.links.epoch, self.phone.fresh) if self.phone else (0, False)
+        self._note("ack", session=self._session, position=position, tokens=tokens, epoch=epoch, fresh=fresh)
 
     def ended(self, error: ClientError | None) -> None:
         pause_s = draw(self._spec.group.think_s, self._rng)
