@@ -10,6 +10,7 @@ import msgspec
 
 from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
+from draftcell.net.names import Resolver
 from draftcell.net.tls import client_context
 from draftcell.protocol.admin import ServerStatus, StoredSession
 from draftcell.settings import Fleet, ServerSettings
@@ -32,7 +33,7 @@ class AdminClient:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
         headers = Credentials(fleet.secret_file).headers("admin", "operator")
-        connector = aiohttp.TCPConnector(ssl=client_context(fleet.tls) or True, limit=0)
+        connector = aiohttp.TCPConnector(ssl=client_context(fleet.tls) or True, limit=0, resolver=Resolver())
         self._http = aiohttp.ClientSession(connector=connector, headers=headers)
 
     async def __aenter__(self) -> Self:

@@ -5,20 +5,25 @@ import contextlib
 import logging
 import socket
 import ssl
+from asyncio.staggered import staggered_race
 from collections import deque
 from collections.abc import Awaitable, Callable
+from functools import partial
 from http import HTTPStatus
+from typing import cast
 
 import picows
 from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
 from draftcell.net.gate import Gate
+from draftcell.net.names import addresses
 from draftcell.ports import TOKEN_REFUSED, Acceptor, Receiver
 from draftcell.protocol.limits import HELLO_WITHIN_S, MESSAGE_BURST
 
 BETWEEN_SERVERS_BYTES = 64 << 20
 CLOSE_REASON_BYTES = 120
 CLOSE_WITHIN_S = 0.5
+HEAD_START_S = 0.25  # as RFC 8305 advises
 PAUSED_BUFFER_BYTES = 1 << 16
 MOST_PINGS = 16  # unanswered on one link
 BINARY = WSMsgType.BINARY
@@ -166,7 +171,16 @@ def _report(error: Exception) -> None:
 
 
 async def open_directly(host: str, port: int) -> socket.socket:
-    transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, host, port)
+    """Each of the host's addresses has a head start on the next, so a silent one hides none."""
+    attempts = [partial(_open_address, address, port) for address in await addresses(host)]
+    connection, _, errors = await staggered_race(attempts, HEAD_START_S)
+    if connection is None:
+        raise cast("Exception", errors[-1])
+    return cast("socket.socket", connection)
+
+
+async def _open_address(address: str, port: int) -> socket.socket:
+    transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, address, port)
     with contextlib.closing(transport):
         connection: socket.socket = transport.get_extra_info("socket").dup()
     return connection
