@@ -1,42 +1,71 @@
 """A listening socket that keeps a storm of connections from stalling the event loop or using up its files."""
 
+import asyncio
 import contextlib
 import socket
+from itertools import count
 from typing import Any
 
+from draftcell.net.pacing import Handshake, PacedLoop
 from draftcell.protocol.limits import HELLO_WITHIN_S, MAX_STRANGERS
+from draftcell.protocol.strangers import Strangers
 
-ACCEPTS_A_TURN = 16  # a TLS handshake can take 2 ms, and heartbeats must get in between
+ACCEPTS_A_TURN = 16  # about as many as a turn has handshakes, so that the first of a rush do not wait for the last
+# More than a whole cell's phones is a flood. The kernel's queue knows no fairness, so it is then emptied into this one.
+FLOOD = 1024
+ACCEPTS_IN_A_FLOOD = 128
 
 
 class Gate(socket.socket):
     def __init__(self, host: str, port: int) -> None:
         super().__init__(fileno=socket.create_server((host, port)).detach())
-        self.handshaking: dict[int, socket.socket] = {}  # by file number, oldest first
-        self._accepts = 0
+        self._handshakes: dict[int, Handshake] = {}  # by file number
+        self._strangers = Strangers[Handshake]()
+        self._paced: PacedLoop | None = None
+        self._serials = count()
+        self._this_turn = 0
+        self._crowd = 0  # the strangers when the kernel's queue was last empty, and all who have come since
         if hasattr(socket, "TCP_DEFER_ACCEPT"):
-            # Accept only once the first bytes are here, so that pacing the accepts paces the handshakes.
+            # A connection that sends nothing then takes no stranger's place.
             self.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(HELLO_WITHIN_S) // 3)
+
+    async def open(self, listener: asyncio.Server) -> asyncio.Server:
+        """Start aiofastnet's listener on this socket. It shows no transport until the handshake is over."""
+        self._paced = listener._loop = PacedLoop(listener.get_loop(), self._handshakes)  # type: ignore[attr-defined]
+        await listener.start_serving()
+        return listener
 
     def accept(self) -> tuple[socket.socket, Any]:
         """The loop calls this until it would block, and again at its next turn."""
-        self._accepts += 1
-        if self._accepts % (ACCEPTS_A_TURN + 1) == 0:
+        if self._this_turn >= (ACCEPTS_A_TURN if self._crowd < FLOOD else ACCEPTS_IN_A_FLOOD):
+            self._this_turn = 0
             raise BlockingIOError
         try:
             connection, address = super().accept()
         except BlockingIOError:
+            self._this_turn, self._crowd = 0, len(self._strangers)
             raise
         except OSError as error:  # out of files or memory
-            self._drop_oldest()
+            self._drop(self._strangers.least_wanted)
             raise BlockingIOError from error
-        self.handshaking.pop(connection.fileno(), None)
-        self.handshaking[connection.fileno()] = connection
-        if len(self.handshaking) > MAX_STRANGERS:
-            self._drop_oldest()
+        self._this_turn, self._crowd = self._this_turn + 1, self._crowd + 1
+        self.let_through(number := connection.fileno())  # one that closed in its handshake may have had this number
+        handshake = self._handshakes[number] = Handshake(next(self._serials), address[0], connection, number)
+        self._drop(self._strangers.add(handshake, address[0], MAX_STRANGERS))
         return connection, address
 
-    def _drop_oldest(self) -> None:
-        if self.handshaking:
+    def let_through(self, file_number: int) -> None:
+        """Its handshake is over."""
+        if (handshake := self._handshakes.pop(file_number, None)) is not None:
+            self._strangers.discard(handshake)
+            if self._paced is not None:
+                self._paced.release(handshake)
+
+    def _drop(self, handshake: Handshake | None) -> None:
+        """Its transport reads nothing but the end, and so closes at no cost."""
+        if handshake is not None:
             with contextlib.suppress(OSError):  # it has already closed
-                self.handshaking.pop(next(iter(self.handshaking))).shutdown(socket.SHUT_RDWR)
+                handshake.connection.shutdown(socket.SHUT_RDWR)
+                while handshake.connection.recv(1 << 16):
+                    pass
+            self.let_through(handshake.file_number)

@@ -254,7 +254,7 @@ async def listen(
     gate = Gate(host, port)
 
     def attach(link: WebSocketLink) -> Receiver:
-        gate.handshaking.pop(link.file_number, None)
+        gate.let_through(link.file_number)
         return accept(link)
 
     def upgrade(request: picows.WSUpgradeRequest) -> WebSocketLink | picows.WSUpgradeResponseWithListener:
@@ -267,7 +267,7 @@ async def listen(
         refusal = picows.WSUpgradeResponse.create_error_response(status, f"{reason}\n".encode())
         return picows.WSUpgradeResponseWithListener(refusal, None)
 
-    return await picows.ws_create_server(
+    listener = await picows.ws_create_server(
         upgrade,
         sock=gate,
         use_aiofastnet=True,  # which accepts through the socket's own method
@@ -278,4 +278,6 @@ async def listen(
         max_frame_size=most_bytes,
         websocket_handshake_timeout=HELLO_WITHIN_S,
         read_buffer_init_size=2048,
+        start_serving=False,
     )
+    return await gate.open(listener)

@@ -126,12 +126,13 @@ async def admin_port(app: web.Application, host: str, port: int, security: Secur
         server = await aiofastnet.create_server(
             asyncio.get_running_loop(),
             cast("web.Server", runner.server),
-            sock=Gate(host, port),
+            sock=(gate := Gate(host, port)),
             ssl=security.server_tls,
             ssl_handshake_timeout=HELLO_WITHIN_S if security.server_tls else None,
             backlog=4096,
+            start_serving=False,
         )
-        with closing(security.add(server)):
+        with closing(security.add(await gate.open(server))):
             yield
     finally:
         await runner.cleanup()

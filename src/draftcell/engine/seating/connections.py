@@ -18,6 +18,7 @@ from draftcell.protocol import limits
 from draftcell.protocol.access import Grant, Tokens
 from draftcell.protocol.packed import read_phone
 from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, FromPhone, Hello
+from draftcell.protocol.strangers import Strangers
 from draftcell.uplink import throttle as uplink
 from draftcell.uplink.throttle import MOST_WAITING_BYTES, Throttle
 
@@ -50,7 +51,7 @@ class PhoneListener:
     def __init__(self, clock: Clock, tokens: Tokens, verifier: Verifier, find: Callable[[int], Host | None]) -> None:
         self.clock = clock
         self.named = NamedPrefixes({}, verifier.text)
-        self.strangers: dict[PhoneConnection, float] = {}
+        self.strangers = Strangers[PhoneConnection]()
         self.denials = Denials()
         self.accounts = Accounts()
         self._tokens = tokens
@@ -61,10 +62,9 @@ class PhoneListener:
         self._offered_until = 0.0
 
     def accept(self, link: Link) -> "PhoneConnection":
-        if len(self.strangers) >= limits.MAX_STRANGERS:
-            next(iter(self.strangers)).close("too many connections have not said hello")
         connection = PhoneConnection(self, link)
-        self.strangers[connection] = self.clock.time()
+        if (other := self.strangers.add(connection, link.address, limits.MAX_STRANGERS)) is not None:
+            other.close("too many connections have not said hello")
         return connection
 
     def rename(self, texts: dict[str, str], links: Iterable["PhoneConnection"]) -> None:
@@ -76,10 +76,7 @@ class PhoneListener:
         while self._stale and self._offered_until < now:
             self._offered_until = max(self._offered_until, now - elapsed_s)
             self._offered_until += self._stale.popleft().offer(self.named) / OFFERED_BYTES_S
-        while self.strangers:
-            connection, since = next(iter(self.strangers.items()))
-            if now - since < limits.HELLO_WITHIN_S:
-                break
+        while (connection := self.strangers.oldest) and now - connection.opened_at >= limits.HELLO_WITHIN_S:
             connection.close(f"no hello within {limits.HELLO_WITHIN_S:.0f} s")
 
     def greet(self, connection: "PhoneConnection", hello: Hello) -> None:
@@ -97,7 +94,7 @@ class PhoneListener:
         elif host is None:
             connection.close(f"this server does not hold cell {hello.cell}")
         else:
-            del self.strangers[connection]
+            self.strangers.discard(connection)
             self.denials.in_a_row = 0
             connection.prefixes, connection.relays = hello.prefixes, hello.relays
             self._link(connection, host)
@@ -149,6 +146,7 @@ class PhoneConnection:
     relayed: str = ""  # the standby that passes this link on to this server
     onward: Callable[[bytes], object] | None = None  # while this server passes the link on to the primary
     throttle: Throttle | None = None  # unless a shaper holds the phone to its share
+    opened_at: float = 0.0
     heard_at: float = 0.0
     pinged_at: float = -inf
     probe_at: float = 0.0
@@ -157,7 +155,7 @@ class PhoneConnection:
     _unanswered: int = 0
 
     def __post_init__(self) -> None:
-        self.heard_at = self._listener.clock.time()
+        self.opened_at = self.heard_at = self._listener.clock.time()
         self.probe_at = self.heard_at + limits.PING_EVERY_S
 
     @property
@@ -257,7 +255,7 @@ class PhoneConnection:
         if self._link is not None and self.phone:
             self._listener.accounts.unlink(self.phone, self._listener.clock.time())
         host, self.host, self._link = self.host, None, None
-        self._listener.strangers.pop(self, None)
+        self._listener.strangers.discard(self)
         if self.throttle is not None:
             self.throttle.close()
         if host is not None:

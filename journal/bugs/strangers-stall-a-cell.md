@@ -1,0 +1,46 @@
+# A device with no token could stall a cell, or keep weak phones out
+
+State: fixed
+
+Found by: the review of 0.3.0
+
+## How it showed
+
+- One device opened 2,000 TLS connections to each server, held back the last byte of each `ClientHello`, and then sent those bytes together. Seated phones waited 5.2 s.
+- One device opened 3,000 links a second and said no `Hello`. A weak phone at another address opened a link in none of six tries.
+
+## What caused it
+
+The gate paced accepts, and assumed that a handshake's work follows its accept. But the caller chooses when that work falls due. And when there were too many
+strangers, the oldest gave way. That is always the weak phone, whose `Hello` takes a second to upload.
+
+## The fix
+
+- `net/pacing.py` gives the reads of unfinished handshakes 20 ms of each turn of the loop, whichever step of TLS or HTTP they are. The rest queue. Addresses take turns, and
+  the oldest of an address goes first. This covers the phone, peer, admin and shaper ports.
+- The oldest stranger of the address that has the most gives way (`protocol/strangers.py`), among handshakes and among links with no `Hello`. No address has a quota.
+- The kernel's queue is first come, first served. So once over 1,024 connections have come, the gate takes 128 a turn from it instead of 16.
+
+A flood from very many addresses, or from behind the phones' own, can still delay or push out new links. Nothing tells it from phones before a token is shown. It cannot stall seated phones with handshakes.
+
+## The test
+
+`tests/core/test_strangers.py` counts the hellos that are answered in each turn, under both of aiofastnet's TLS engines, and checks who gives way.
+On real servers, the first case now leaves the longest wait at 0.34 s, as it was before the bursts, and the weak phone opens six links of six.
+
+## What it cost
+
+999 TLS clients at one address dialled one listener at once, nine times, on a busy machine. Then one client dialled beside 3,000 whole `ClientHello`s a second from another address.
+
+| | Before | After |
+| --- | --- | --- |
+| The median client of the rush is in | 1.09 s | 1.13 s |
+| The last one is in | 2.01 s (1.85 to 2.13) | 2.04 s (1.99 to 2.19) |
+| A dial beside the flood | 7.3 s or more | 0.6 to 0.9 s |
+| The listener's memory in that flood | 109 MB | 212 MB |
+
+The listener's loop is replaced through a private attribute of aiofastnet, whose version was already pinned.
+
+## What failed
+
+With 16 accepts a turn at all times, a dial beside the flood still took 6 s or more, in the kernel's queue. With 128 at all times, the median client of a rush took 0.1 to 0.3 s longer.
