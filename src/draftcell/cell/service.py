@@ -118,7 +118,8 @@ class Service:
         )
         outbox = Outbox(primary, clock, self._next_batch_at)
         self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
-        self.scheduler = CellScheduler(primary, seats, outbox, resources.verifier, placement, meter)
+        accounts = resources.listener.accounts
+        self.scheduler = CellScheduler(primary, seats, outbox, resources.verifier, placement, meter, accounts)
         migrations = Migrations(context, primary.epoch, resources.holders)
         composer = Composer(table, resources.verifier.text, lambda: resources.listener.named, resources.generation)
         room = Capacity(controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.shape)

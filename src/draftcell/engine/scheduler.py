@@ -10,6 +10,7 @@ from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.recovery.placement import Placement
+from draftcell.engine.seating.account import Accounts
 from draftcell.engine.seating.seat import READY, Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
@@ -27,7 +28,14 @@ class CellScheduler:
     """Owns one cell's turns: it asks the controller whom to check, and is the only place where tokens are committed."""
 
     def __init__(
-        self, primary: Primary, seats: Seats, outbox: Outbox, verifier: Verifier, placement: Placement, meter: CellMeter
+        self,
+        primary: Primary,
+        seats: Seats,
+        outbox: Outbox,
+        verifier: Verifier,
+        placement: Placement,
+        meter: CellMeter,
+        accounts: Accounts,
     ) -> None:
         self.primary = primary
         self.controller = seats.controller
@@ -39,6 +47,7 @@ class CellScheduler:
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
         self.deadlines = Deadlines(self.controller, self._deadlines_bind)
         self._acks = Acks(outbox, self.controller.uploads)
+        self._accounts = accounts
         self.verifier = verifier
 
     @property
@@ -157,6 +166,8 @@ class CellScheduler:
         clock, add_piece, drafts = self.primary.table.clock, self.outbox.add_piece, self.controller.drafts
         for (seat, job), verdict in zip(turns, verdicts, strict=False):
             session, tokens = seat.session, verdict.tokens
+            if verdict.spent_s:
+                self._accounts.followed(seat.phone, verdict.spent_s, now)
             if seat.job is not job or session is None:
                 continue  # the session has moved on without this turn
             if not tokens:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import Head
+from draftcell.protocol.phone import Request
 
 DIGEST_CHARS = 32
 LEAST_PROMPT_CHARS = 400  # below this, a row in the index costs about what it could save
@@ -15,14 +16,18 @@ def digest(text: str) -> str:
     return hashlib.sha256(text.encode()).hexdigest()[:DIGEST_CHARS]
 
 
+def by_digest(request: Request) -> tuple[str, ...]:
+    """The blocks that are stored apart from its head. A conversation's next turn has this prompt as a block."""
+    return request.blocks if request.prefix and len(request.prompt) >= LEAST_PROMPT_CHARS else request.prefix
+
+
 def split(head: Head) -> tuple[Head, dict[str, str]]:
     """The head with digests for its blocks, and the text of each digest."""
     request = head.request
     if not request.prefix:
         return head, {}
-    # A conversation's next turn has this prompt as a block. No block is empty, so an empty digest marks the case.
-    with_prompt = len(request.prompt) >= LEAST_PROMPT_CHARS
-    blocks = request.blocks if with_prompt else request.prefix
+    blocks = by_digest(request)
+    with_prompt = len(blocks) > len(request.prefix)  # no block is empty, so an empty digest marks the case
     digests = tuple(map(digest, blocks))
     stored = replace(request, prefix=(*digests, ""), prompt="") if with_prompt else replace(request, prefix=digests)
     return replace(head, request=stored), dict(zip(digests, blocks, strict=True))

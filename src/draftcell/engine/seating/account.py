@@ -2,16 +2,20 @@
 
 A phone earns a part of the server's time, and a part of the verifier's for prefill. Once it has run ahead of either,
 its requests are refused until it has caught up, so it slows only itself. Its running reply is never held back.
+A debt for a grammar holds back only sessions that the verifier must take in, so a reply outlasts a change of link.
 Work on the loop is priced by its size and not timed, so that a pause of the server is charged to nobody.
 """
 
 from array import array
 from collections.abc import Sized
 
+from msgspec.structs import replace
+
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.seating.admission import RETRY_RESUME_S
-from draftcell.protocol.phone import Request
+from draftcell.protocol.phone import Request, encode
 from draftcell.sessions.table import TOKEN_BYTES, Session
+from draftcell.sessions.texts import DIGEST_CHARS
 
 SERVER_PART = 0.05
 LEAST_VERIFIER_PART = 0.1  # a phone has an equal part with the others that are seated, or else this
@@ -48,13 +52,17 @@ class Account:
     """Owns the times at which one phone will have paid for its work so far."""
 
     def __init__(self) -> None:
-        self.paid_at = self.prefill_paid_at = 0.0
+        self.paid_at = self.prefill_paid_at = self.grammar_paid_at = 0.0
         self.answer_at = 0.0  # its next request waits until then
         self.vetting = False  # and until the verifier has looked at its last one
         self.links = 0
         self._links_paid_at = self._prefilled_at = self._price_s = 0.0
         self._reply: Sized = ()  # that its seat last held
         self._charged = 0  # of that reply's tokens
+
+    @property
+    def clear_at(self) -> float:
+        return max(self.paid_at, self.prefill_paid_at, self.grammar_paid_at)
 
     def charge(self, server_s: float, now: float) -> None:
         self.paid_at = (self.paid_at if self.paid_at > now else now) + server_s / SERVER_PART
@@ -78,7 +86,8 @@ class Account:
     def quote(self, verifier_s: float, others: int, resumed: bool, now: float) -> float:
         """How long a session that needs this prefill must wait for a seat. It is charged if it is seated."""
         self._price_s = verifier_s / max(1 / (1 + others), LEAST_VERIFIER_PART)
-        return prefill_wait_s(self.prefill_paid_at - now, self._price_s, now - self._prefilled_at, resumed)
+        wait_s = prefill_wait_s(self.prefill_paid_at - now, self._price_s, now - self._prefilled_at, resumed)
+        return max(wait_s, self.grammar_paid_at - now - AHEAD_S) if verifier_s else wait_s
 
     def refused(self, retry_s: float, now: float) -> None:
         self.answer_at = now + min(retry_s, REFUSE_EVERY_S)
@@ -94,7 +103,10 @@ class Account:
         self._reply, self._charged = session.tokens, len(session.tokens)
 
     def stores(self, session: Session, now: float) -> None:
-        size_bytes = len(session.head.request.prompt.encode()) + len(session.tokens) * TOKEN_BYTES
+        """Charge for all of it but the blocks that every rider shares."""
+        request = session.head.request
+        own = encode(replace(request, prefix=request.prefix[request.public :]))
+        size_bytes = len(own) + len(request.prefix) * DIGEST_CHARS + len(session.tokens) * TOKEN_BYTES
         self.charge(size_bytes * STORED_BYTE_S, now)
 
     def settle(self, now: float) -> None:
@@ -123,8 +135,12 @@ class Accounts:
             account.settle(now)
             self._unlinked[phone] = account
 
+    def followed(self, phone: str, grammar_s: float, now: float) -> None:
+        """Charge for following a reply's grammar, even if the phone has not waited for the token."""
+        account = self.link(phone)
+        account.grammar_paid_at = max(account.grammar_paid_at, now) + grammar_s / SERVER_PART
+        self.unlink(phone, now)
+
     def tick(self, now: float) -> None:
-        for phone in [
-            phone for phone, account in self._unlinked.items() if max(account.paid_at, account.prefill_paid_at) <= now
-        ]:
+        for phone in [phone for phone, account in self._unlinked.items() if account.clear_at <= now]:
             del self._accounts[phone], self._unlinked[phone]

@@ -16,9 +16,11 @@ from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_BLOCKS, MAX_PROMPT_BYTES, MAX_QUOTES
 from draftcell.protocol.phone import Ask, Blocks, Compose, Layout, Named, Passage, Request, Said, encode, session_id
 from draftcell.sessions.table import Session, Table
+from draftcell.sessions.texts import by_digest
 
 COMMON_AFTER = 3  # other phones with the same first block, after which it is no longer any one rider's
 FIRST_BLOCKS_KEPT = 10_000
+STORED_ONCE_S = 60  # the span of a file of sessions at the usual retention. Each file has its own copy of a block.
 
 Charge = Callable[[float], object]  # takes seconds of the server
 
@@ -54,19 +56,21 @@ class Composer:
         if isinstance(ask, Compose):
             stored = dict(self._named().blocks)
             blocks = [stored.get(block, block) for block in self._blocks(phone, ask, stored, charge)]
-            added = sum(len(block.encode()) for block in blocks if block not in stored) - len(encode(ask))
-            charge(max(added, 0) * (STORED_BYTE_S - READ_BYTE_S))
             request = replace(request, prefix=tuple(blocks[:-1]), prompt=blocks[-1])
+            free = stored.keys() & by_digest(request)
+            sent = len(encode(ask.passages)) + len(ask.request.prompt.encode())  # and paid for as it came
+            added = sum(len(block.encode()) for block in blocks if block not in free) - sent
+            charge(max(added, 0) * (STORED_BYTE_S - READ_BYTE_S))
         charge(len(request.prefix) * MESSAGE_S)
         return self._lay_out(phone, request)
 
     def _blocks(self, phone: str, ask: Compose, stored: dict[str, str], charge: Charge) -> Iterator[str]:
-        """The prefix's blocks and then the prompt. Those quoted whole are added to `stored`."""
+        """The prefix's blocks and then the prompt. Quoted ones that the disk has already are added to `stored`."""
         if sum(isinstance(passage, Blocks | Said) for passage in ask.passages) > MAX_QUOTES:
             raise MissingTextError(f"a request may quote its earlier sessions {MAX_QUOTES} times at most")
         block, size = "", 0
         for passage in ask.passages:
-            for text in self._texts(phone, ask.version, passage, charge):
+            for text in self._texts(phone, ask.version, passage, stored, charge):
                 if text is None:
                     yield block
                     block = ""
@@ -75,12 +79,12 @@ class Composer:
                     raise MissingTextError(f"the text would have over {MAX_PROMPT_BYTES} bytes")
                 if text is not passage:
                     charge(len(text.encode()) * READ_BYTE_S)
-                if isinstance(passage, Blocks):
-                    stored[text] = text
                 block += text
         yield block + ask.request.prompt
 
-    def _texts(self, phone: str, version: int, passage: Passage, charge: Charge) -> list[str | None]:
+    def _texts(
+        self, phone: str, version: int, passage: Passage, stored: dict[str, str], charge: Charge
+    ) -> list[str | None]:
         """None ends a block."""
         if isinstance(passage, Named):
             named = self._named()
@@ -88,7 +92,10 @@ class Composer:
                 raise MissingTextError("the cell has no such prefix, or its prefixes have changed")
             return [named.texts[passage.name]]
         if isinstance(passage, Blocks):
-            blocks = self._own(phone, passage.session, charge).head.request.blocks[passage.first :][: passage.count]
+            session = self._own(phone, passage.session, charge)
+            if session.touched // STORED_ONCE_S == self._table.clock // STORED_ONCE_S:
+                stored.update((block, block) for block in by_digest(session.head.request))
+            blocks = session.head.request.blocks[passage.first :][: passage.count]
             if len(blocks) < passage.count:
                 raise MissingTextError("that session has fewer blocks")
             return [each for block in blocks for each in (None, block)][1:]
