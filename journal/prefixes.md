@@ -61,6 +61,8 @@ A system message with a rider's details in it can still be confirmed. No rule cl
 | A higher or a secret random threshold | It raises the credentials needed or lowers the odds, and multiplies the prefills. The step is still there to find. |
 | Share only named prefixes | It closes the channel, but an ordinary OpenAI client with its own system prompt or tools is then prefilled for every phone |
 
+The last of these [was chosen in the end](bugs/first-block-shows-by-timing.md).
+
 ## What went wrong
 
 Random prompts in every scenario changed where the stand-in's replies end, and three tests with no prefix in them failed. They are

@@ -166,7 +166,7 @@ def test_quotes_cannot_build_a_text_beyond_the_limit():
     assert answer(sim, "app", None, "an empty block").code == "bad_request"
 
 
-def test_a_verifier_shares_only_named_or_common_first_blocks_among_riders():
+def test_a_verifier_shares_only_named_first_blocks_among_riders():
     sim = named()
     verifier, table = sim.primary().verifier, sim.primary().node.cells[0].context.copy.table
 
@@ -178,7 +178,7 @@ def test_a_verifier_shares_only_named_or_common_first_blocks_among_riders():
     (a_first, a_second), (b_first, b_second) = (keys(name, SYSTEM, "private " * 40) for name in "ab")
     assert a_first == b_first and a_second != b_second
     firsts = [keys(name, "An app's own system prompt. " * 10)[0] for name in "abcde"]
-    assert len(set(firsts)) == 4 and firsts[3] == firsts[4]
+    assert len(set(firsts)) == 5
 
 
 def test_loans_carry_no_prefix_twice():

@@ -2,9 +2,7 @@
 
 import zlib
 from bisect import bisect_right
-from collections import OrderedDict
 from collections.abc import Callable, Iterator
-from hashlib import sha256
 from itertools import accumulate, takewhile
 
 from msgspec.structs import replace
@@ -18,8 +16,6 @@ from draftcell.protocol.phone import Ask, Blocks, Compose, Layout, Named, Passag
 from draftcell.sessions.table import Session, Table
 from draftcell.sessions.texts import by_digest
 
-COMMON_AFTER = 3  # other phones with the same first block, after which it is no longer any one rider's
-FIRST_BLOCKS_KEPT = 10_000
 STORED_ONCE_S = 60  # the span of a file of sessions at the usual retention. Each file has its own copy of a block.
 
 Charge = Callable[[float], object]  # takes seconds of the server
@@ -38,7 +34,6 @@ class Composer:
         self._text = text
         self._named = named
         self._turn_end = layout.turn_end(text)
-        self._senders: OrderedDict[bytes, dict[str, bytes]] = OrderedDict()  # of a first block, and their sessions
 
     def session_id(self, phone: str, request: Request) -> bytes:
         return session_id(phone, request, self._generation)
@@ -115,27 +110,12 @@ class Composer:
         return session
 
     def _lay_out(self, phone: str, request: Request) -> Request:
-        """A verifier may share the public parts with other riders, whose first tokens would then come sooner."""
+        """Shared text starts sooner, which shows that someone has sent it. So only the operator's text is public."""
         named, text, ends = self._named(), request.text, list(accumulate(map(len, request.prefix)))
         start = named.leading(text)
         shared = ends[: len(list(takewhile(named.blocks.__contains__, request.prefix)))]
-        if not shared and any(layout.spaced(ends[:1], start)) and self._common(phone, request):
-            shared = ends[:1]
         public = [*filter(None, [start]), *layout.spaced(shared, start)][:MAX_BLOCKS]
         cuts = [*public, *layout.private_cuts(text, public, ends, self._turn_end)]
         blocks = bisect_right(ends, max(public, default=0))
         chosen = None if (cuts, len(public)) == (ends, blocks) else Layout(tuple(cuts), len(public))
         return replace(request, owner=phone if ends or cuts else "", public=blocks, layout=chosen)
-
-    def _common(self, phone: str, request: Request) -> bool:
-        """Whether enough phones have sent the request's first block."""
-        key = sha256(request.prefix[0].encode()).digest()
-        senders = self._senders[key] = self._senders.pop(key, {})
-        if len(self._senders) > FIRST_BLOCKS_KEPT:
-            self._senders.popitem(last=False)
-        if len(senders) <= COMMON_AFTER:
-            # A session that has expired or been erased must leave no trace in anyone's timing.
-            for name in [name for name, session in senders.items() if self._table.get(session) is None]:
-                del senders[name]
-            senders[phone] = self.session_id(phone, request)
-        return len(senders) > COMMON_AFTER
