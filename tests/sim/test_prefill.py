@@ -12,6 +12,7 @@ from draftcell.engine.lending.lender import Lender
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
+from draftcell.models.base import Verdict
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
 
@@ -281,6 +282,21 @@ def test_a_long_text_on_one_helper_is_kept_warm_on_another_while_the_cache_at_ho
     sim.run_for(4)
     acks_s = [row["t"] for row in events(sim, "ack", since_s - 1) if row["phone"] == 0 and row["tokens"]]
     assert max(later - earlier for earlier, later in pairwise([*acks_s, sim.world.now])) < 1.5
+
+
+def test_a_request_that_a_helpers_engine_cannot_answer_ends_at_once():
+    sim, host = hosted_on_a_helper()
+    (seat,) = (seat for seat in service(sim).scheduler.seats.by_number.values() if seat.running)
+    request, check = seat.session.head.request, host.verifier._check
+    host.verifier._check = lambda job: Verdict([], wire.Finish.NOT_YET) if job.request == request else check(job)
+    host.node.resources.prefill.objection = lambda asked: "it keeps failing" * (asked == request)
+    errors, outbox = [], service(sim).scheduler.outbox
+    add = outbox.add_message
+    outbox.add_message = lambda to, message: (errors.append(message), add(to, message))
+    sim.run_for(2)
+    assert [(each.code, each.message) for each in errors if isinstance(each, wire.Error)] == [
+        ("bad_request", "it keeps failing")
+    ]
 
 
 def test_a_helper_keeps_room_for_a_session_that_has_all_its_turns_in_offered_slots(monkeypatch):

@@ -101,6 +101,9 @@ class Borrower:
     def lent(self, lent: Lent) -> None:
         if (out := self._out.get(lent.serial)) is not None:
             self._settle(lent.serial, believed(out.hashes, lent))
+            for seat, job in out.turns if self._scheduler in self._loop.schedulers else ():
+                if reason := lent.objections.get(job.session):
+                    self._scheduler.reject_if_hopeless(seat, job, self._context.clock.time(), reason)
 
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""

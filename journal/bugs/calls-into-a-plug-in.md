@@ -1,0 +1,42 @@
+# Calls into a plug-in had no guard and no bound
+
+State: partly fixed
+
+Found by: the review of 0.3.0
+
+## How it showed
+
+- A plug-in's `piece` raised for one token, and the request stopped each server in turn.
+- A request that crashed the engine restarted it 19 to 23 times, and other phones waited 17 s.
+- A restart or a `slow_objection` that hung had no deadline, and SIGTERM did not end the server.
+- An engine's workers outlived it and kept the accelerator, so it could not start again.
+- A request that failed on a helper was silent for up to 29 s.
+
+## What caused it
+
+Only `verify` ran in a process of its own. The rest ran in the server, where an error stops it and a hang cannot be ended. A failed batch was halved until it passed, at a restart for each
+half. A helper's empty verdict meant only that it lacked the text, so the primary prefilled the session again.
+
+## The fix
+
+- All of a plug-in's code runs in child processes, and every call and start has a deadline (`models/plugin/child.py`, `reader.py`).
+- Each child has a process group, which is killed before a restart. A shell that leads the group kills it when the server ends.
+- After a batch has cost a restart, its jobs run one at a time.
+- A helper sends its verifier's objection with the verdict, and the primary ends the request. The last release ignores that field.
+
+## What is left
+
+A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for them: up to 4.5 s with an engine that loads in 2 s.
+
+The first cannot be avoided, since only running a request shows that it crashes the engine, and an accelerator has room for one copy of the model. It says only that some job of the batch
+is to blame, or none, as when the kernel killed the process. Each of those jobs must get tokens or a final error. To give an error unproven would end innocent replies, so each runs alone, and
+the guilty one costs the second restart.
+
+## The tests
+
+`tests/plugin/test_failures.py`, `tests/plugin/test_in_gateway.py`, and `test_a_request_that_a_helpers_engine_cannot_answer_ends_at_once` in `tests/sim/test_prefill.py`.
+`test_a_request_that_crashes_the_engine_keeps_no_other_waiting_for_its_restart` is expected to fail, and shows what is left.
+
+## What it cost
+
+A server with a plug-in has two more processes that hold its tokenizer, and a third once a grammar has come. A gateway has one. An `Engine`'s `text` and its verifier no longer share a process with the server.
