@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
+from draftcell.errors import UserError
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_NAMED_BYTES, MAX_PROMPT_BYTES
 from draftcell.tomlfile import read_toml, write_toml
 
@@ -96,6 +97,9 @@ class ServerSettings(Table, frozen=True, kw_only=True):
     admin_port: Port = 7402  # HTTP
 
 
+PORTS = ("port", "peer_port", "admin_port")
+
+
 class CellSettings(Table, frozen=True, kw_only=True):
     id: Annotated[int, Meta(ge=0, lt=2**31)]
     home: Name
@@ -170,6 +174,17 @@ class Fleet(Table, frozen=True, kw_only=True):
         at = names.index(name) if name in names else 0
         nearest = dict.fromkeys(names[(at + step) % len(names)] for step in (1, -1, 2, -2))
         return [other for other in nearest if other != name]
+
+
+def check_addresses(fleet: Fleet) -> None:
+    """For a fleet that is to run. One that is only planned needs no addresses."""
+    taken: dict[tuple[str, int], str] = {}
+    for server in fleet.servers:
+        host = server.host.lower().removesuffix(".")
+        for key in PORTS:
+            port, use = getattr(server, key), f"the {key} of {server.name}"
+            if (first := taken.setdefault(("127.0.0.1" if host == "localhost" else host, port), use)) != use:
+                raise UserError(f"servers: {server.host}:{port} is both {first} and {use}")
 
 
 def cell_urls(fleet: Fleet, cell: int) -> list[str]:

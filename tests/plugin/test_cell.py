@@ -107,7 +107,7 @@ def test_a_server_whose_engine_answers_nothing_stops_and_a_standby_carries_on(tm
 
 
 def test_an_engine_whose_replies_depend_on_the_batch_never_serves(tmp_path):
-    servers = tuple(ServerSettings(name=name) for name in "ab")
+    servers = tuple(ServerSettings(name=name, host=f"127.0.0.{number}") for number, name in enumerate("ab", 1))
     model = ModelSettings(name="plugin:planted:RoundsByBatch", fixed_ms=0)
     (fleet := RealFleet(tmp_path, None, None)).write(Fleet(servers=servers, cells=(), model=model))
     for _ in range(2):

@@ -4,7 +4,8 @@ import asyncio
 import sys
 
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, named_server
-from draftcell.net.admin_client import AdminClient, AdminError
+from draftcell.net.admin_client import AdminClient, AdminError, ExpiredError
+from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet, ServerSettings, load_fleet
 
 RELOAD_WITHIN_S = 300.0  # a large corpus is indexed first
@@ -31,14 +32,20 @@ def reload(*servers: str, fleet: FleetFile = LOCAL_FLEET) -> None:
 
 
 async def _reload(fleet: Fleet, servers: list[ServerSettings]) -> int:
+    async def call(server: ServerSettings) -> ServerStatus:
+        try:
+            return await admin.call("POST", server, "/reload", RELOAD_WITHIN_S)
+        except ExpiredError:  # which only a reload can mend
+            return await lenient.call("POST", server, "/reload", RELOAD_WITHIN_S)
+
     async def ask(server: ServerSettings) -> bool:
         try:
-            if postponed := (await admin.call("POST", server, "/reload", RELOAD_WITHIN_S)).postponed:
+            if postponed := (await call(server)).postponed:
                 print(f"{server.name}: {postponed}")
         except AdminError as error:
             print(error, file=sys.stderr)
             return False
         return True
 
-    async with AdminClient(fleet) as admin:
+    async with AdminClient(fleet) as admin, AdminClient(fleet, expired=True) as lenient:
         return sum(await asyncio.gather(*map(ask, servers)))

@@ -1,6 +1,7 @@
 """Calls to the servers' admin ports."""
 
 import asyncio
+import secrets
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from typing import Self
@@ -19,6 +20,7 @@ STATUS_WITHIN_S = 2.0
 COMMAND_WITHIN_S = 5.0
 SESSIONS_WITHIN_S = 60.0
 SHOWN_CHARS = 300
+CERT_HAS_EXPIRED, NO_CHECK_TIME = 10, 0x200000  # OpenSSL's X509_V_ERR and X509_V_FLAG, which `ssl` does not name
 
 _stored_decoder = msgspec.json.Decoder(StoredSession)
 
@@ -27,13 +29,24 @@ class AdminError(UserError):
     """A server did not answer, or refused."""
 
 
-class AdminClient:
-    """Use as `async with AdminClient(fleet) as admin`."""
+class ExpiredError(AdminError):
+    """A server's certificate, or one of its authorities, has expired."""
 
-    def __init__(self, fleet: Fleet) -> None:
+
+class AdminClient:
+    """Use as `async with AdminClient(fleet) as admin`.
+
+    With `expired`, certificates' dates are not checked. An old key may have been given away, so such a server is
+    shown a token that allows only a reload.
+    """
+
+    def __init__(self, fleet: Fleet, expired: bool = False) -> None:
         self._fleet = fleet
-        headers = Credentials(fleet.secret_file).headers("admin", "operator")
-        connector = aiohttp.TCPConnector(ssl=client_context(fleet.tls) or True, limit=0, resolver=Resolver())
+        name = f"operator-{secrets.token_hex(6)}"  # any fixed name could be revoked, and then nothing could undo that
+        headers = Credentials(fleet.secret_file).headers("reload" if expired else "admin", name)
+        if (tls := client_context(fleet.tls)) and expired:
+            tls.verify_flags |= NO_CHECK_TIME
+        connector = aiohttp.TCPConnector(ssl=tls or True, limit=0, resolver=Resolver())
         self._http = aiohttp.ClientSession(connector=connector, headers=headers)
 
     async def __aenter__(self) -> Self:
@@ -55,7 +68,9 @@ class AdminClient:
                     raise AdminError(f"{server.name}: {text or response.reason}")
                 yield response
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise AdminError(f"{server.name}: {str(error) or 'no answer in time'}") from error
+            code = getattr(getattr(error, "certificate_error", None), "verify_code", None)
+            kind = ExpiredError if code == CERT_HAS_EXPIRED else AdminError
+            raise kind(f"{server.name}: {str(error) or 'no answer in time'}") from error
 
     async def status(self, server: ServerSettings, within_s: float = STATUS_WITHIN_S) -> ServerStatus:
         return await self.call("GET", server, "/status", within_s)

@@ -16,7 +16,7 @@ from draftcell.protocol.access import Grant
 from draftcell.protocol.limits import MAX_NAME_CHARS
 from draftcell.textfile import read_text
 
-Audience = Literal["phone", "peer", "admin", "metrics"]
+Audience = Literal["phone", "peer", "admin", "metrics", "reload"]
 LEAST_SECRET_BYTES = 32
 DAY_S = 86_400
 USUAL_DAYS = 30

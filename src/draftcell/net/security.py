@@ -1,6 +1,7 @@
 """A process's secrets and certificates, which can be replaced while it runs."""
 
 import asyncio
+from ssl import SSLContext
 
 from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
@@ -30,9 +31,8 @@ class Security:
         for key, on in self._switches.items():
             if newer._switches[key] != on:
                 raise UserError(f"{key}: turning this on or off needs a restart")
-        server, client = newer.server_tls, newer.client_tls
-        if server and client and (problem := handshake_problem(server, client, host)):
-            raise UserError(f"tls.cert: callers would refuse it: {problem}")
+        if self.server_tls and self.client_tls and newer.server_tls and newer.client_tls:
+            _check_change(self.server_tls, self.client_tls, newer.server_tls, newer.client_tls, host)
         return newer
 
     def become(self, newer: "Security") -> None:
@@ -46,3 +46,16 @@ class Security:
     def _renew_listeners(self) -> None:
         for listener in self._listeners:
             renew(listener, self.server_tls)
+
+
+def _check_change(shown: SSLContext, trusted: SSLContext, show: SSLContext, trust: SSLContext, host: str) -> None:
+    """Servers reload one by one, so the old files stand for everyone else's. If they are refused, any will do."""
+    if problem := handshake_problem(show, trust, host):
+        raise UserError(f"tls.cert: callers would refuse it: {problem}")
+    if handshake_problem(shown, trusted, host):
+        return
+    if problem := handshake_problem(show, trusted, host):
+        advice = "Add its authority to tls.ca first, and reload every server"
+        raise UserError(f"tls.cert: callers would refuse it: {problem}. {advice}")
+    if handshake_problem(shown, trust, host):
+        raise UserError("tls.ca: keep the old authority here until every server has a certificate of the new one")

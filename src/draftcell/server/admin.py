@@ -159,7 +159,7 @@ def admin_app(
             web.delete("/drain", admin.command(lambda _: node.undrain())),
             web.post("/erase", access.guard(admin.erase, "admin")),
             web.delete("/sessions", access.guard(admin.discard, "admin")),
-            web.post("/reload", access.guard(partial(admin.reload, reload), "admin")),
+            web.post("/reload", access.guard(partial(admin.reload, reload), "admin", "reload")),
         ]
     )
     return app

@@ -35,7 +35,7 @@ from draftcell.server.reload import Reloader, most_padding
 from draftcell.server.stopping import Stopping, ask_for_time
 from draftcell.server.trial import TrialRecord
 from draftcell.server.unstamped import check_sessions
-from draftcell.settings import Fleet, load_fleet
+from draftcell.settings import Fleet, check_addresses, load_fleet
 from draftcell.storage.binding import Binding
 from draftcell.storage.folder import DataFolder
 from draftcell.storage.records import CellRecords, open_store
@@ -78,6 +78,7 @@ async def run_server(launch: Launch) -> None:
         raise UserError(f"records.sqlite must lie outside the data folder {launch.data}, or the two are lost together")
     if fleet.corpus:
         glance(fleet.corpus)
+    check_addresses(fleet)
     host, security = launch.listen or server.host, Security(fleet)
     security.credentials.check_listening(host)
     if not (fleet.tls or fleet.plaintext or is_loopback(host)):

@@ -11,11 +11,10 @@ from draftcell.net.security import Security
 from draftcell.replication.context import logger
 from draftcell.server.corpus import CorpusLoader
 from draftcell.server.front.port import PhonePort
-from draftcell.settings import Fleet, load_fleet
+from draftcell.settings import PORTS, Fleet, check_addresses, load_fleet
 from draftcell.storage.store import Store
 
 FIXED_AT_START = ("model", "records")
-PORTS = ("port", "peer_port", "admin_port")
 
 
 class Reloader:
@@ -51,6 +50,7 @@ class Reloader:
         node, before = self._node, self._node.resources.fleet
         try:
             fleet = load_fleet(self._file)
+            check_addresses(fleet)
             if key := self._needs_restart(fleet):
                 raise UserError(f"{key}: changing this needs a restart")
             newer = self._security.read_again(fleet, (fleet.server(node.me.name) or self._me).host)
