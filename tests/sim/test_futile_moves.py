@@ -1,6 +1,7 @@
 """No standby can stop a handover, and no handover is made that cannot help."""
 
 import pytest
+from msgspec.structs import replace
 from simulated import epochs, flowing, longest_gap_s, running
 from warm import shared
 
@@ -132,3 +133,16 @@ def test_a_store_that_reads_but_refuses_every_swap_is_named_as_what_stops_a_fail
     for _ in range(30):
         sim.run_for(0.13)
         assert all("over its quota" in sim.machines[name].node.status().problem for name in ("s1", "s2"))
+
+
+def test_a_cell_that_is_served_in_time_does_not_return_to_a_home_with_no_room():
+    sim = running(14, 3, max_batch=1, fixed_ms=10)
+    home = sim.primary()
+    sim.faults.inject("drain", sim.machines["s2"])  # so that both cells end up on one server
+    sim.faults.inject("kill")
+    sim.run_for(2)
+    model = replace(sim.fleet.model, fixed_ms=600)
+    home.start(replace(sim.fleet, model=model))
+    sim.run_for(20)
+    assert sim.primary(0) is sim.primary(1) is not home
+    assert longest_gap_s(sim, sim.now_s - 20) < 2

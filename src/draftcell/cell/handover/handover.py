@@ -123,16 +123,15 @@ class Handover:
         elif self.unsafe:
             trip = f"with a round trip of {successor.round_trip_s * 1000:.0f} ms to {name}"
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
-        elif not own.draining and crowded and theirs.seats + sessions > own.seats:
-            self.held = f"{name} has no room for its sessions"
+        no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
         if own.draining or self.closing or not self.held:
-            self._poll(successor, planned=True)
-            if not self._warm(name, now):
+            self._poll(successor, planned=True)  # also with no room, since a slow verifier is then measured again
+            if not no_room and not self._warm(name, now):
                 self.unsafe = sessions > 0
                 self.held = self.held or f"the sessions are still being prefilled for {name}"
         if not successor.linked:
             self.held = self.held or f"phones are still opening spare links to {name}"
-        self.held = self.held or successor.unready(sessions, now)
+        self.held = self.held or successor.unready(sessions, now) or no_room * f"{name} has no room for its sessions"
 
     def _poll(self, successor: Successor, planned: bool) -> None:
         step = self._context.cell, self._primary.epoch, successor.follower.sync
