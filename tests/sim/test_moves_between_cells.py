@@ -4,6 +4,7 @@ from array import array
 from itertools import product
 
 import pytest
+from msgspec.structs import replace
 from simulated import LONG, Probe, scenario
 
 from draftcell.lab.sim.machine import Hardware
@@ -174,3 +175,40 @@ def test_naming_another_cell_tells_a_phone_nothing_of_anothers_session(old_cell_
             answers.append([message for message in guess.heard if not isinstance(message, wire.Status)])
         assert answers[-1] == answers[-2] != []
     assert not owner.all(wire.Refuse)
+
+
+def without_cell_0(sim):
+    whole = sim.fleet
+    sim.reload(replace(whole, cells=whole.cells[1:]))
+    return whole
+
+
+def test_a_move_from_a_cell_that_is_out_of_the_fleet_file_waits_for_it():
+    sim = fleet()
+    early = leave(sim, begin(sim))
+    away = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(1)
+    leave(sim, away)
+    resume(back := Probe(sim), early + away.tokens(), from_cell=4)
+    sim.run_for(1)
+    shown = early + away.tokens() + leave(sim, back)
+    whole = without_cell_0(sim)
+    moved = resume(Probe(sim, cell=4), early + away.tokens(), from_cell=0)  # the last acks were lost
+    sim.run_for(2)
+    assert moved.all(wire.Refuse) and not moved.all(wire.Admit | wire.Error)
+    sim.reload(whole)
+    sim.run_until(sim.serving, 5, "the cell to be served again")
+    resume(moved, [], from_cell=0).wait_for(wire.Ack)
+    assert moved.tokens()[: len(shown)] == shown
+
+
+def test_a_move_from_a_removed_cell_fails_only_once_its_copies_have_been_deleted():
+    sim = fleet(retention_s=15)
+    shown = leave(sim, begin(sim))
+    without_cell_0(sim)
+    moved, since_s = Probe(sim, cell=4), sim.now_s
+    while not moved.all(wire.Error) and sim.now_s < since_s + 30:
+        resume(moved, shown, from_cell=0)
+        sim.run_for(2)
+    assert 15 < sim.now_s - since_s < 20
+    assert moved.all(wire.Error)[0].code == "unknown_session"

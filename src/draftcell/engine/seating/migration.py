@@ -7,6 +7,7 @@ or expired, and an engine that is not deterministic would then put other tokens 
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import count
+from math import inf
 
 from msgspec.structs import replace
 
@@ -49,9 +50,13 @@ class Migrations:
         self._by_connection: dict[PhoneConnection, Migration] = {}
 
     def fetch(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
-        """False if there is no other cell to ask."""
+        """False if there is no other cell to ask. One that the fleet file lacks may return, until its copies go."""
         origin = resume.from_cell
-        if origin is None or origin == self._cell or not (holders := self._holders(origin)):
+        if origin is None or origin == self._cell:
+            return False
+        holders = self._holders(origin)
+        connection.origin_missed_at = inf if holders else min(connection.origin_missed_at, now)
+        if now > connection.origin_missed_at + self._context.copy.retention_s:
             return False
         until = now + ABSENT_S + self._context.longest_round_trip_s(holders)
         migration = Migration(next(self._numbers), connection, resume, until)
