@@ -110,11 +110,12 @@ class Contents:
         return not self.lost
 
     def reader(self, cell: int, damaged: Callable[[CorruptError], object]) -> SegmentReader:
-        return SegmentReader(lambda: self._reading, self._segments, cell, damaged)
+        return SegmentReader(self._for_reading, self._segments, cell, damaged)
 
     def check(self, most_bytes: int) -> bool:
         """Check some more of what was here at the start. False once that is done."""
         with self._checking, checking():
+            self.watch.regrow_index()
             for cost_bytes in self._checks:
                 if (most_bytes := most_bytes - cost_bytes) <= 0:
                     return True
@@ -214,6 +215,10 @@ class Contents:
         while self._connections:
             self._connections.pop().close()
         self._segments.close()
+
+    def _for_reading(self) -> sqlite3.Connection:
+        self.watch.regrow_index()
+        return self._reading
 
     def _connect(self, file: EntryFile) -> None:
         """Go on with the files that the names lead to now."""

@@ -31,6 +31,7 @@ from draftcell.storage.writer import Writer
 log = logging.getLogger(__name__)
 
 RETRY_EVERY_S = 0.25
+SAVE_TRIES = 8
 CLOSE_WITHIN_S = 5.0
 SLOW_S, WARN_EVERY_S = 0.3, 10.0
 MOST_QUEUED_BYTES = 256 << 20
@@ -76,7 +77,7 @@ class DataFolder:
         try:
             with ExitStack() as undo:
                 undo.callback(os.close, self._lock)
-                self._writer = Writer(path, self._lock)
+                self._writer = Writer(path, self._lock, self._writer_died)
                 undo.callback(self._writer.close)
                 self._contents, self._loaded = self._open(retention_s)
                 self._writer.start()
@@ -173,14 +174,28 @@ class DataFolder:
             self._abandoned = True
             self._closing.set()
             self._writer.close()
-            self._set_aside(error)
-            try:
-                self._save_memory()
-            except (OSError, sqlite3.Error) as failure:
-                log.error("cannot save the running sessions to %s: %s", self.path, failure)
+            self._contents.watch.regrow_index()
+            for _ in range(SAVE_TRIES):
+                try:
+                    self._set_aside(error)
+                    self._save_memory()
+                    break
+                except (CorruptError, FileNotFoundError):  # whatever did the damage is still at work
+                    time.sleep(RETRY_EVERY_S)
+                except (OSError, sqlite3.Error) as failure:
+                    log.error("cannot save the running sessions to %s: %s", self.path, failure)
+                    break
+            else:
+                log.error("cannot save the running sessions to %s: its files keep being disturbed", self.path)
         self._waiting.clear()
         self._queue.put(None)
         self._restart()
+
+    def _writer_died(self) -> None:
+        """Files that are cut short kill it, and memory may then be all that is left."""
+        if self._contents.watch.written():
+            raise BrokenPromiseError("the writer process ended during a write, which may or may not be saved")
+        self._damaged(CorruptError("its files were disturbed during a write"))
 
     def _save_memory(self) -> None:
         """The other disks may have met the same accident."""
@@ -255,7 +270,7 @@ class DataFolder:
         self._writer.close()
         if not self._closing.is_set():
             with suppress(OSError):  # the thread then makes every write
-                self._writer = Writer(self.path, self._lock)
+                self._writer = Writer(self.path, self._lock, self._writer_died)
                 self._writer.start()
 
     # The writing thread.
@@ -271,6 +286,7 @@ class DataFolder:
         self._closing.wait()
         self._checker.join()
         with self._changing:
+            self._contents.watch.regrow_index()
             self._contents.close()
             os.close(self._lock)
 

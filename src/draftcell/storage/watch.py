@@ -5,6 +5,7 @@ each name must still lead to the file that is open, and SQLite's files must be a
 """
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 from draftcell.storage import last_write
@@ -27,15 +28,30 @@ class Watch:
     def owns(self, found: os.stat_result) -> bool:
         return any(os.path.samestat(found, seen) for seen in self._seen)
 
+    def regrow_index(self) -> None:
+        """Any thread must call this before it uses a connection.
+
+        SQLite maps the index of its log, and touching a part that has been cut off kills the process. One that is all
+        zeros it builds again.
+        """
+        path, seen = self._paths[2], self._seen[2]
+        if (found := look(path)) is not None and os.path.samestat(found, seen) and found.st_size < seen.st_size:
+            self.disturbed = True
+            with suppress(OSError):
+                os.truncate(path, seen.st_size)  # by name, since closing a descriptor would drop SQLite's locks
+
     def untouched(self) -> bool:
         """Call before a write."""
+        self.regrow_index()
         for path, seen in zip(self._paths[:2], self._seen, strict=False):
             found = look(path)
-            self.disturbed |= found is None or _version(found) != _version(seen)
+            if found is None or _version(found) != _version(seen):
+                self.disturbed = True
         return not self.disturbed
 
     def written(self, log_emptied: bool = False) -> bool:
         """Call after a write, even if it failed. True if a restart would read it."""
+        self.regrow_index()
         least_bytes = (self._seen[0].st_size, 0 if log_emptied else min(self._seen[1].st_size, WAL_KEPT_BYTES), 0, 0)
         for number, path in enumerate(self._paths):
             found = look(path)
@@ -43,7 +59,8 @@ class Watch:
                 self.disturbed = True
             else:
                 self._seen[number] = found
-        self.disturbed |= bool(self._segments.astray())
+        if self._segments.astray():
+            self.disturbed = True
         return not self.disturbed
 
 

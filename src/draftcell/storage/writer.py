@@ -8,7 +8,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from draftcell.errors import BrokenPromiseError
 from draftcell.storage import last_write
 from draftcell.storage.entries import FILE_NAME, OPEN_LOG, WRITING, Place, transaction
 
@@ -23,7 +22,9 @@ Done = Callable[[float | None], object]  # with the seconds taken, or None if no
 class Writer:
     """Owns the process, which makes one write at a time. It shares the folder's lock, so no new server overlaps it."""
 
-    def __init__(self, folder: Path, lock: int) -> None:
+    def __init__(self, folder: Path, lock: int, died: Callable[[], object]) -> None:
+        """`died` is called if the process ends during a write, which may or may not be saved."""
+        self._died = died
         self._loop = asyncio.get_running_loop()
         self._socket, theirs = socket.socketpair()
         self._socket.settimeout(WAIT_S)
@@ -82,7 +83,7 @@ class Writer:
         if not answer:
             self.close()
             if writing:
-                raise BrokenPromiseError("the writer process ended during a write, which may or may not be saved")
+                self._died()
 
     def _finish(self, answer: bytes) -> None:
         done, self._done = self._done, None
