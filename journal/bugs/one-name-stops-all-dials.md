@@ -20,6 +20,7 @@ was thrown away. etcd's client and the commands used such a pool too. Addresses 
 
 - `net/names.py` runs one lookup at a time for each name, on its own thread. A late answer serves the next dial. A name's last answer is used if a fresh one takes over 0.1 s, or if the name
   server is silent. It is dropped if the name server says that the name is gone.
+- `draftcell enforce` looked names up on its loop at a reload, so shares waited too. It now uses a thread.
 - Each address has a head start of 0.25 s on the next.
 - A greeting names the server that was dialled, and any other refuses it. `status` then says who answers at that address. A server of the last release neither sends nor checks that name.
 

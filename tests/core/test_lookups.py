@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import signal
 import socket
 import threading
 from contextlib import ExitStack, suppress
@@ -9,9 +10,10 @@ from contextlib import ExitStack, suppress
 import pytest
 from client.stub_cell import in_loop
 
+from draftcell.cli import enforce
 from draftcell.net.admin_client import AdminClient
 from draftcell.net.websocket import open_directly
-from draftcell.settings import Fleet, ServerSettings
+from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
 
 
 class Zone(dict):
@@ -119,3 +121,28 @@ async def test_a_command_reaches_a_server_beside_many_whose_names_hang(zone):
         async with AdminClient(Fleet(servers=tuple(servers), cells=())) as admin:
             answers = await admin.statuses(servers)
     assert "Cannot connect" in str(answers[hosts[-1]])
+
+
+@in_loop
+async def test_an_enforcer_goes_on_while_its_reload_waits_for_a_name(zone, port, monkeypatch, tmp_path):
+    commands, file, host = [], tmp_path / "fleet.toml", zone.name(["127.0.8.1"])
+
+    async def run(*command, script=""):
+        commands.append(command)
+        return ""
+
+    monkeypatch.setattr("draftcell.enforcer.gateway._run", run)
+    monkeypatch.setattr(socket, "gethostbyname", lambda name: zone.look_up(name, 0)[0][4][0])
+    servers = ServerSettings(name="a", host=host), ServerSettings(name="b")
+    save_fleet(file, Fleet(servers=servers, cells=(CellSettings(id=0, home="a", shaper=f"127.0.8.4:{port}"),)))
+    enforcing = asyncio.create_task(enforce._run(file, "eth0", 0, None))
+    while not commands:
+        await asyncio.sleep(0.01)
+    zone[host] = None
+    signal.raise_signal(signal.SIGHUP)
+    while len(zone.asked) < 2:
+        await asyncio.sleep(0.01)
+    assert not zone.released.is_set()  # which the watchdog does, if the loop stands still
+    zone.released.set()
+    signal.raise_signal(signal.SIGTERM)
+    await enforcing

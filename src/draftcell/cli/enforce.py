@@ -4,7 +4,7 @@ import asyncio
 import logging
 import signal
 import socket
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 
 import uvloop
@@ -46,27 +46,28 @@ async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
     listener = ControlListener(fleet := load_fleet(path), cell)
     gateway = Gateway(listener.settings, device, _phone_ports(fleet, listener.settings))
 
-    def reload() -> None:
-        try:
-            servers = _phone_ports(fleet := load_fleet(path), listener.settings)
-            listener.reload(fleet)
-            gateway.serve(servers)
-        except UserError as error:
-            log.warning("nothing was reloaded: %s", error)
+    async def reload_at(hangup: asyncio.Event) -> None:
+        while await hangup.wait():
+            hangup.clear()
+            try:
+                fleet = load_fleet(path)
+                servers = await asyncio.to_thread(_phone_ports, fleet, listener.settings)  # shares go on meanwhile
+                listener.reload(fleet)
+                gateway.serve(servers)
+            except UserError as error:
+                log.warning("nothing was reloaded: %s", error)
 
-    stop = stop_signal()
-    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload)
+    stop, hangup = stop_signal(), stop_signal(signal.SIGHUP)
     # The port is taken first, so that a second process cannot disturb the rules of one that is running.
     with closing(await listener.listen(ControlPort(cell, gateway, lambda *_: None), listen or listener.host)):
         try:
             await gateway.set_up()
             log.info("cell %d shapes %s, and takes shares on %s", cell, device, listener.settings.shaper)
-            following = asyncio.create_task(gateway.follow())
-            following.add_done_callback(lambda _: stop.set())
-            await stop.wait()
-            following.cancel()
-            with suppress(asyncio.CancelledError):
-                await following
+            async with asyncio.TaskGroup() as group:
+                tasks = group.create_task(gateway.follow()), group.create_task(reload_at(hangup))
+                await stop.wait()
+                for task in tasks:
+                    task.cancel()
         finally:
             await gateway.take_down()
 
