@@ -50,10 +50,10 @@ worst seen was 4.85 s, with TLS. We narrowed the promise there to 5 s, because n
    when it has everything. A swap that timed out may still take effect, so acks obey both lists until a later swap succeeds.
 3. Only a listed standby takes over: when another listed server confirms the loss, or the primary asks. First it merges another server's copy.
    Both sync the new epoch and refuse older ones, so the old primary can acknowledge nothing more.
-4. When every listed process is gone, a restarted server claims the next epoch. It merges all the listed disks, or any two
-   that once completed a catch-up. The record names the disks that remain.
+4. When no two listed processes are left, or the store may have been restored, a server claims the next epoch once every candidate has answered.
+   It then takes a census. Until 0.3.0 any two whole disks would do, which [lost tokens](bugs/serving-from-a-short-copy.md).
 5. Each server may claim only its own epoch numbers, so no two share an epoch even if the store forgets a claim. A claim builds on the
    newest record that any answering server has seen.
-6. A new primary asks every [candidate](../docs/fleet.md) for its copy. It calls a session missing only when no disk remains to be merged
-   and all candidates but one have just answered. That is enough, since every token is on two disks.
+6. A restarted standby or reserve counts again while the store is down, as a *stand-in* for the listed process, once every other server of the record has
+   confirmed a later write, or after a census.
 7. A missing record is written again only by a primary whose standbys all confirm it, or at an operator's command.

@@ -19,6 +19,7 @@ from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.standby import Standby
+from draftcell.replication.stored_record import StoredRecord
 
 ANY_RECORD = [
     (Membership._read, "record.epoch >= self.record.epoch", "record.epoch == self.record.epoch"),
@@ -26,11 +27,12 @@ ANY_RECORD = [
 ]
 ANY_PRIMARY = [
     (Standby.receive, "message.epoch > copy.record.epoch", "True"),
-    (Standby.receive, "attempt < self._following or ", ""),
+    (Standby.receive, "attempt < self._following", "False"),
     (Standby.receive, "attempt > self._following", "attempt != self._following"),
 ]
 ANY_SKIP = (quorum.confirmed, " and all(record.skips for record in listing)", "")
 AS_IF_LISTED = "Record(record.epoch, record.version, record.primary, (*record.standbys, poll.me))"
+TAKES_OVER_UNLISTED = (claims.decide, "return _recover(poll, record)", f"return _take_over(poll, {AS_IF_LISTED})")
 
 # Each edit is a function, a piece of its source, and what goes in its place.
 BUGS = {
@@ -44,7 +46,7 @@ BUGS = {
     "no epoch check at all": [
         *ANY_RECORD,
         *ANY_PRIMARY,
-        (Primary.receive, "known is not None and known.epoch >= self.epoch", "False"),
+        (Primary._outdone, "known is None or", "True or"),
         (Replica._from_primary, "message.epoch > self.role.epoch", "False"),
     ],
     "a takeover that keeps the epoch": [(claims._claim, "epoch=epoch, ", "")],
@@ -54,11 +56,9 @@ BUGS = {
             "context.me.name not in names and",
             "not context.copy.record and context.me.name not in names and",
         ),
-        (claims.decide, '        return ""\n', f"        return _take_over(poll, {AS_IF_LISTED})\n"),
+        TAKES_OVER_UNLISTED,
     ],
-    "a takeover by a standby that has restarted": [
-        (claims.decide, "return _recover(poll, record)", f"return _take_over(poll, {AS_IF_LISTED})")
-    ],
+    "a takeover by a standby that has restarted": [TAKES_OVER_UNLISTED],
     "a standby that is listed before it is awaited": [
         (Primary.release, "membership.binding, self.in_sync.joining", "[membership.record], []")
     ],
@@ -76,8 +76,13 @@ BUGS = {
     "a takeover that trusts a restarted disk": [
         (Inheritance.merged, "whole and member in self._record.backers", "True")
     ],
-    "a takeover that drops the silent from the list": [
-        (claims._take_over, "standbys=listed", "standbys=tuple(m for m in listed if m.name not in absent) or listed")
+    "a recovery that is content with two disks": [
+        (claims._recover, "if poll.awaited:", "if False:"),
+        (Election._decide, "if poll.awaited:", "if False:"),
+        (Inheritance.review, "census_at >= self.began_at or (", "(self._merged and self._record.quorum) or ("),
+    ],
+    "a store that is believed after any break": [
+        (StoredRecord._saw, "= False, self._clock.time(), record", "= True, self.doubted_at, record")
     ],
     "a restarted server that counts at once": [
         (quorum.admit_stand_ins, "_least(followers, others) >= follower.in_step_seq", "True")

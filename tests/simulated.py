@@ -85,6 +85,14 @@ def flowing(sim, for_s=2.0):
     return {row["phone"] for row in events(sim, "ack", since_s)}
 
 
+def waits_for(sim, *names, for_s=3.0):
+    """Cell 0 acknowledges nothing, and some server says that it needs these, and how to go on without them."""
+    assert not flowing(sim, for_s)
+    reports = [machine.status(0) for machine in sim.machines.values() if machine.process.alive]
+    way_on = f"`draftcell recover --without {' '.join(names)}`"
+    assert any(each and each.awaited == list(names) and way_on in each.waiting_for for each in reports), sim.describe()
+
+
 def tokens_s(sim, phones, for_s=5):
     since_s = sim.now_s
     sim.run_for(for_s)

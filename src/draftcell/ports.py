@@ -124,21 +124,22 @@ class Disk(Protocol):
         """Finish the scrubs of the writes that are done, and delete files that were set aside that long ago."""
 
 
+class Reading(NamedTuple):
+    value: bytes | None  # None means that the cell has no record
+    era: str  # differs between two answers if the store may have been restored in between
+    puts: int | None  # how often anyone has written the record; None if a write by hand would begin a new era
+
+
 class Records(Protocol):
     """The cell records: one small value for each cell, which changes only by compare-and-swap.
 
     Every call is answered within about two seconds, by `done` or by `failed` with the reason.
     """
 
-    def read(self, cell: int, done: Callable[[bytes | None], object], failed: Callable[[str], object]) -> None:
-        """A linearizable read. None means that the cell has no record."""
+    def read(self, cell: int, done: Callable[[Reading], object], failed: Callable[[str], object]) -> None:
+        """A linearizable read."""
 
     def swap(
-        self,
-        cell: int,
-        old: bytes | None,
-        new: bytes,
-        done: Callable[[bool], object],
-        failed: Callable[[str], object],
+        self, cell: int, old: Reading, new: bytes, done: Callable[[bool], object], failed: Callable[[str], object]
     ) -> None:
-        """Write `new` if the value is `old`. After `failed`, the swap may have landed or may land at any time."""
+        """Write `new` if a read would still give `old`. After `failed`, it may have landed or may land at any time."""

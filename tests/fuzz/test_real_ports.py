@@ -88,5 +88,5 @@ def test_no_odd_command_gets_a_server_error_or_stops_a_server(fleet):
         for phone in ("", "\0", "x" * 100_000):
             assert posted(fleet, name, "/erase", json.dumps({"phone": phone}).encode()) < 500
         for cell in (0, 7, 2**31, 10**10 - 1):
-            assert posted(fleet, name, f"/cells/{cell}/recover", b"") == 409
+            assert posted(fleet, name, f"/cells/{cell}/recover", b"") == (409 if cell else 200)
     assert still_serves(fleet)

@@ -160,6 +160,8 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
         recording.hold(1, "CellVanished")
         for name in "ab":
             fleet.start(name)
+        until(lambda: fleet.cell("a") and fleet.cell("b"))
+        assert fleet.run("recover", "--without", "c").returncode == 0
         until(lambda: fleet.cell("a").get("serving") or fleet.cell("b").get("serving"))
         for name in "ab":
             fleet.http(name, "/drain", "POST")

@@ -66,10 +66,33 @@ def test_a_lost_record_is_recovered_with_its_sessions(tmp_path):
         assert waiting.returncode == 1
         assert "the cell record is missing" in waiting.stdout
         early = fleet.run("recover", 0)
-        assert (early.returncode, early.stderr) == (1, "cell 0: it can be recovered once c answers\n")
+        assert (early.returncode, early.stderr) == (
+            1,
+            "cell 0: it can be recovered once c answers, or is named in --without\n",
+        )
 
         fleet.start("c")
         until(lambda: fleet.cell("c"))
         assert "cell 0: recovered; a leads" in fleet.run("recover", 0).stdout
         assert fleet.http("a", "/cells/0/sessions") == saved
         assert fleet.http("a", "/health", audience=None) == (200, "ok\n")
+
+
+def test_a_cell_goes_on_without_a_server_that_is_gone(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        assert ask(fleet)
+        saved = fleet.http("a", "/cells/0/sessions")
+        assert "c is running, so it is not gone" in fleet.run("recover", "--without", "c").stderr
+        for name in "abc":
+            fleet.kill(name)
+        for name in "bc":
+            fleet.start(name)
+        until(lambda: fleet.cell("b").get("awaited") == fleet.cell("c").get("awaited") == ["a"])
+        assert "recover --without a" in " ".join(fleet.run("status").stdout.split())
+        done = fleet.run("recover", "--without", "a")
+        assert (done.returncode, "cell 0: recovered" in done.stdout) == (0, True)
+        assert saved in [fleet.http(name, "/cells/0/sessions") for name in "bc"]
+
+        fleet.start("a")
+        fleet.settled("a")
+        assert fleet.http("a", "/cells/0/sessions") == saved

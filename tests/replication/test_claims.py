@@ -13,8 +13,8 @@ RECOVERING = Record(6, 10, A2, (Member("b", NO_PROCESS), Member("c", NO_PROCESS)
 LATER = Record(5, 10, A, (C,))
 
 
-def says(*, lost=True, whole=True, known=None, seats=0, healthy=True, cells=0, room=0, phones=0):
-    return Witness(0, 0, known, lost, whole, Condition(healthy, False, seats, phones, room, cells=cells))
+def says(*, lost=True, whole=True, known=None, seats=0, healthy=True, cells=0, room=0, phones=0, lag_s=0.0):
+    return Witness(0, 0, known, lost, whole, Condition(healthy, False, seats, phones, room, cells=cells, lag_s=lag_s))
 
 
 LOST, HEARS, WIPED = says(), says(lost=False), says(whole=False)
@@ -38,10 +38,11 @@ def verdict(me, answers, stored=RECORD, waited_s=0.0, **keys):
         (B, {B: LOST, A2: LOST}, {}, "bac", 0),
         (B, {B: LOST, D: LOST}, {"waited_s": 0.4}, "bac", 0),
         (B, {B: HEARS}, {"request": Handover(0, 5, 1, "it is draining")}, "bac", 0),
-        (A2, {A2: LOST, B2: LOST, C2: LOST}, {}, "abc", 2),
-        (B2, {A2: WIPED, B2: LOST, C2: WIPED}, {}, "bac", 2),
-        (B2, {B2: LOST, C2: LOST}, {"waited_s": 1}, "bac", 2),
-        (A2, {A2: says(known=RECORD), B2: LOST, C2: LOST, D: LOST}, {"stored": None, "recover": True}, "abc", 3),
+        (A2, {A2: LOST, B2: LOST, C2: LOST, D: LOST}, {}, "abc", 3),
+        (B2, {A2: WIPED, B2: LOST, C2: WIPED, D: WIPED}, {"all_heard_s": 0.1}, "bac", 3),
+        (B, {A2: LOST, B: LOST, C: LOST, D: LOST}, {"sure": False, "all_heard_s": 0.1}, "bac", 3),
+        (B2, {A2: says(healthy=False, lag_s=2), B2: LOST, C2: LOST, D: LOST}, {"all_heard_s": 0.1}, "bac", 3),
+        (A2, {A2: says(known=RECORD), B2: LOST, C2: LOST, D: LOST}, {"stored": None, "gone": frozenset()}, "abc", 3),
     ],
 )
 def test_a_claim(me, answers, keys, names, quorum):
@@ -60,18 +61,25 @@ def test_a_claim(me, answers, keys, names, quorum):
         (B, {B: says(cells=1), C: says(seats=9)}, {}, "c is better placed"),
         (B, {A: HEARS, B: LOST, C: LOST}, {"waited_s": 60}, "a still leads"),
         (B, {B: HEARS, C: LOST}, {"waited_s": 60}, ""),
-        (B, {B: WIPED, C: LOST}, {"waited_s": 60, "emptied": True}, "has dropped its copy"),
+        (B, {B: WIPED, C: LOST}, {"waited_s": 60, "emptied": True}, "needs the copy of a and d"),
         (C, {B: LOST, C: LOST}, {}, "b is better placed"),
-        (D, {B: LOST, C: LOST, D: LOST}, {"waited_s": 60}, ""),
-        (B, {B: LOST, C: says(known=LATER)}, {"waited_s": 60}, ""),
-        (B2, {B2: LOST, C: LOST}, {"waited_s": 60}, "c is running"),
-        (B2, {B2: LOST}, {"waited_s": 60}, "needs the disk of a or c"),
-        (B2, {B2: LOST, C2: WIPED}, {"waited_s": 60}, "needs the disk of a"),
-        (B2, {B2: LOST, C2: LOST}, {}, "needs the disk of a"),
-        (A2, {A2: LOST}, {"stored": RECOVERING, "waited_s": 60}, "needs the disk of b or c"),
+        (D, {B: LOST, C: LOST, D: LOST}, {"waited_s": 60}, "needs the copy of a;"),
+        (B, {B: LOST, C: says(known=LATER)}, {"waited_s": 60}, "needs the copy of a and d"),
+        (B, {B: LOST, C: LOST, D: LOST}, {"waited_s": 60, "sure": False}, "restored, so recovery needs the copy of a;"),
+        (B2, {B2: LOST, C: LOST}, {"waited_s": 60}, "needs the copy of a and d"),
+        (B2, {A2: LOST, B2: LOST, C: LOST, D: LOST}, {"waited_s": 60}, "c is better placed"),
+        (B2, {B2: LOST}, {"waited_s": 60}, "needs the copy of a and c and d"),
+        (B2, {B2: LOST, C2: WIPED, D: LOST}, {"waited_s": 60}, "needs the copy of a;"),
+        (B2, {B2: LOST, C2: LOST, D: LOST}, {"waited_s": 60}, "needs the copy of a;"),
+        (A2, {A2: LOST, B2: LOST, C2: LOST}, {"waited_s": 60}, "`draftcell recover --without d`"),
+        (A2, {A2: LOST, B2: LOST}, {"waited_s": 60, "gone": frozenset("c")}, "needs the copy of d;"),
+        (A2, {A2: LOST}, {"waited_s": 60, "gone": frozenset("bcd")}, "needs a second server"),
+        (A2, {A2: LOST, B2: HEARS, C2: LOST}, {"waited_s": 60, "gone": frozenset("d")}, "b still leads"),
+        (A2, {A2: LOST}, {"stored": RECOVERING, "waited_s": 60}, "needs the copy of b and c and d"),
         (A, {A: WIPED, B: says(known=RECORD), C: WIPED}, {"stored": None}, "draftcell recover"),
-        (A, {A: says(known=RECORD), B: LOST, C: LOST}, {"stored": None, "recover": True}, "once d answers"),
-        (A, {A: WIPED, B: WIPED}, {"stored": None}, "needs c to answer"),
+        (A, {A: says(known=RECORD), B: LOST, C: LOST}, {"stored": None, "gone": frozenset()}, "the copy of d;"),
+        (A, {A: WIPED, B: WIPED, D: WIPED}, {"stored": None}, "needs c to answer"),
+        (A, {A: WIPED, B: WIPED, C: WIPED}, {"stored": None}, "needs d to answer"),
         (B, {A: WIPED, B: WIPED, C: WIPED}, {"stored": None}, "has yet to found"),
     ],
 )
@@ -82,22 +90,30 @@ def test_a_wait(me, answers, keys, why):
 
 
 def test_the_home_founds_a_cell_that_nobody_remembers():
-    assert verdict(A, {A: WIPED, B: WIPED, C: WIPED}, stored=None).record == Record(1, 1, A, (B, C))
+    assert verdict(A, {A: WIPED, B: WIPED, C: WIPED, D: WIPED}, stored=None).record == Record(1, 1, A, (B, C))
 
 
 def test_the_new_epoch_exceeds_any_that_a_witness_has_seen():
-    assert verdict(B, {B: LOST, C: says(known=replace(RECORD, epoch=8))}).record.epoch == 10
+    answers = {A2: LOST, B: LOST, C: says(known=replace(RECORD, epoch=8)), D: LOST}
+    assert verdict(B, answers, all_heard_s=0.1).record.epoch == 10
+
+
+def test_a_recovery_without_a_server_leaps_past_the_epochs_that_it_may_have_reached():
+    claim = verdict(A2, {A2: LOST, B2: LOST, C2: LOST}, gone=frozenset("d"))
+    assert claim.without == {"d"}
+    assert claim.record.epoch > RECORD.epoch + 1000
 
 
 def test_a_standby_that_may_have_been_skipped_needs_another_server_of_the_record():
     record, outsider = replace(RECORD, skips=True, reserve=D), Member("e", 1)
-    assert "needs the disk of a or c or d" in verdict(B, {B: LOST, outsider: LOST}, record, waited_s=60)
+    assert "needs a or c or d" in verdict(B, {B: LOST, outsider: LOST}, record, waited_s=60)
     claim = verdict(B, {B: LOST, D: LOST}, record, waited_s=0.4)
     assert (claim.record.backers, claim.record.skips, claim.absent) == ((A, C, D), True, ("a", "c"))
 
 
 def test_a_disk_that_is_far_behind_leaves_the_recovery_to_another():
-    assert "b is better placed" in verdict(A2, {A2: LOST, B2: replace(LOST, clock=9), C2: replace(LOST, clock=8)})
+    answers = {A2: LOST, B2: replace(LOST, clock=9), C2: replace(LOST, clock=8), D: LOST}
+    assert "b is better placed" in verdict(A2, answers)
 
 
 def test_a_standby_with_a_cold_cache_waits_a_moment_to_hear_from_the_other():

@@ -70,6 +70,9 @@ def test_a_recovery_keeps_what_was_shown_whichever_disk_leads_it(stale_disk_lead
     stale, start_old = texts(old), sim.faults.inject("kill", old)
     heal()
     sim.run_until(lambda: sim.primary() is not old, 5, "a claim", step_s=0.001)
+    replica = sim.primary().node.cells[0].replica
+    sim.run_until(lambda: sim.primary().status(0).role == "primary", 1, "its answer", step_s=0.0001)
+    sim.run_until(lambda: replica.role.membership.read_back, 1, "it to be read back", step_s=0.0001)
     records = sim.faults.inject("etcd_down")
     sim.run_until(lambda: sim.serving() and differing(stale, texts(sim.primary())), 5, "the texts to differ")
     sim.run_for(0.3)

@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 import pytest
-from simulated import LONG, Probe, acks_sent, events, flowing, running, stored, target
+from simulated import LONG, Probe, acks_sent, events, flowing, running, stored, target, waits_for
 from warm import shared
 
 from draftcell.lab.sim.machine import Hardware
@@ -71,9 +71,11 @@ def test_a_lone_disk_after_a_power_cut_waits_and_says_why():
     repairs = [sim.faults.kill(machine) for machine in sim.members()]
     repairs[0]()
     sim.run_for(5)
-    assert not flowing(sim)
-    assert "s1 or s2" in sim.machines["s0"].status(0).waiting_for
+    waits_for(sim, "s1", "s2")
     repairs[2]()
+    sim.run_for(1)
+    waits_for(sim, "s1")
+    repairs[1]()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
 
@@ -87,13 +89,15 @@ def test_the_primary_and_a_standby_are_lost_together_and_a_spare_steps_in():
     sim.conclude()
 
 
-def test_a_server_left_alone_shows_nothing_until_another_returns():
+def test_a_server_left_alone_shows_nothing_until_the_others_return():
     sim = shared(running)
     primary, standby, _ = sim.members()
     repair = sim.faults.inject("wipe", primary)
-    sim.faults.inject("kill", standby)
+    restart = sim.faults.inject("kill", standby)
     assert not flowing(sim, 4)
     repair()
+    waits_for(sim, standby.name)
+    restart()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
 
@@ -229,10 +233,12 @@ def test_a_healthy_cell_runs_on_while_the_records_are_down():
 def test_a_second_fault_while_the_records_are_down_stalls_the_cell_and_loses_nothing():
     sim = shared(running)
     repair = sim.faults.inject("etcd_down")
-    sim.faults.inject("kill")
+    restart = sim.faults.inject("kill")
     assert not flowing(sim, 5)
     assert "record store" in sim.machines["s1"].status(0).waiting_for
     repair()
+    waits_for(sim, "s0")
+    restart()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
 
@@ -248,7 +254,15 @@ def test_a_swap_that_timed_out_lands_later():
     store, standby = sim.store, sim.members()[1]
     before, swaps = store.values[0], []
     store.swap_late = lambda *swap: swaps.append(swap)
-    store.vagueness = 1.0
+    records = sim.primary().node.cells[0].context.records
+    swap = records.swap
+
+    def time_out(cell, old, new, done, failed):
+        store.vagueness = 1.0
+        swaps.append((cell, old, new))
+        swap(cell, old, new, done, failed)
+
+    records.swap = time_out
     wake = sim.faults.pause(standby)
     sim.run_until(lambda: swaps, 20, "a swap to time out", step_s=0.002)
     wake()
@@ -290,12 +304,12 @@ def test_a_rolled_back_record_gives_no_epoch_twice_and_no_stale_primary():
     sim.store.values[0], sim.store.tampered = old, True
     repair = sim.faults.inject("kill")
     wake()
-    sim.run_until(lambda: sim.record(0).epoch > 1, 4, "a takeover")
-    assert sim.primary() is not stale
-    sim.run_for(3)
+    waits_for(sim, "s0", for_s=4)
+    assert sim.record(0).epoch == 1
     repair()
+    back_s = sim.now_s
     sim.settle()
-    sim.conclude()
+    sim.conclude(waits_from_s=back_s + 3)
 
 
 def test_memory_and_disk_level_off_once_sessions_expire():

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 from msgspec.structs import replace
-from simulated import LONG, Probe, events, flowing, running, scenario, stored, target
+from simulated import LONG, Probe, events, flowing, running, scenario, stored, target, waits_for
 from warm import shared
 
 from draftcell.cell.peers import Peers
@@ -42,7 +42,7 @@ def test_a_recovery_lists_nobody_until_its_own_disk_has_the_merge():
     unstick = sim.faults.full_disk(sim.machines["s0"])
     repair()
     sim.run_for(4)
-    assert (sim.primary().name, sim.record(0).quorum) == ("s0", 2)
+    assert (sim.primary().name, sim.record(0).quorum) == ("s0", 3)
     unstick()
     sim.run_until(sim.serving, 1, "the cell to be served")
 
@@ -73,6 +73,7 @@ def test_a_cell_whose_servers_are_all_draining_is_served():
     for machine in sim.machines.values():
         machine.node.drain()
     assert len(flowing(sim)) == 6
+    assert sim.whole()
 
 
 def test_nobody_takes_a_new_cell_from_its_founder():
@@ -154,17 +155,20 @@ def test_a_swap_that_only_the_primary_knows_of_is_rolled_back():
     first, primary, late = sim.store.values[0], sim.primary(), sim.machines["s2"]
     wake = sim.faults.pause(late)
     sim.run_until(lambda: "s2" not in sim.record(0).names, 1, "the swap to land", step_s=0.0001)
-    sim.faults.mute(primary)
+    unmute = sim.faults.mute(primary)
     sim.run_for(0.1)
-    sim.faults.kill(primary)
+    restart = sim.faults.kill(primary)
     sim.store.values[0], sim.store.tampered = first, True
-    sim.faults.cut([("s0", "s2")])
+    heal = sim.faults.cut([("s0", "s2")])
     for end in list(late.host.ends):
         end.broken()
         end.far.broken()
     sim.faults.full_disk(late)
     wake()
-    sim.run_until(lambda: sim.record(0).epoch > 1, 3, "a takeover")
+    waits_for(sim, "s0")
+    assert sim.record(0).epoch == 1
+    for repair in (heal, unmute, restart):
+        repair()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
 
@@ -250,8 +254,10 @@ def test_a_swap_that_timed_out_is_older_than_the_one_that_took_its_place():
     assert sim.record(0).names != late.names
     assert sim.record(0).newer_than(late)
     store.values[0], store.tampered = before, True
-    assert store.swap(*swaps[0])
-    sim.faults.inject("kill")
+    assert store.swap(0, before, swaps[0][2])
+    restart = sim.faults.inject("kill")
+    waits_for(sim, "s0")
+    restart()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
 
@@ -259,14 +265,22 @@ def test_a_request_to_take_over_is_spent_once_the_cell_has_a_new_primary():
     """The server was asked twice, and its first read of the record came back after it had won."""
     sim = shared(running)
     old, new = sim.members()[:2]
-    context, reads = new.node.cells[0].context, []
-    context.read_record = lambda *callbacks: (reads.append(callbacks), vars(context).pop("read_record"))
+    replica, reads = new.node.cells[0].replica, []
+    record, read = replica.context.stored, replica.context.stored.read
+
+    def hold_the_elections_first(*callbacks):
+        if replica.election is None or reads:
+            read(*callbacks)
+        else:
+            reads.append(callbacks)
+
+    record.read = hold_the_elections_first
     sim.faults.cut_from_records(sim.members()[2])
     sim.faults.full_disk(old)
     sim.run_until(lambda: sim.primary() is new, 4, "a handover")
     sim.run_for(1)
     epoch = sim.record(0).epoch
-    context.read_record(*reads[0])
+    read(*reads[0])
     sim.run_for(2)
     assert sim.record(0).epoch == epoch
 
@@ -283,8 +297,9 @@ def test_acks_skip_no_standby_that_could_take_over_with_the_reserve_of_the_recor
     sim.faults.cut(paths)
     sim.run_for(0.1)
     sim.store.values[0], sim.store.tampered = before, True
-    sim.run_until(lambda: sim.primary() is standby, 5, "a takeover")
-    sim.run_for(1)
+    sim.run_for(6)
+    assert sim.record(0).epoch == 1
+    assert "the record store may have been restored" in standby.status(0).waiting_for
 
 
 def test_a_round_does_not_wait_for_a_draft_that_it_already_holds():

@@ -55,16 +55,17 @@ def test_a_standby_that_has_read_of_its_dropping_does_not_believe_an_older_recor
 
 
 @pytest.mark.parametrize("standbys", [1, 2])
-def test_a_standby_that_cannot_know_of_its_dropping_names_the_disk_that_it_lacks(standbys):
+def test_a_standby_that_cannot_know_of_its_dropping_waits_for_the_servers_that_it_lacks(standbys):
     sim, probe, dropped, reconnect, roll_back, heal = dropped_in_a_split(standbys)
+    mend = sim.faults.cut_from_records(sim.primary())  # or it would write the record again
     roll_back()
     reconnect()
-    sim.run_until(lambda: sim.primary() is dropped, 5, "its claim", step_s=0.001)
-    assert sim.record(0).unmerged == ("s0",)
-    sim.run_for(2)
+    sim.run_for(7)
+    assert sim.record(0).epoch == 1
+    assert "s0" in dropped.status(0).awaited
+    mend()
     heal()
     all_is_well(sim, probe)
-    assert sim.record(0).unmerged == ()
 
 
 def test_a_rider_who_moves_in_takes_the_cache_from_requests_that_are_not_yet_admitted():

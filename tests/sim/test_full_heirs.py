@@ -1,7 +1,7 @@
 """Servers that have inherited all that their verifiers can carry, with no lending."""
 
 import pytest
-from simulated import events, running
+from simulated import events, running, waits_for
 
 from draftcell.lab.sim.machine import Hardware
 
@@ -34,6 +34,8 @@ def test_after_a_power_cut_the_cells_spread_over_the_servers_that_are_up():
     repairs = [sim.faults.inject("power_loss", machine) for machine in sim.machines.values()]
     for repair in repairs[2:]:
         repair()
+    waits_for(sim, "s0", "s1")
+    sim.faults.go_on_without("s0", "s1")
     sim.run_until(lambda: all(map(sim.serving, range(4))), 5, "every cell to be served")
     assert sorted(sim.primary(cell).name for cell in range(4)) == ["s2", "s2", "s3", "s3"]
 

@@ -83,10 +83,6 @@ REPLAYS = {  # by seeds: the script, and the edits that undo the fix
         found.test_a_recovery_lists_nobody_until_its_own_disk_has_the_merge,
         [(Primary._steer, "self._copy.synced >= self._inheritance.written", "True")],
     ),
-    "939": (
-        found.test_standbys_that_gave_way_do_not_take_over_when_the_record_is_rolled_back,
-        [(Primary._relisted, "self.write([])", "pass")],
-    ),
     "2360": (
         found.test_a_phone_that_missed_its_last_ack_keeps_its_share_through_two_epochs,
         [(SessionManager._inherit, "if session.head.phone not in", "if not long_over and session.head.phone not in")],

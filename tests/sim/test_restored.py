@@ -1,7 +1,7 @@
 """Disks and record stores that come back old. A reply may wait, but never fails while its tokens exist."""
 
 import pytest
-from simulated import LONG, Probe, events, flowing, running, stored
+from simulated import LONG, Probe, acks_sent, flowing, running, stored, waits_for
 from warm import shared
 
 from draftcell.protocol import phone as wire
@@ -11,8 +11,7 @@ LONG_REPLIES = {"count": 6, "reply_tokens": [100, 400]}
 
 
 def cut_power(sim):
-    """Returns each server's repair. Listed copies may be short from here on, which only the phones must not notice."""
-    sim.watch.short_copies = True
+    """Returns each server's repair."""
     sim.faults.inject("power_cut")
     return {name: sim.faults.kill(machine) for name, machine in sim.machines.items()}
 
@@ -31,20 +30,19 @@ def roll_back_two_disks(sim, good):
 def test_two_disks_are_rolled_back_and_the_good_one_is_late(good, late_s):
     sim = shared(running, LONG_REPLIES, for_s=8)
     start_good = roll_back_two_disks(sim, good)
-    sim.run_for(late_s)
+    waits_for(sim, good, for_s=late_s)
     start_good()
     sim.conclude(waits_from_s=sim.now_s + 3)
-    assert events(sim, "refuse")
 
 
-def test_the_next_primary_also_waits_for_the_late_disk():
+def test_a_server_that_restarts_again_also_waits_for_the_late_disk():
     sim = shared(running, LONG_REPLIES, for_s=8)
     start_good = roll_back_two_disks(sim, "s2")
     sim.run_for(4)
     epoch = sim.record(0).epoch
     sim.faults.inject("kill")()
-    sim.run_for(5)
-    assert sim.record(0).epoch > epoch
+    waits_for(sim, "s2", for_s=5)
+    assert sim.record(0).epoch == epoch
     start_good()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
@@ -74,6 +72,13 @@ def test_the_store_is_restored_and_some_servers_are_up_first(first, late_s):
     sim.conclude(waits_from_s=sim.now_s + 4)
 
 
+def former_members_go_on(sim):
+    waits_for(sim, "s2", "s3", "s4")
+    sim.watch.short_copies = True  # the operator has given up the tokens that only those hold
+    sim.faults.go_on_without("s2", "s3", "s4")
+    sim.run_until(lambda: sim.primary().name != "s2" and sim.serving(), 5, "the former members to serve")
+
+
 def test_no_two_servers_serve_one_epoch_after_the_store_is_restored():
     sim = running(1, servers=5)
     snapshot = move_on_from_a_snapshot(sim)
@@ -82,13 +87,12 @@ def test_no_two_servers_serve_one_epoch_after_the_store_is_restored():
     sim.store.values[0], sim.store.tampered = snapshot, True
     repairs["s0"]()
     repairs["s1"]()
-    sim.run_until(lambda: sim.primary().name != "s2" and sim.serving(), 5, "the former members to serve")
-    assert sim.record(0).epoch != forgotten.epoch
+    former_members_go_on(sim)
+    assert sim.record(0).epoch > forgotten.epoch
 
 
-def test_both_sides_of_a_split_serve_after_the_store_is_restored_and_then_merge():
+def test_the_old_side_of_a_split_never_serves_again_after_the_store_is_restored():
     sim = running(LONG_REPLIES, servers=5)
-    sim.watch.short_copies = True
     snapshot, old = sim.store.values[0], sim.primary()
     heal = sim.faults.cut([p for a in ("s0", "s1") for b in ("s2", "s3", "s4") for p in ((a, b), (b, a))])
     wake = sim.faults.pause(old)
@@ -101,10 +105,10 @@ def test_both_sides_of_a_split_serve_after_the_store_is_restored_and_then_merge(
     sim.store.values[0], sim.store.tampered = snapshot, True
     wake()
     sim.run_for(0.1)
-    sim.run_until(lambda: old.status(0).serving, 8, "the first primary to serve again")
-    back = Probe(sim, old)
+    acks, back = acks_sent(sim, old), Probe(sim, old)
     back.resume(LONG, len(probe.tokens()))
-    assert "s2" in back.wait_for(wire.Refuse).reason
+    sim.run_for(8)
+    assert not (acks or old.status(0).serving or back.all(wire.Error | wire.Admit))
     for repair in (heal, *reconnect):
         repair()
     sim.run_for(5)
@@ -124,16 +128,18 @@ def test_one_dead_server_does_not_hold_up_the_error_for_a_session_that_never_was
     assert probe.wait_for(wire.Error, within_s=0.2).code == "unknown_session"
 
 
-def test_a_resume_waits_for_a_lost_disk_only_until_its_sessions_would_have_expired():
+def test_a_resume_gets_no_error_until_a_lost_disk_is_given_up():
     sim = running(1, retention_s=15)
     repairs = cut_power(sim)
     repairs["s0"]()
     repairs["s1"]()
-    sim.run_for(4)
+    waits_for(sim, "s2", for_s=22)
     early = Probe(sim)
     early.resume(LONG, 0)
-    assert "s2" in early.wait_for(wire.Refuse).reason
-    sim.run_for(18)
+    sim.run_for(3)
+    assert not early.all(wire.Error)
+    sim.faults.go_on_without("s2")
+    sim.run_until(sim.serving, 3, "a recovery")
     late = Probe(sim)
     late.resume(LONG, 0)
     assert late.wait_for(wire.Error).code == "unknown_session"
@@ -147,7 +153,7 @@ def test_replies_begun_on_old_disks_outlive_the_later_clock_of_the_good_ones(lat
     sim.store.values[0], sim.store.tampered = snapshot, True
     repairs.pop("s0")()
     repairs.pop("s1")()
-    sim.run_until(lambda: sim.primary().name != "s2" and sim.serving(), 5, "the former members to serve")
+    former_members_go_on(sim)
     probe = Probe(sim)
     probe.ask(LONG)
     sim.run_for(late_s)

@@ -2,7 +2,7 @@
 
 import pytest
 from planted import planted
-from simulated import acks_sent, flowing, running
+from simulated import acks_sent, flowing, running, waits_for
 from warm import shared
 
 from draftcell.lab.sim.world import ViolationError
@@ -16,6 +16,13 @@ def without_records(**keys):
     sim = running(**keys)
     sim.store.swap_late = lambda *swap: None
     return sim, sim.faults.inject("etcd_down")
+
+
+def out_of_reach_of_records(**keys):
+    """The same, but the connections to the store hold, so a standby may take over afterwards."""
+    sim = running(**keys)
+    sim.store.swap_late = lambda *swap: None
+    return sim, sim.store.cut_off(None)
 
 
 def between(one_side, other_side):
@@ -59,7 +66,7 @@ def skip_then_lose(sim, mend_records, *lost):
 
 
 def a_skipped_standby_takes_over_from_the_reserve():
-    sim, mend_records = without_records(servers=5)
+    sim, mend_records = out_of_reach_of_records(servers=5)
     skip_then_lose(sim, mend_records, ("kill", "s0"), ("kill", "s1"))
     unstick = sim.faults.full_disk(sim.machines["s3"])  # so that a server with no copy is the first to follow
     sim.run_for(6)
@@ -69,21 +76,21 @@ def a_skipped_standby_takes_over_from_the_reserve():
 
 
 def a_skipped_standby_waits_for_the_disk_that_was_not_rolled_back():
-    sim, mend_records = without_records(for_s=8)
+    sim, mend_records = out_of_reach_of_records(for_s=8)
     start_old, start_good = skip_then_lose(sim, mend_records, ("rollback", "s0"), ("kill", "s1"))
     start_old()
-    sim.run_for(6)
-    assert sim.serving()
+    sim.run_for(3)
+    waits_for(sim, "s1")
     start_good()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
 
 def a_skipped_standby_dies_between_its_claim_and_its_merge():
-    sim, mend_records = without_records()
+    sim, mend_records = out_of_reach_of_records()
     (start_good,) = skip_then_lose(sim, mend_records, ("kill", "s0"))
     unstick = sim.faults.full_disk(sim.machines["s1"])
     reconnect = sim.faults.cut_from_records(sim.machines["s1"])
-    sim.run_until(lambda: sim.primary().name == "s2", 5, "a claim")
+    sim.run_until(lambda: sim.primary().name == "s2", 5, "a claim", step_s=0.0001)
     reconnect()
     sim.faults.inject("kill")()
     sim.faults.wipe(sim.machines["s1"])()
@@ -130,7 +137,7 @@ def a_wiped_standby_has_forgotten_the_next_epoch():
     [
         ("a takeover that merges nothing", a_skipped_standby_takes_over_from_the_reserve),
         ("a takeover that trusts a restarted disk", a_skipped_standby_waits_for_the_disk_that_was_not_rolled_back),
-        ("a takeover that drops the silent from the list", a_skipped_standby_dies_between_its_claim_and_its_merge),
+        ("a recovery that is content with two disks", a_skipped_standby_dies_between_its_claim_and_its_merge),
         ("a skip without the reserve", the_reserve_and_a_standby_are_cut_off),
         ("a skip of every late standby", both_standbys_of_three_are_late),
         ("a restarted server that counts at once", a_wiped_standby_has_forgotten_the_next_epoch),
@@ -148,6 +155,6 @@ def test_a_skipped_standby_does_not_take_a_cell_that_is_served_beyond_a_split():
     sim.faults.cut_from_records(sim.primary())
     sim.faults.cut(between(["s0", "s1", "s3"], ["s2", "s4"]))
     sim.run_for(5)
-    assert "needs the disk of s0 or s1 or s3" in sim.machines["s2"].status(0).waiting_for
+    assert "needs s0 or s1 or s3" in sim.machines["s2"].status(0).waiting_for
     sim.conclude()
     assert sim.record(0).epoch == 1

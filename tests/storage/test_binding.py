@@ -42,7 +42,7 @@ class Server:
     async def call(self, method, *arguments):
         answer = asyncio.get_running_loop().create_future()
         getattr(self.records, method)(*arguments, answer.set_result, lambda why: answer.set_exception(StoreError(why)))
-        return await answer
+        return (await answer).value if method == "read" else await answer
 
 
 @asynccontextmanager

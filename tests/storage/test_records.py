@@ -38,8 +38,11 @@ class Client:
         assert not answer.done()
         return await asyncio.wait_for(answer, 5)
 
-    def read(self, cell):
+    def look(self, cell):
         return self.call(self.records.read, cell)
+
+    async def read(self, cell):
+        return (await self.look(cell)).value
 
     def swap(self, cell, old, new):
         return self.call(self.records.swap, cell, old, new)

@@ -139,10 +139,7 @@ class Cell:
             role, primary = "primary", replica.role
             followers = [(member, primary.in_sync.of(member)) for member in primary.membership.record.standbys]
             standbys = [member.name for member, follower in followers if follower and follower.confirming]
-            if not self.serving:
-                awaited = ", ".join(member.name for member in primary.membership.bound if member.name not in standbys)
-                waiting_for = f"a standby in step; {awaited} is not" if awaited else "its own disk or verifier"
-                waiting_for += f"; the record store: {primary.membership.trouble}" if primary.membership.trouble else ""
+            waiting_for = "" if self.serving else primary.waiting_for(standbys)
         elif replica.role.in_step and not replica.spare:
             role = "standby" if record and self.context.me.name in record.names else "reserve"
         return CellStatus(
@@ -157,6 +154,7 @@ class Cell:
             sessions=len(self.context.copy.table),
             goodput_tokens_s=service.goodput_tokens_s() if service else 0.0,
             floor_tokens_s=round(service.scheduler.controller.floor.tokens_s, 2) if service else None,
+            awaited=replica.awaited,
         )
 
     # From the other servers.

@@ -33,20 +33,7 @@ class Departures:
             until, asker, fetch = self._kept.popleft()
             if now <= until:
                 service.session_manager.moved_away(fetch.phone, fetch.session, now)
-                self._settle(service, asker, fetch)
-
-    def _settle(self, service: Service, asker: str, fetch: Fetch) -> None:
-        """A copy that ends before the rider's position is the last word only if no other server may have more."""
-
-        def settled(suspects: list[str]) -> None:
-            if not suspects:
                 service.scheduler.outbox.when_saved(partial(self._send, service, asker, fetch))
-
-        session = self._context.copy.table.get(fetch.session)
-        if session is not None and session.head.phone == fetch.phone and fetch.position <= len(session.tokens):
-            settled([])
-        else:
-            service.primary.survey.settle(settled)
 
     def _send(self, service: Service, asker: str, fetch: Fetch) -> None:
         context, answer = (

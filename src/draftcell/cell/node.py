@@ -140,16 +140,14 @@ class Node:
             elif isinstance(role := self.cells[number].replica.role, Standby):
                 role.discard()
 
-    def recover(self, cell_id: int) -> None:
-        """Rebuild a lost cell record, once every server that may hold the cell has answered."""
+    def recover(self, cell_id: int, without: Iterable[str] = ()) -> None:
+        """Let a cell rebuild a lost record, and go on without these servers and any that have left the fleet file."""
         cell = self.cells.get(cell_id)
         if cell is None:
             raise UserError(f"{self.me.name} does not hold cell {cell_id}")
-        election = cell.replica.election
-        if election is None or election.stored is not None:
-            raise UserError(f"cell {cell_id} has a primary or a record, so there is nothing to recover")
-        election.recover = True
-        election.poll_by(0.0)
+        records = filter(None, (cell.replica.record, cell.context.stored.record))
+        removed = [name for record in records for name in record.holders if not self.resources.fleet.server(name)]
+        cell.replica.recover(frozenset([*without, *removed]) - {self.me.name})
 
     def concerns(self) -> list[Concern]:
         """All that is wrong, worst first."""

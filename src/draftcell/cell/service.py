@@ -102,6 +102,7 @@ class Service:
         self._context = context
         self._resources = resources
         self._links = links
+        self._began_at = clock.time()
         controller = make_controller(
             fleet.control, settings, resources.cost, fleet.tls is not None, lambda: resources.corpus
         )
@@ -187,6 +188,7 @@ class Service:
         delays_s = {
             "its process keeps stalling": stalls.repeated_s,
             "its verifier has hung": min(now - runner.ends_at, awake_s) * runner.hung(now, stalls.woke_at),
+            "its verifier has not started": min(now - self._began_at, awake_s) * (not runner.measured),
             "its verifier has become slow": wait_s / 2 * runner.slow,
             "its disk has stalled": min(disk_s, awake_s),
             "its standbys confirm its writes late": min(held_s, awake_s) * (held_s > 2 * disk_s),

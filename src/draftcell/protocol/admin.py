@@ -59,6 +59,7 @@ class CellStatus(Struct):
     sessions: int
     goodput_tokens_s: float
     floor_tokens_s: float | None = None  # the rate floor in force; only a primary fills this in
+    awaited: list[str] = []  # servers without which the cell cannot be served, or cannot change its record
 
 
 class ServerStatus(Struct):

@@ -9,6 +9,7 @@ from draftcell.protocol.phone import Count, Finish, Request
 from draftcell.protocol.ranges import Amount, Hash, RankCode, Rate, Seconds, Serial, Slots
 
 VERSION = 1
+STALLED_S = 1.0  # of a disk, after which its server gives its copy without syncing
 NO_PROCESS = 0  # a start that names a disk and no running process
 
 
@@ -26,8 +27,8 @@ class Record(Struct, frozen=True, gc=False):
     version: Serial  # counts every swap, so that no value comes twice
     primary: Member
     standbys: tuple[Member, ...]
-    quorum: Count = 0  # during a recovery: the whole copies that the primary must merge, short of all
-    unmerged: tuple[str, ...] = ()  # servers whose disks may hold more than those of the listed processes
+    quorum: Count = 0  # not 0 in a recovery, whose members are disks that vouch for nothing
+    unmerged: tuple[str, ...] = ()  # disks that may hold more; only the last release goes on without any
     skips: bool = False  # acks may skip one standby, so whoever takes over must first merge another server's copy
     reserve: Member | None = None  # awaited while a standby is skipped
 
@@ -43,6 +44,12 @@ class Record(Struct, frozen=True, gc=False):
     @property
     def names(self) -> list[str]:
         return [member.name for member in self.members]
+
+    @property
+    def holders(self) -> list[str]:
+        """The servers whose copies it counts on. No ack rests on a reserve that is named without a process."""
+        reserve = [self.reserve.name] if self.reserve and self.reserve.start != NO_PROCESS else []
+        return list(dict.fromkeys([*self.names, *reserve, *self.unmerged]))
 
     def newer_than(self, other: "Record | None") -> bool:
         return other is None or (self.epoch, self.version) > (other.epoch, other.version)
@@ -81,6 +88,10 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     @property
     def willing(self) -> bool:
         return self.healthy and not self.draining
+
+    @property
+    def stalled(self) -> bool:
+        return not self.healthy and self.lag_s > STALLED_S
 
     def lacks(self, sessions: int) -> int:
         """For how many of them it has no room, by the admission test."""
@@ -133,6 +144,7 @@ class Step(Message):
 class Lead(Step):
     record: Record
     deaf: bool  # the primary hears no standby, so this is no sign that the cell is served
+    needed: bool = False  # the primary cannot go on without this server's copy
 
 
 class Join(Step):
@@ -196,6 +208,7 @@ class Confirm(Step):
     seq: Serial
     sent_at: Seconds
     condition: Condition
+    doubted_version: int = 0  # of the record, which it must see change before it could take over
 
 
 class Decline(Step):

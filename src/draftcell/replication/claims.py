@@ -2,9 +2,9 @@
 
 There are three ways in, and each ends in a compare-and-swap:
 
-- a takeover, by a process that the record lists, which has everything once it has merged one other's copy;
-- a recovery, when every listed process is gone, by a restarted server that must first merge the others' disks;
-- a founding, when there is no record and nobody remembers one.
+- a takeover, by a process that the record lists and that is sure of the store;
+- a recovery, by any other, once every server that may hold the cell has answered. It must then merge them all;
+- a founding, when there is no record and none of those servers remembers one.
 
 Waiting times only choose among servers that may all safely claim.
 """
@@ -15,9 +15,10 @@ from msgspec.structs import replace
 
 from draftcell.protocol.peer import NO_PROCESS, Handover, Member, Record, Witness
 from draftcell.replication.marks import Marks
-from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
+from draftcell.replication.timing import ABSENT_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 
-WHOLE_COPIES = 2  # so that one wiped or rolled-back disk loses nothing
+EPOCH_LEAP = 1000  # past any epoch that servers which are given up may have reached among themselves
+WAY_ON = "if it is gone for good, run `draftcell recover --without {}`"
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,8 @@ class Claim:
     absent: tuple[str, ...] = ()  # listed servers that did not answer
     request: Handover | None = None
     marks: Marks = field(default_factory=Marks)  # that are stored with the record
+    without: frozenset[str] = frozenset()  # servers that an operator has given up
+    era: str = ""  # of the store, in which it was made
 
 
 @dataclass(frozen=True)
@@ -40,13 +43,32 @@ class Poll:
     answers: dict[Member, Witness]  # this server's own among them
     waited_s: float  # besides a round trip
     request: Handover | None = None  # the primary's, that this server take the cell
-    recover: bool = False  # an operator has asked for a missing record to be rebuilt
+    gone: frozenset[str] | None = None  # if an operator has asked for a recovery: the servers to go on without
+    sure: bool = True  # the store has lost no swap, as far as `stored`
+    all_heard_s: float = 0.0  # for which `awaited` has been empty
     emptied: bool = False  # this process dropped its copy, and has not caught up since
 
     @property
     def record(self) -> Record | None:
         """The newest that anyone has seen, in case the store was rolled back."""
         return newest_of(self.stored, *(witness.known for witness in self.answers.values()))
+
+    @property
+    def unheard(self) -> list[str]:
+        """The servers that may hold the cell and have not answered."""
+        named = (name for record in (self.record, self.stored) if record for name in record.holders)
+        return self.silent(list(dict.fromkeys([*self.candidates, *named])))
+
+    @property
+    def awaited(self) -> list[str]:
+        return [name for name in self.unheard if name not in (self.gone or ())]
+
+    @property
+    def listed(self) -> bool:
+        """This process may take over. One that has dropped its copy counts as restarted."""
+        record = self.record
+        current = self.sure and record == self.stored and not self.emptied
+        return current and record is not None and self.me in record.members and not record.quorum
 
     def silent(self, names: list[str]) -> list[str]:
         answered = {member.name for member in self.answers}
@@ -62,27 +84,25 @@ def decide(poll: Poll) -> Claim | str:
     record = poll.record
     if record is None:
         return _found(poll)
-    if poll.stored is None:
-        if not poll.recover:
-            return "the cell record is missing; run `draftcell recover` once every former member is up"
-        if silent := poll.silent([*poll.candidates, *(n for n in record.names if n not in poll.candidates)]):
-            return f"the cell record can be rebuilt once {', '.join(silent)} answers"
-        return _recovery(poll, record, len(record.members), "an operator asked for the lost record to be rebuilt")
-    if poll.me.name not in record.names:
-        return ""
-    if poll.me in record.members and not record.quorum:
-        return "this server has dropped its copy, and cannot take over" if poll.emptied else _take_over(poll, record)
+    if poll.stored is None and poll.gone is None:
+        return "the cell record is missing; run `draftcell recover`"
+    if poll.listed and not set(poll.unheard) & (poll.gone or set()):
+        return _take_over(poll, record)
     return _recover(poll, record)
 
 
+def lacking(names: list[str]) -> str:
+    return f"the copy of {' and '.join(names)}; {WAY_ON.format(' '.join(names))}"
+
+
 def _found(poll: Poll) -> Claim | str:
-    founders = poll.candidates[: poll.standbys + 1]
-    if poll.me.name != founders[0]:
-        return f"its home server, {founders[0]}, has yet to found the cell"
-    if silent := poll.silent(founders):
-        return f"a new cell needs {', '.join(silent)} to answer"
+    founders = [name for name in poll.candidates if name not in (poll.gone or ())][: poll.standbys + 1]
+    if poll.me.name not in founders[:1]:
+        return f"its home server, {poll.candidates[0]}, has yet to found the cell"
+    if poll.awaited or len(founders) < 2:
+        return f"a new cell needs {', '.join(poll.awaited or poll.unheard)} to answer"
     standbys = tuple(member for name in founders[1:] for member in poll.answers if member.name == name)
-    return Claim(Record(1, 1, poll.me, standbys), "the cell is new")
+    return _claim(poll, Record(0, 0, poll.me, standbys), "the cell is new", ())
 
 
 def _take_over(poll: Poll, record: Record) -> Claim | str:
@@ -98,10 +118,6 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
     else:
         reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
         absent = tuple(member.name for member in listed if member not in poll.answers)
-        # With no other member to ask, this one may have been dropped by a swap that the store has since lost. If two
-        # servers are silent, they may be serving together, so the claim does not vouch for what the primary holds.
-        if len(absent) == len(listed) and len(poll.silent(list({*poll.candidates, *record.names}))) > 1:
-            record = replace(record, unmerged=tuple(sorted({*record.unmerged, record.primary.name})))
     return _claim(poll, replace(record, standbys=listed), reason, absent)
 
 
@@ -122,7 +138,7 @@ def _unconfirmed(poll: Poll, record: Record, witnesses: list[str]) -> str:
     # Where acks may have skipped this server, it could do nothing without another that the record names.
     named = [member.name for member in (record.primary, *record.backers) if member != poll.me]
     if record.skips and not set(witnesses) & set(named):
-        return f"acks may have skipped this server, so a takeover needs the disk of {' or '.join(named)}"
+        return f"acks may have skipped this server, so a takeover needs {' or '.join(named)}"
     return ""
 
 
@@ -140,41 +156,45 @@ def _outranked(poll: Poll, record: Record) -> str:
 
 
 def _recover(poll: Poll, record: Record) -> Claim | str:
-    for member, witness in poll.answers.items():
-        if not witness.lost or (member in record.members and not record.quorum):
-            return f"{member.name} is running, and will bring this server into step"
-    disks = {member: witness for member, witness in poll.answers.items() if member.name in record.names}
-    quorum = max(WHOLE_COPIES, record.quorum)
-    silent = poll.silent(record.names)
-    if silent and (sum(witness.whole for witness in disks.values()) < quorum or poll.waited_s < ANSWER_S):
-        return f"every listed process is gone, and recovery needs the disk of {' or '.join(silent)}"
-    latest = max(witness.clock for witness in disks.values())
+    if poll.request is None and (led := [member for member, witness in poll.answers.items() if not witness.lost]):
+        return "" if poll.me in led else f"{led[0].name} still leads, or hears a primary"
+    if poll.awaited:
+        restarted = poll.me not in record.members or record.quorum or poll.emptied
+        why = "a restarted disk may be old" if restarted else "the record store may have been restored"
+        return f"{why}, so recovery needs {lacking(poll.awaited)}"
+    if len(poll.answers) < 2:
+        return "recovery needs a second server"
+    latest = max(witness.clock for witness in poll.answers.values())
+    order = [*record.names, *sorted(member.name for member in poll.answers)]
 
     def rank(member: Member) -> tuple[int, ...]:
         """A disk that is far behind would have much to fetch. Cells go home, or else spread over those that are up."""
-        disk, away = disks[member], member.name != poll.candidates[0]
-        unfit = not disk.whole, latest - disk.clock > GIVE_UP_S, disk.condition.draining
-        return *unfit, away, disk.condition.cells, record.names.index(member.name)
+        disk, away = poll.answers[member], member.name != poll.candidates[0]
+        unfit = disk.condition.stalled, member.name not in record.names, not disk.whole, latest - disk.clock > GIVE_UP_S
+        running = member in record.members and not record.quorum  # so it has the phones' links, and may take over
+        return *unfit, disk.condition.draining, not running, away, disk.condition.cells, order.index(member.name)
 
-    best = min(disks, key=rank)
-    if best != poll.me and poll.waited_s < FRESH_S:
+    best = min(poll.answers, key=rank)
+    patience_s = FRESH_S * (2 if poll.answers[poll.me].condition.stalled else 1)
+    if best != poll.me and poll.request is None and poll.all_heard_s < patience_s:
         return f"{best.name} is better placed to recover the cell"
-    return _recovery(poll, record, quorum, "every listed process is gone")
-
-
-def _recovery(poll: Poll, record: Record, quorum: int, reason: str) -> Claim:
-    disks = tuple(Member(name, NO_PROCESS) for name in record.names if name != poll.me.name)
-    if poll.me.name not in record.names:
-        quorum += 1
-    unmerged = {record.primary.name, *record.unmerged, *(member.name for member in record.backers)} - {poll.me.name}
-    recovery = Record(record.epoch, record.version, poll.me, disks, quorum, tuple(sorted(unmerged)))
-    return _claim(poll, recovery, reason, tuple(poll.silent([disk.name for disk in disks])))
+    if poll.me.name != poll.candidates[0] and poll.request is None and poll.all_heard_s < HEARTBEAT_S:
+        return "servers take their own cells first"
+    others = [name for name in record.holders if name != poll.me.name] or [
+        member.name for member in poll.answers if member != poll.me
+    ]
+    disks = tuple(Member(name, NO_PROCESS) for name in others)
+    recovery = Record(record.epoch, record.version, poll.me, disks, quorum=len(disks) + 1)
+    reason = "an operator asked for a recovery" if poll.gone is not None else "no listed process can vouch for the cell"
+    return _claim(poll, recovery, reason, tuple(poll.silent(others)))
 
 
 def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...]) -> Claim:
     """Epochs are dealt round the candidates, so two servers never share one, even if the store forgets a claim."""
     names = list(dict.fromkeys([*poll.candidates, poll.me.name]))
-    epoch = record.epoch + 1 + (names.index(poll.me.name) - record.epoch) % len(names)
-    return Claim(
-        replace(record, epoch=epoch, version=record.version + 1, primary=poll.me), reason, absent, poll.request
-    )
+    without = frozenset(poll.unheard) & (poll.gone or set())
+    last = record.epoch + EPOCH_LEAP * bool(without)
+    epoch = last + 1 + (names.index(poll.me.name) - last) % len(names)
+    reason += f", without {', '.join(sorted(without))}" if without else ""
+    claimed = replace(record, epoch=epoch, version=record.version + 1, primary=poll.me)
+    return Claim(claimed, reason, absent, poll.request, without=without)

@@ -3,16 +3,15 @@
 import logging
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-
-import msgspec
+from math import inf
 
 from draftcell.ports import Clock, Records
-from draftcell.protocol.peer import Condition, Member, PeerMessage, Record
-from draftcell.replication.marks import Marks
+from draftcell.protocol.peer import Condition, Member, PeerMessage
 from draftcell.replication.service_time import ServiceTime
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.silence import Silence
-from draftcell.replication.timing import ABSENT_S
+from draftcell.replication.stored_record import StoredRecord
+from draftcell.replication.timing import ABSENT_S, AUDIT_S
 
 logger = logging.getLogger("draftcell")
 
@@ -34,6 +33,21 @@ class Context:
     service_time: ServiceTime = field(default_factory=ServiceTime)
     silence: Silence = field(default_factory=Silence)
     differences: int = 0  # times that this process, as the primary, found two texts for one session
+    stored: StoredRecord = field(init=False)
+    _gone: tuple[frozenset[str], float] = frozenset(), -inf
+
+    def __post_init__(self) -> None:
+        self.stored = StoredRecord(self.cell, self.records, self.clock)
+
+    @property
+    def gone(self) -> frozenset[str] | None:
+        """The servers that an operator's `recover` goes on without, or None if no such command is running."""
+        names, until = self._gone
+        return names if self.clock.time() < until else None
+
+    def go_on_without(self, names: Iterable[str]) -> None:
+        """It holds only for a moment, so that it cannot apply to a later fault. The command repeats it."""
+        self._gone = frozenset(names), self.clock.time() + AUDIT_S
 
     def longest_round_trip_s(self, names: Iterable[str]) -> float:
         """What a timer that waits for these servers adds."""
@@ -46,21 +60,3 @@ class Context:
         self.differences += 1
         words = "%s, cell %d: an engine is not deterministic, as session %s has another text in %s"
         logger.error(words, self.me.name, self.cell, session.hex(), other)
-
-    def read_record(
-        self, done: Callable[[Record | None, bytes | None], object], failed: Callable[[str], object]
-    ) -> None:
-        """Passes on the record and its stored value. One that cannot be decoded counts as missing."""
-
-        def decode(value: bytes | None) -> None:
-            try:
-                record = None if value is None else msgspec.json.decode(value, type=Record)
-            except msgspec.DecodeError:
-                record = None
-            done(record, value)
-
-        self.records.read(self.cell, decode, failed)
-
-
-def stored_value(record: Record, marks: Marks) -> bytes:
-    return msgspec.json.encode(msgspec.to_builtins(record) | msgspec.to_builtins(marks))

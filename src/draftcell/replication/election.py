@@ -6,8 +6,7 @@ from dataclasses import replace
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
 from draftcell.replication.claims import Claim, Poll, decide, newest_of
-from draftcell.replication.context import Context, stored_value
-from draftcell.replication.marks import Marks
+from draftcell.replication.context import Context
 from draftcell.replication.timing import ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 
 
@@ -19,14 +18,14 @@ class Election:
         self.newest: Record | None = None  # that it has read, since the store may be rolled back between two reads
         self.waiting_for = "the cell record has not been read yet"
         self.spare_since: float | None = None  # when the record was found not to name this server
-        self.recover = False
+        self.awaited: list[str] = []  # the servers that a recovery or a founding lacks
         self.request: Handover | None = None  # the primary's, that this server take the cell
         self._first_known = context.copy.record
         self._context = context
         self._testify = testify
         self._won = won
         self._began_at = self._poll_at = context.clock.time()
-        self._value: bytes | None = None
+        self._short_at = self._began_at  # when a server that may hold the cell was last unheard
         self._answers: dict[str, tuple[float, Member, Witness]] = {}
         self._current = False  # `stored` is from the latest read
         self._busy = False
@@ -39,14 +38,15 @@ class Election:
             return
         if now >= self._poll_at:
             self._busy = True
-            self._context.read_record(self._read, self._failed)
+            self._context.stored.read(self._read, self._failed)
         elif self.spare_since is None:
             self._decide(now)
 
-    def spare_s(self, now: float) -> float:
-        """How long the record has not named this server, by a read that is still current."""
-        current = self._current and not self._busy and now < self._poll_at
-        return now - self.spare_since if current and self.spare_since is not None else 0.0
+    def unneeded(self, now: float) -> bool:
+        """The record does not count on this server's copy, by a read that is still current."""
+        record, current = newest_of(self.newest, self._context.copy.record), self._current and not self._busy
+        counted = record is not None and self._context.me.name in record.holders
+        return current and now < self._poll_at and self.spare_since is not None and not counted
 
     def poll_by(self, when: float) -> None:
         self._poll_at = min(self._poll_at, when)
@@ -56,39 +56,39 @@ class Election:
             self._answers[sender.name] = (witness.poll / 1000, sender, witness)
             self._decide(self._context.clock.time())
 
-    def _read(self, record: Record | None, value: bytes | None) -> None:
+    def _read(self) -> None:
         context = self._context
-        now = context.clock.time()
+        now, record = context.clock.time(), context.stored.record
         seen = self.stored or self._first_known
         if record is not None and (seen is None or record.epoch > seen.epoch):
             # A new primary needs a moment to call, and what was said of the old one no longer counts.
             self._began_at, self.request, self._refusal = now + LATE_S, None, ""
             self._answers.clear()
-        self.stored, self._value, self._busy, self._current = record, value, False, True
+        self.stored, self._busy, self._current = record, False, True
         self.newest = newest_of(self.newest, record)
         newest = newest_of(self.newest, context.copy.record)
         names = newest.names if newest is not None else context.candidates[: context.standbys + 1]
-        if context.me.name not in names and not self.recover:
+        if context.me.name not in names and context.gone is None:
             self.spare_since = self.spare_since or now
-            self.waiting_for = ""
+            self.waiting_for, self.awaited = "", []
             self._poll_at = now + PROMISED_RESUME_S
+            if newest is not None and len(context.copy.table):  # its clock tells when this copy has expired
+                context.send(newest.primary.name, PreVote(context.cell, 0))
             return
         if self.spare_since is not None:
             self.spare_since, self._began_at = None, now
         waited_s = now - self._began_at
         self._poll_at = now + (HEARTBEAT_S / 2 if waited_s < GIVE_UP_S else LATE_S)
-        names = [*names, *(member.name for member in (newest.backers if newest else ()))]
-        if waited_s > LATE_S or self.recover:
+        names = [*names, *(name for each in (newest, record) if each for name in each.holders)]
+        if waited_s > LATE_S or not self._poll(now).listed:
             names += context.candidates
         for name in dict.fromkeys(names):
             if name != context.me.name:
                 context.send(name, PreVote(context.cell, int(now * 1000)))
         self._decide(now)
 
-    def _decide(self, now: float) -> None:
-        context = self._context
-        if self._busy or not self._current or now < self._began_at:
-            return
+    def _poll(self, now: float) -> Poll:
+        context, stored = self._context, self._context.stored
         answers = {
             member: witness
             for asked_at, member, witness in self._answers.values()
@@ -96,12 +96,30 @@ class Election:
         }
         answers[context.me] = self._testify(0)
         waited_s = now - self._began_at - context.longest_round_trip_s(self.stored.names if self.stored else ())
-        ours = (context.me, context.candidates, context.standbys)
-        emptied = context.copy.discarded and not context.copy.whole
-        poll = Poll(*ours, self.stored, answers, waited_s, self.request, self.recover, emptied)
+        return Poll(
+            context.me,
+            context.candidates,
+            context.standbys,
+            stored.record,
+            answers,
+            waited_s,
+            self.request,
+            context.gone,
+            stored.sure,
+            all_heard_s=now - max(self._short_at, self._began_at),
+            emptied=context.copy.discarded and not context.copy.whole,
+        )
+
+    def _decide(self, now: float) -> None:
+        if self._busy or not self._current or now < self._began_at:
+            return
+        poll, stored = self._poll(now), self._context.stored
+        if poll.awaited:
+            self._short_at = now
         verdict = decide(poll)
+        self.awaited = poll.awaited if verdict and not isinstance(verdict, Claim) else []
         if isinstance(verdict, Claim):
-            self._claim(replace(verdict, marks=Marks.read(self._value)))
+            self._claim(replace(verdict, marks=stored.marks, era=stored.reading.era))
         else:
             self._wait_for(self._refusal or verdict, now)
 
@@ -117,8 +135,7 @@ class Election:
             self.claiming, self._refusal = False, self.waiting_for
 
         self._busy = self.claiming = True
-        context, value = self._context, stored_value(claim.record, claim.marks)
-        context.records.swap(context.cell, self._value, value, answered, refused)
+        self._context.stored.swap(claim.record, claim.marks, answered, refused)
 
     def _failed(self, reason: str) -> None:
         now = self._context.clock.time()

@@ -39,6 +39,7 @@ class Follower:
         self.in_step_at = now
         self.confirmed = 0  # it has everything up to this write
         self.fresh_at = -inf  # when that write was sent
+        self.doubted_version = 0  # of the record, which must change before it is sure of the store
         self._owed: deque[tuple[int, float]] = deque()  # later writes, and when they were made
 
     @property
@@ -56,6 +57,10 @@ class Follower:
     @property
     def ailing(self) -> bool:
         return self.condition is not None and (not self.condition.healthy or self.condition.lag_s > LATE_S)
+
+    @property
+    def stalled(self) -> bool:
+        return self.condition is not None and self.condition.stalled
 
     @property
     def fed(self) -> bool:

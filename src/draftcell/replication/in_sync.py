@@ -36,10 +36,6 @@ class InSyncSet:
         follower = self.followers.get(member.name)
         return follower if follower is not None and follower.member == member else None
 
-    def follows_since(self, name: str, since: float) -> bool:
-        """The server has confirmed a write of this epoch that was sent after that time."""
-        return name in self.followers and self.followers[name].fresh_at > since
-
     def muster(self, now: float, records: list[Record], to_merge: list[str]) -> None:
         """Follow the first candidates that answer, keep calling those before them, and keep all who are named."""
         context, before = self._context, self.followers
@@ -67,7 +63,8 @@ class InSyncSet:
         listed = [member.name for record in records for member in record.standbys]
         self.fed = {*listed, *self.preferred, *(name for name, each in followers.items() if not each.draining)}
         for name in to_merge:
-            follow(name)
+            if follow(name).stalled:  # it can give its copy, but take nothing
+                self.fed.discard(name)
 
     def choose(self, record: Record, bound: list[Member], released: int) -> Record | None:
         """What the record should say, or None while it must stay as it is. `bound` are or may yet be listed."""
@@ -85,9 +82,10 @@ class InSyncSet:
             others = [member for member in kept if member.name not in self.preferred and not fit[member].draining]
             kept = [member for member in kept if member.name in self.preferred] + others[:spare]
         standbys = record.standbys if set(kept) == set(record.standbys) else tuple(kept)
-        skips = self._context.standbys > 1
+        # With one standby no ack can skip it. Once the record says so, that standby may take over alone.
+        skips = self._context.standbys > 1 and len({member.name for member in (*bound, *kept)}) > 1
         reserve = self._reserve([self._context.me, *kept], record.reserve) if skips else None
-        return replace(record, standbys=standbys, quorum=0, skips=skips, reserve=reserve)
+        return replace(record, standbys=standbys, quorum=0, unmerged=(), skips=skips, reserve=reserve)
 
     def _judge(self, now: float) -> None:
         """Lateness is judged against another follower, so a primary that is cut off or was paused evicts nobody."""
@@ -122,13 +120,16 @@ class InSyncSet:
         return self.followers[member.name].member not in (member, None)
 
     def _reserve(self, members: list[Member], current: Member | None) -> Member | None:
-        """Any other candidate will do, even a silent one. Acks then cannot skip, but a successor may need it."""
+        """Any other candidate will do, even a silent one. Acks then cannot skip, but a successor may need it.
+
+        A draining one is named without its process, so that the record no longer counts on its copy.
+        """
         names = [member.name for member in members]
         others = [name for name in self._context.candidates if name not in names]
         answering = [f for f in self._answering if f.name in others and f.member is not None and f.lost_at is None]
         best = min(answering, key=lambda follower: follower.name in self.late, default=None)
         if best is not None and (best.name not in self.late or current is None or best.name != current.name):
             return best.member
-        if current is not None and current.name in others:
+        if current is not None and current.name in others and not self.followers[current.name].draining:
             return current
         return Member(others[0], NO_PROCESS) if others else None

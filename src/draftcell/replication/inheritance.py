@@ -1,44 +1,47 @@
-"""What a new primary must merge before its copy may be shown, or spread as complete."""
+"""What a new primary must merge before its copy may be shown, or spread as complete.
+
+A write is on every member of the record, or on all but one standby and on the reserve. Only a process that has run
+since the record listed it knows that it has forgotten nothing. So a listed process may go on alone where acks never
+skip, and otherwise once it has merged one more such process. Any other primary needs a census.
+"""
 
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.context import Context
-from draftcell.replication.survey import Survey
 from draftcell.replication.timing import LATE_S
 
 
 class Inheritance:
-    """Owns the list of copies merged so far. Each of their servers has also refused all earlier epochs."""
+    """Owns which of the record's servers have been merged. Each of those has also refused all earlier epochs."""
 
-    def __init__(self, context: Context, record: Record, survey: Survey) -> None:
-        self.complete = not record.quorum and not record.skips
+    def __init__(self, context: Context, record: Record) -> None:
+        self.complete = False
         self.written = 0  # once this write is synced, the disk has all that was inherited
+        self.began_at = context.clock.time()
         self._context = context
         self._record = record
-        self._survey = survey
-        self._began_at = context.clock.time()
-        self._whole = {context.me.name: context.copy.whole}
-        self._certain = False
-        context.copy.whole |= self.complete
+        self._listed = not record.quorum and not record.unmerged
+        self._vouched = self._listed and not record.skips
+        self._merged: set[str] = set()
 
     @property
     def awaited(self) -> list[str]:
-        return [] if self.complete else [m.name for m in self._record.backers if m.name not in self._whole]
+        unmerged = [member.name for member in self._record.backers if member.name not in self._merged]
+        return unmerged if self._listed and not (self._vouched or self.complete) else []
 
     def merged(self, member: Member, whole: bool) -> None:
-        if member.name in self.awaited:
-            self._whole[member.name] = whole
-            # A process that the record names has forgotten nothing, unlike a disk.
-            self._certain |= whole and member in self._record.backers
+        self._merged.add(member.name)
+        self._vouched |= self._listed and whole and member in self._record.backers
 
-    def review(self, now: float, merging: bool) -> bool:
-        """True if it is now complete. `merging` says that another copy is on its way."""
-        context, missing = self._context, self.awaited
-        if missing and not self._certain:
-            enough = sum(self._whole.values()) >= self._record.quorum and len(self._whole) > 1
-            if merging or not enough or now - self._began_at < LATE_S + context.longest_round_trip_s(missing):
-                return False
-            self._survey.doubt(missing)  # it must do without them, although they may have more
-        if not self._certain:
-            context.log(f"merged the disks of {', '.join(self._whole)}")
-        self.complete, context.copy.whole, self.written = True, True, context.copy.written
-        return True
+    def needs_census(self, now: float) -> bool:
+        """A takeover first has the time that it usually takes, so that it seldom troubles the other candidates."""
+        patience_s = LATE_S + self._context.longest_round_trip_s(self.awaited) if self._listed else 0.0
+        return not self.complete and now - self.began_at >= patience_s
+
+    def review(self, read_back: bool, census_at: float) -> bool:
+        """True if it is complete. `read_back` says that the store was seen to hold the claim after it was won."""
+        if not self.complete and (census_at >= self.began_at or (self._vouched and read_back)):
+            copy = self._context.copy
+            self.complete, copy.whole, self.written = True, True, copy.written
+            if census_at >= self.began_at:
+                self._context.log("merged the copy of every server that may hold the cell")
+        return self.complete

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.claims import Claim
-from draftcell.replication.context import Context, stored_value
+from draftcell.replication.context import Context
 from draftcell.replication.marks import Marks
 from draftcell.replication.timing import AUDIT_S, HEARTBEAT_S
 from draftcell.sessions.table import Erasures
@@ -25,17 +25,19 @@ class Membership:
         record = self.record = claim.record
         marks = self.marks = claim.marks  # as last seen in the store
         self.trouble = ""  # why the record store cannot be used
-        self.damaged_at: float | None = None  # when the stored record was found to be missing or old
+        self.read_back = False  # the store held the claim after this server had stopped following its last primary
         self.possible = [record]  # and any swaps that may yet land
         self.retired: list[Record] = []
         self._context = context
         self._changed = changed
         self._deposed = deposed
-        self._stored: bytes | None = stored_value(record, marks)
-        self._stored_record: Record | None = record
+        self._stored = context.stored
+        self._seen = context.stored.reading
+        self._claimed_in = claim.era
+        self._damaged_at: float | None = None  # when the stored record was found to be missing or old
         self._wanted_marks = marks
         self._erasures: Erasures | None = None  # the table's, when those were worked out
-        self._stale = False  # the stored value is unknown, and must be read before the next swap
+        self._stale = True  # the stored value is unknown, and must be read before the next swap
         self._busy = False
         self._retry_at = 0.0
         self._audit_at = context.clock.time() + AUDIT_S
@@ -50,22 +52,30 @@ class Membership:
         """The standbys that are listed, or named in a swap that may yet land."""
         return list(dict.fromkeys(member for record in self.possible for member in record.standbys))
 
+    @property
+    def doubted_at(self) -> float | None:
+        """When it last saw that the store may have lost a successor's claim, if it has not written the record since."""
+        stored = self._stored
+        return self._damaged_at if stored.sure else max(stored.doubted_at, self._damaged_at or stored.doubted_at)
+
     def close(self) -> None:
         """An answer that is still on its way must not reach a later epoch."""
         self._changed, self._deposed = lambda: None, lambda reason: None
 
-    def steer(self, now: float, wanted: Record | None) -> None:
-        """Work towards `wanted`. None means that nothing may change."""
+    def steer(self, now: float, wanted: Record | None, again: bool = False) -> None:
+        """Work towards `wanted`, and write it `again` if it stands. None means that nothing may change."""
         if self._busy or now < self._retry_at:
             return
         if (table := self._context.copy.table).erasures is not self._erasures:
             self._erasures, self._wanted_marks = table.erasures, self._wanted_marks.updated(table)
-        if self._stale or now >= self._audit_at:
+        if self._stale or now >= self._audit_at or self._seen != self._stored.reading:
             self._busy = True
             self._audit_at = now + AUDIT_S
-            self._context.read_record(self._read, self._failed)
-        elif wanted and (self.possible, self._stored_record, self.marks) != ([wanted], wanted, self._wanted_marks):
-            self._swap(self._numbered(wanted), self._wanted_marks)
+            self._stored.read(self._read, self._failed)
+        elif wanted:
+            settled = (self.possible, self._stored.record, self.marks) == ([wanted], wanted, self._wanted_marks)
+            if again or not (settled and self._stored.sure):
+                self._swap(self._numbered(wanted), self._wanted_marks)
 
     def _numbered(self, wanted: Record) -> Record:
         """Later than any other swap that may yet land, as one can even after this if the store is rolled back."""
@@ -79,16 +89,17 @@ class Membership:
             if landed:
                 self.retired += self.possible
                 self.record, self.possible = record, [record]
-                self._stored, self._stored_record, self.marks = value, record, marks
-                self.damaged_at = None
+                self.marks, self._damaged_at = marks, None
+                self._seen, self._stale = self._stored.reading, self._stored.record != record
                 self._changed()
 
-        self._busy, value = True, stored_value(record, marks)
+        self._busy = True
         if record not in self.possible:
             self.possible.append(record)
-        self._context.records.swap(self._context.cell, self._stored, value, answered, self._failed)
+        self._stored.swap(record, marks, answered, self._failed)
 
-    def _read(self, record: Record | None, value: bytes | None) -> None:
+    def _read(self) -> None:
+        record, self._seen = self._stored.record, self._stored.reading
         self._busy = self._stale = False
         if len(self.possible) == 1:  # or the last swap failed, as it does on a store that is over its quota
             self.trouble = ""
@@ -99,11 +110,12 @@ class Membership:
             if record.newer_than(self.record):
                 self.record, self.possible, self.trouble = record, [record, *self.possible], ""
         if record == self.record:
-            self.damaged_at = None
-        elif self.damaged_at is None:
-            self.damaged_at = self._context.clock.time()
+            self._damaged_at = None
+            self.read_back |= self._stored.sure and self._stored.reading.era == self._claimed_in
+        elif self._damaged_at is None:
+            self._damaged_at = self._context.clock.time()
             self._context.log("the cell record is missing or old, and will be written once every standby confirms")
-        self._stored, self._stored_record, self.marks = value, record, Marks.read(value)
+        self.marks = self._stored.marks
 
     def _failed(self, reason: str) -> None:
         if not self.trouble:

@@ -2,24 +2,21 @@
 
 from collections import deque
 from collections.abc import Callable
-from functools import partial
 from math import inf
 from typing import NamedTuple, Protocol
-
-from msgspec.structs import replace
 
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Member, Piece
 from draftcell.replication import quorum
-from draftcell.replication.claims import Claim
+from draftcell.replication.census import Census
+from draftcell.replication.claims import Claim, lacking
 from draftcell.replication.context import Context
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.membership import Membership
 from draftcell.replication.streams import Streams
-from draftcell.replication.survey import Survey
-from draftcell.replication.timing import ANSWER_S, FRESH_S, HEARTBEAT_S, LATE_S
+from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.archive import span_s
 from draftcell.sessions.table import Erasures
 
@@ -35,6 +32,8 @@ class Held(NamedTuple):
 
 class Occupant(Protocol):
     """What serves the phones during a primary's epoch."""
+
+    open: bool  # it answers phones
 
     def adopted(self, pieces: list[Piece], now: float) -> None:
         """These came from another server's copy, and may have lengthened sessions that are being served."""
@@ -62,11 +61,12 @@ class Primary:
         self.request = claim.request  # the last primary's, if it handed over
         self.membership = Membership(context, claim, self._relisted, deposed)
         self.in_sync = InSyncSet(context)
-        self.survey = Survey(context, record)
+        self.census = Census(context, record)
+        self.without = claim.without
         self.fresh_at = -inf  # when the newest released write was sent
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
         self._streams = Streams(context, self)
-        self._inheritance = Inheritance(context, record, self.survey)
+        self._inheritance = Inheritance(context, record)
         self._context = context
         self._deposed = deposed
         self._copy = copy = context.copy
@@ -77,6 +77,7 @@ class Primary:
         self._held: deque[Held] = deque()
         self._listed = record.standbys
         self._skipped: list[str] = []
+        self._unadmitted_at: float | None = None  # when a restarted server that has no stand-in caught up
         self.in_sync.muster(now, [record], [])
         for name in claim.absent:
             self.in_sync.followers[name].lost_at = self.in_sync.followers[name].absent_at = now
@@ -96,10 +97,18 @@ class Primary:
     def serving(self, now: float) -> bool:
         return now - self.fresh_at < FRESH_S + self.round_trip_s
 
+    def waiting_for(self, in_step: list[str]) -> str:
+        """Why it does not serve."""
+        membership = self.membership
+        late = ", ".join(member.name for member in membership.bound if member.name not in in_step)
+        reason = f"a standby in step; {late} is not" if late else "its own disk or verifier"
+        reason = lacking(self.census.awaited) if self.census.awaited else reason
+        return reason + (f"; the record store: {membership.trouble}" if membership.trouble else "")
+
     def calm(self, now: float) -> bool:
         """The epoch is not new, the record is settled, and every follower has just confirmed a write."""
         in_sync = self.in_sync
-        unsettled = in_sync.late or in_sync.joining or self.survey.to_merge or len(self.membership.binding) > 1
+        unsettled = in_sync.late or in_sync.joining or self.census.awaited or len(self.membership.binding) > 1
         if unsettled or now < self._began_at + PROMISED_RESUME_S:
             return False
         return all(each.confirming and now < each.fresh_at + HEARTBEAT_S for each in in_sync.followers.values())
@@ -137,7 +146,6 @@ class Primary:
             self._second_at = now
             for follower in self.in_sync.followers.values():
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
-        self.survey.tick(now)
         if reviewing := now >= self._reviewed_at + HEARTBEAT_S or not self.calm(now):
             self._review(now)
         self._keep_time(now)
@@ -145,14 +153,46 @@ class Primary:
             self.write([])
         if reviewing:
             self._steer(now)
+            self._stand_aside(now)
 
     def _review(self, now: float) -> None:
         self._reviewed_at = now
-        self.in_sync.muster(now, self.membership.binding, [*sorted(self.survey.to_merge), *self._inheritance.awaited])
+        self.census.want(self._census_after(now), now)
+        self.in_sync.muster(now, self.membership.binding, [*self.census.to_merge, *self._inheritance.awaited])
         awaited = [member.name for member in self.membership.bound if member.name not in self.in_sync.late]
         self.round_trip_s = self._context.longest_round_trip_s(awaited)
         self._streams.tick(now, self.membership.record, self._deaf(now))
         self.filled()
+
+    def _census_after(self, now: float) -> float | None:
+        """The moment after which a census is needed, if nothing cheaper has done in time."""
+        if not self._inheritance.complete:
+            return self._inheritance.began_at if self._inheritance.needs_census(now) else None
+        moments = [self._unaccounted_at(), self._unadmitted_at]
+        latest = max((moment for moment in moments if moment is not None), default=None)
+        return latest if latest is not None and now - latest > LATE_S + self.round_trip_s else None
+
+    def witnessed(self, sender: Member, witness: peer.Witness) -> None:
+        if not self._outdone(sender, witness.known):
+            now = self._context.clock.time()
+            self.census.answered(sender, witness.poll)
+            self.census.want(self._census_after(now), now)
+            self.filled()
+
+    def _outdone(self, sender: Member, known: peer.Record | None) -> bool:
+        if known is None or known.epoch < self.epoch or known.primary == self._context.me:
+            return False
+        self._deposed(f"{sender.name} follows {known.primary.name} in epoch {known.epoch}")
+        return True
+
+    def _stand_aside(self, now: float) -> None:
+        """A primary that can list no standby cannot hand over, and its heartbeats keep others from claiming."""
+        stalled = self._copy.synced < self._inheritance.written and self._copy.stalled_s(now) > ABSENT_S
+        unlisted = self.membership.record.quorum and self._inheritance.complete and now - self._began_at > GIVE_UP_S
+        if stalled and any(each.confirming and not each.ailing for each in self.in_sync.followers.values()):
+            self._deposed("its disk stalled before it could serve")
+        elif unlisted and self.membership.trouble:
+            self._deposed("it lost the record store before it could serve")
 
     def peer_lost(self, name: str) -> None:
         follower = self.in_sync.followers.get(name)
@@ -164,9 +204,7 @@ class Primary:
     def receive(self, sender: Member, message: peer.FromStandby) -> None:
         if message.epoch != self.epoch:
             return
-        known = message.known if isinstance(message, peer.Decline) else None
-        if known is not None and known.epoch >= self.epoch and known.primary != self._context.me:
-            self._deposed(f"{sender.name} follows {known.primary.name} in epoch {known.epoch}")
+        if isinstance(message, peer.Decline) and self._outdone(sender, message.known):
             return
         clock = self.table.clock
         self._streams.receive(sender, message, now := self._context.clock.time())
@@ -182,13 +220,14 @@ class Primary:
 
     def merged(self, member: Member, holdings: peer.Holdings) -> None:
         self._inheritance.merged(member, holdings.whole)
+        self.census.merged(member)
         self._expire(holdings.mark)
-        self.write([], partial(self.survey.merged, member.name))
+        self.write([])
 
     def filled(self) -> None:
         """No follower is told that it has everything until this copy itself does."""
-        now, inheritance = self._context.clock.time(), self._inheritance
-        if (inheritance.complete or inheritance.review(now, self._streams.merging)) and self._streams.promote(now):
+        complete = self._inheritance.review(self.membership.read_back, self.census.taken_at)
+        if complete and self._streams.promote(self._context.clock.time()):
             self.write([])
 
     def release(self) -> None:
@@ -207,21 +246,25 @@ class Primary:
 
     def _steer(self, now: float) -> None:
         membership, in_sync = self.membership, self.in_sync
-        quorum.admit_stand_ins(in_sync.followers, membership.binding)
+        self._unadmitted_at = quorum.admit_stand_ins(in_sync.followers, membership.binding, self.census.taken_at)
         self.release()
         wanted = in_sync.choose(membership.record, membership.bound, self._released)
-        may_swap = self._copy.synced >= self._inheritance.written and not self._unaccounted()
-        membership.steer(now, replace(wanted, unmerged=self.survey.unmerged) if wanted and may_swap else None)
+        may_swap = self._copy.synced >= self._inheritance.written and self._unaccounted_at() is None
+        listed = filter(None, map(in_sync.of, membership.record.standbys))
+        doubted = any(follower.doubted_version == membership.record.version for follower in listed)
+        membership.steer(now, wanted if may_swap else None, again=doubted)
         late = [member.name for member in membership.record.standbys if member.name in in_sync.late]
         skipped = late if membership.trouble and self.held_s(now) < HEARTBEAT_S else self._skipped if late else []
         if skipped and skipped != self._skipped:
             self._context.log(f"{skipped[0]} is late and cannot be unlisted, so acks skip it")
         self._skipped = skipped
 
-    def _unaccounted(self) -> bool:
-        """A lost or rolled-back record may have named a successor, which only the listed servers can rule out."""
-        since = self.membership.damaged_at
-        return since is not None and not all(self.in_sync.follows_since(m.name, since) for m in self.membership.bound)
+    def _unaccounted_at(self) -> float | None:
+        """A restored store may have lost a successor's claim. Only the listed processes, or a census, rule that out."""
+        since, bound = self.membership.doubted_at, self.membership.bound
+        if since is None or self.census.taken_at > since:
+            return None
+        return None if quorum.confirmed_since(self.in_sync.followers, bound, since) else since
 
     def _relisted(self) -> None:
         now = self._context.clock.time()
@@ -239,7 +282,8 @@ class Primary:
     def _keep_time(self, now: float) -> None:
         """The cell's clock runs one second ahead of what is saved at most, so a deposed primary expires nothing."""
         table, retention_s = self.table, self._copy.retention_s
-        if now >= (due_at := self._second_at + 1) and self.serving(now) and self._released >= self._second_seq:
+        served = self.serving(now) and self._occupant.open
+        if now >= (due_at := self._second_at + 1) and served and self._released >= self._second_seq:
             self._second_at = max(due_at, now - HEARTBEAT_S)
             self._second_seq = self._streams.seq + 1
             table.clock += 1

@@ -7,7 +7,7 @@ write between them, and the primary can release nothing once those two have move
 
 from collections.abc import Iterable
 
-from draftcell.protocol.peer import Member, Record
+from draftcell.protocol.peer import NO_PROCESS, Member, Record
 from draftcell.replication.follower import Follower
 
 Followers = dict[str, Follower]
@@ -26,20 +26,29 @@ def confirmed(followers: Followers, records: list[Record], joining: list[Member]
     return seq
 
 
-def admit_stand_ins(followers: Followers, records: list[Record]) -> None:
+def admit_stand_ins(followers: Followers, records: list[Record], census_at: float) -> float | None:
     """Let a restarted server count again although the record store cannot be told.
 
     Its disk may have forgotten a later epoch. But that epoch's primary would have needed two servers of the record,
-    so there is none if all the others have confirmed a write since the new process caught up.
+    so there is none if all the others have confirmed a write since the new process caught up. A census shows the same.
+    Returns the moment after which one would admit those that are left, if any are.
     """
-    if not all(record.skips for record in records):
-        return
-    for member in (member for record in records for member in record.backers):
+    left = []
+    for member in (member for record in records for member in record.backers if member.start != NO_PROCESS):
         if (follower := followers.get(member.name)) and follower.confirming and not follower.progress(member):
             naming = [record.backers for record in records if any(m.name == member.name for m in record.backers)]
             others = [other for backers in naming for other in backers if other.name != member.name]
-            if others and _least(followers, others) >= follower.in_step_seq:
+            backed = others and all(r.skips for r in records) and _least(followers, others) >= follower.in_step_seq
+            if backed or census_at > follower.in_step_at:
                 follower.stand_in = follower.member
+            else:
+                left.append(follower.in_step_at)
+    return max(left, default=None)
+
+
+def confirmed_since(followers: Followers, members: list[Member], since: float) -> bool:
+    """Each of these processes, or its stand-in, has confirmed a write that was sent after that moment."""
+    return _least(followers, members) > 0 and all(followers[member.name].fresh_at > since for member in members)
 
 
 def _least(followers: Followers, members: list[Member]) -> int:

@@ -43,7 +43,24 @@ class Replica:
             return False
         if record is None:
             return self.election is not None and self.election.spare_since is not None
-        return self.context.me.name not in record.names
+        return self.context.me.name not in record.holders
+
+    @property
+    def awaited(self) -> list[str]:
+        """The servers without whose answers the cell cannot be served, or cannot change its record."""
+        if isinstance(self.role, Primary):
+            return self.role.census.awaited
+        return self.election.awaited if self.election else []
+
+    def recover(self, without: frozenset[str]) -> None:
+        """An operator's word that these servers are gone for good, and that a missing record may be rebuilt."""
+        role, now = self.role, self.context.clock.time()
+        given_up = without.intersection(self.awaited)
+        self.context.go_on_without(without)
+        if isinstance(role, Primary) and given_up - role.without and not (role.serving(now) or role.membership.trouble):
+            self.deposed("an operator asked for a recovery")  # whose epoch is past any that those servers know
+        elif self.election is not None:
+            self.election.poll_by(now)
 
     def close(self) -> None:
         self._closed = True
@@ -57,11 +74,11 @@ class Replica:
         role.silence.tick(elapsed_s)
         if not role.lost and now >= self._handover_until:
             self.election = None
+            if (record := self.context.copy.record) is not None and self.context.me.name in record.holders:
+                self.context.stored.watch(now, record)
             return
-        election = self.election = self.election or Election(self.context, self._testify, self._won)
-        election.tick(now)
-        if role.lost and len(self.context.copy.table) and election.spare_s(now) > self.context.copy.retention_s:
-            role.discard()
+        self.election = self.election or Election(self.context, self._testify, self._won)
+        self.election.tick(now)
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         role = self.role
@@ -72,12 +89,13 @@ class Replica:
             self._from_primary(sender, message)
         elif isinstance(message, peer.PreVote):
             self.context.send(sender.name, self._testify(message.poll))
-            # If a late swap has listed this spare, the sender's election waits for it. Surveys and probes do not.
+            # If a late swap has listed this spare, the sender's election waits for it. Roll calls and probes do not.
             if self.election is not None and message.poll > 0:
                 self.election.poll_by(self.context.clock.time() + ANSWER_S)
         elif isinstance(message, Witness) and isinstance(role, Primary):
-            role.survey.witnessed(sender.name, message)
+            role.witnessed(sender, message)
         elif isinstance(message, Witness) and self.election is not None:
+            self._drop_if_expired(message.clock)
             self.election.witnessed(sender, message)
 
     def deposed(self, reason: str) -> None:
@@ -86,6 +104,13 @@ class Replica:
             self.role.close()
             self.role = Standby(self.context)
             self._end()
+
+    def _drop_if_expired(self, clock: int) -> None:
+        """By the cell's clock, since any copy may be the last while the cell is stopped."""
+        role, election, copy = self.role, self.election, self.context.copy
+        unneeded = election is not None and election.unneeded(self.context.clock.time())
+        if isinstance(role, Standby) and unneeded and len(copy.table) and clock > copy.table.clock + copy.retention_s:
+            role.discard()
 
     def _from_primary(self, sender: Member, message: peer.FromPrimary) -> None:
         context = self.context

@@ -9,6 +9,9 @@ from draftcell.replication import catch_up
 from draftcell.replication.context import Context
 from draftcell.replication.timing import GIVE_UP_S, LATE_S
 
+Attempt = tuple[int, int]  # epoch and sync
+Step = peer.Lead | peer.Compare | peer.Fill | peer.Write
+
 
 class Standby:
     """Owns the stream from one primary, and the replies that wait for the disk."""
@@ -19,10 +22,11 @@ class Standby:
         self.silence.seconds = inf
         self._context = context
         self._copy = context.copy
-        self._following = (0, 0)  # epoch and sync
+        self._following: Attempt = (0, 0)
         self._lag_s = inf  # of the last write, on two clocks
         self._backlog_until = -inf
         self._seq: int | None = None  # the last write taken; None outside a stream
+        self._needed = False  # the primary cannot go on without this copy
         self._replies: deque[tuple[int, str, peer.FromStandby]] = deque()
         self._copy.on_synced = self._send_replies
 
@@ -47,7 +51,7 @@ class Standby:
         record = self._copy.record
         return record is not None and (record.epoch, record.primary) == (epoch, sender)
 
-    def receive(self, sender: Member, message: peer.Lead | peer.Compare | peer.Fill | peer.Write) -> None:
+    def receive(self, sender: Member, message: Step) -> None:
         copy = self._copy
         if isinstance(message, peer.Lead) and (copy.record is None or message.epoch > copy.record.epoch):
             copy.record = message.record
@@ -57,7 +61,14 @@ class Standby:
         if isinstance(message, peer.Lead | peer.Write):
             self._heard(message)
         attempt = (message.epoch, message.sync)
-        if attempt < self._following or copy.stalled_s(self._context.clock.time()) > GIVE_UP_S:
+        if attempt < self._following:
+            return
+        if isinstance(message, peer.Lead):
+            self._needed = message.needed
+        if (stalled_s := copy.stalled_s(self._context.clock.time())) > peer.STALLED_S and self._needed:
+            self._give(sender, message, attempt)
+            return
+        if stalled_s > GIVE_UP_S:
             return
         if isinstance(message, peer.Lead):
             if attempt > self._following:
@@ -66,6 +77,26 @@ class Standby:
             self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition()))
         elif attempt != self._following or not self._take(sender, message):
             self._seq, self.in_step = None, False
+            self._decline(sender, message)
+
+    def _give(self, sender: Member, message: Step, attempt: Attempt) -> None:
+        """A server whose disk takes no writes still gives its copy, or it would block every recovery.
+
+        It takes nothing and confirms nothing. If it restarts it may have forgotten the epoch, as any old disk may.
+        """
+        context, table = self._context, self._copy.table
+        if isinstance(message, peer.Lead):
+            if attempt > self._following:
+                self._following, self._seq, self.in_step = attempt, None, False
+            context.send(sender.name, peer.Join(message.cell, *attempt, context.condition()))
+            return
+        self._seq, self.in_step = None, False
+        if isinstance(message, peer.Compare):
+            context.send(sender.name, catch_up.holdings(table, self._copy.whole, self._copy.in_step_epoch, message))
+        elif isinstance(message, peer.Fill) and not message.pieces:
+            context.send(sender.name, peer.Filled(message.cell, *attempt, catch_up.wanted_pieces(table, message)))
+        elif isinstance(message, peer.Fill) or message.pieces or self._replies:
+            self._replies.clear()  # they would wait for the disk, so the primary must start again
             self._decline(sender, message)
 
     def _heard(self, message: peer.Lead | peer.Write) -> None:
@@ -105,10 +136,12 @@ class Standby:
             # Before this, a session here may look expired only because its news is still to come.
             table.expire(write.mark)
             self.in_step = self._copy.whole = True
+            self._needed = False
             self._copy.in_step_epoch = write.epoch
             if not write.deaf and not self._held_up(write, now := self._context.clock.time()):
                 self._context.service_time.note(table, now)
-        confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, self._context.condition())
+        standing = self._context.condition(), self._context.stored.doubted_version
+        confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, *standing)
         self._reply(sender, merged, confirm)
         return True
 

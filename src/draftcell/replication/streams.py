@@ -36,10 +36,6 @@ class Streams:
         self._syncs = 0
         self._disputes = Disputes(context.copy.in_step_epoch, context.differed)
 
-    @property
-    def merging(self) -> bool:
-        return any(f.catching_up and f.catch_up and not f.catch_up.taken for f in self._in_sync.followers.values())
-
     def write(self, pieces: list[Piece], record: Record, deaf: bool, now: float) -> None:
         context, table = self._context, self._table
         self.seq += 1
@@ -56,13 +52,17 @@ class Streams:
         for name, follower in self._in_sync.followers.items():
             if follower.catch_up is not None:
                 silent = now - follower.heard_at > GIVE_UP_S + context.longest_round_trip_s([name])
-                if silent or follower.fed != (name in self._in_sync.fed) or not (follower.fed or name in to_merge):
+                # Its copy is wanted again if another process has answered in its name since it was merged.
+                needless = follower.catch_up.taken if name in to_merge else not follower.fed
+                if silent or needless or follower.fed != (name in self._in_sync.fed):
                     follower.restart(now)
             if follower.stage == Stage.CALLING and now >= follower.call_at:
                 if not follower.sync:
                     follower.sync = self._syncs = self._syncs + 1
                 follower.call_at = now + HEARTBEAT_S
-                context.send(name, peer.Lead(context.cell, self._primary.epoch, follower.sync, record, deaf))
+                context.send(
+                    name, peer.Lead(context.cell, self._primary.epoch, follower.sync, record, deaf, name in to_merge)
+                )
                 if not self.seq and follower.lost_at is None:
                     self._begin_catch_up(follower, now)
 
@@ -151,7 +151,7 @@ class Streams:
             self._primary.filled()
 
     def _confirmed(self, follower: Follower, catch_up: CatchUp, confirm: peer.Confirm, now: float) -> None:
-        follower.condition = confirm.condition
+        follower.condition, follower.doubted_version = confirm.condition, confirm.doubted_version
         if follower.stage == Stage.CATCHING_UP and confirm.seq > catch_up.asked_seq:
             follower.restart(now)  # replies come in order, so a step of the catch-up or its answer was lost
         elif follower.stage == Stage.IN_STEP and confirm.seq >= max(follower.in_step_seq, follower.confirmed):

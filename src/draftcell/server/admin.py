@@ -154,7 +154,7 @@ def admin_app(
             web.get("/live", access.guard(admin.live, *READERS)),
             web.options("/live", _preflight),
             web.get(f"{CELL}/sessions", access.guard(admin.sessions, "admin"), allow_head=False),
-            web.post(f"{CELL}/recover", admin.command(lambda request: node.recover(_cell(request)))),
+            web.post(f"{CELL}/recover", admin.command(partial(_recover, node))),
             web.post("/drain", admin.command(lambda _: node.drain())),
             web.delete("/drain", admin.command(lambda _: node.undrain())),
             web.post("/erase", access.guard(admin.erase, "admin")),
@@ -180,6 +180,10 @@ async def _preflight(request: web.Request) -> web.Response:
 
 def _json(value: object) -> web.Response:
     return web.Response(body=_encoder.encode(value), content_type="application/json")
+
+
+def _recover(node: Node, request: web.Request) -> None:
+    node.recover(_cell(request), request.query.getall("without", ()))
 
 
 def _cell(request: web.Request) -> int:

@@ -4,18 +4,17 @@ import asyncio
 from base64 import b64encode
 from pathlib import Path
 
-import aiohttp
-
 from draftcell.errors import UserError
 from draftcell.net.expiry import shown_chain_ends
 from draftcell.net.tls import client_context
+from draftcell.ports import Reading
 from draftcell.settings import RecordSettings
+from draftcell.storage.etcd_connections import Connections
 from draftcell.storage.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
 from draftcell.storage.store import LINEAGE, SERVERS, TRY_FOR_S, Identity, OtherStoreError, StoreError
 from draftcell.textfile import read_text
 
 ASK_ANOTHER_AFTER_S = 0.15
-KEEP_CONNECTIONS_S = 600.0
 OTHER = "it is another cluster, or has been emptied or restored"
 
 
@@ -32,14 +31,13 @@ class EtcdStore:
         self._settings = settings
         credentials = _credentials(settings)
         self.certificate_ends_at = shown_chain_ends(settings.tls)
-        connector = aiohttp.TCPConnector(keepalive_timeout=KEEP_CONNECTIONS_S, limit=0)
-        self._http = aiohttp.ClientSession(connector=connector)
-        self._members = [EtcdMember(self._http, url, credentials) for url in settings.etcd]
+        self._connections = Connections(settings.etcd)
+        self._members = [EtcdMember(self._connections, url, credentials) for url in settings.etcd]
 
     async def read_credentials(self) -> None:
         """Cells run on without etcd, so credentials that it refuses would otherwise show only at the next failover."""
         credentials, ends_at = _credentials(self._settings), shown_chain_ends(self._settings.tls)
-        trials = [EtcdMember(self._http, member.url, credentials) for member in self._members]
+        trials = [EtcdMember(self._connections, member.url, credentials) for member in self._members]
         try:
             new, old = await asyncio.gather(self._survey(trials, patient=False), self.survey(patient=False))
         finally:
@@ -74,25 +72,28 @@ class EtcdStore:
         return found
 
     async def read(self, cell: int, expected: Identity | None = None) -> bytes | None:
-        reply, _ = await self._call({"success": self._reads(cell)}, expected, _deadline())
-        return _record(reply).value()
+        return (await self.look(cell, expected)).value
 
-    async def swap(self, cell: int, old: bytes | None, new: bytes, expected: Identity | None = None) -> bool:
+    async def look(self, cell: int, expected: Identity | None = None) -> Reading:
+        return _reading((await self._call({"success": self._reads(cell)}, expected, _deadline()))[0])
+
+    async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """The write is tied to the revision that held `old`, so of all its tries one at most can ever land."""
         until, reads = _deadline(), self._reads(cell)
-        before = _record((await self._call({"success": reads}, expected, until))[0])
-        if before.value() != old:
+        found, _ = await self._call({"success": reads}, expected, until)
+        before = _record(found)
+        if old != (_reading(found) if isinstance(old, Reading) else before.value()):
             return False
         compare = [self._equal(cell, "MOD", mod_revision=before.kvs[0].mod_revision if before.kvs else "0")]
         if expected is not None and expected.lineage is not None:
             compare.append(self._equal(LINEAGE, "VALUE", value=b64encode(expected.lineage).decode()))
         put = {"request_put": {"key": self._key(cell), "value": b64encode(new).decode()}}
         transaction = {"compare": compare, "success": [*reads, put], "failure": reads}
-        reply, tries = await self._call(transaction, expected, until)
+        reply, tries = await self._call(transaction, expected, until, found.era)
         if reply.succeeded:
             return True
         after = _record(reply).value()
-        if tries == 1 and after != old:
+        if tries == 1 and after != before.value():
             return False
         if tries > 1 and after == new:
             return True  # an earlier try landed: a record names the process that wrote it
@@ -101,7 +102,7 @@ class EtcdStore:
     async def close(self) -> None:
         for member in self._members:
             member.close()
-        await self._http.close()
+        await self._connections.close()
 
     def _key(self, cell: int) -> str:
         name = {LINEAGE: "lineage", SERVERS: "servers"}.get(cell, f"cells/{cell}")
@@ -113,7 +114,9 @@ class EtcdStore:
     def _equal(self, cell: int, target: str, **value: str) -> dict[str, str]:
         return {"key": self._key(cell), "target": target, "result": "EQUAL", **value}
 
-    async def _call(self, transaction: object, expected: Identity | None, until: float) -> tuple[Transaction, int]:
+    async def _call(
+        self, transaction: object, expected: Identity | None, until: float, era: int | None = None
+    ) -> tuple[Transaction, int]:
         """The first good answer and the number of tries made. Members are asked in turn, without giving up on any."""
         loop, count = asyncio.get_running_loop(), len(self._members)
         first, tries = self._preferred, 0
@@ -122,7 +125,7 @@ class EtcdStore:
         try:
             while loop.time() < until and not (tries >= count and _most_are_other(reasons, count)):
                 member = (first + tries) % count
-                asking[loop.create_task(self._members[member].transact(transaction))] = member
+                asking[loop.create_task(self._members[member].transact(transaction, era))] = member
                 reasons.setdefault(member, SILENT)
                 tries += 1
                 next_at = min(loop.time() + ASK_ANOTHER_AFTER_S, until)
@@ -156,6 +159,13 @@ def _identity(reply: Transaction) -> Identity:
 
 def _record(reply: Transaction) -> Range:
     return reply.responses[1].response_range
+
+
+def _reading(reply: Transaction) -> Reading:
+    """A key that is deleted and written again counts its puts from 1, so that is a new era too."""
+    if not (found := _record(reply).kvs):
+        return Reading(None, str(reply.era), 0)
+    return Reading(found[0].value, f"{reply.era}, created at {found[0].create_revision}", int(found[0].version))
 
 
 def _credentials(settings: RecordSettings) -> EtcdCredentials:

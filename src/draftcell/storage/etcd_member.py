@@ -5,14 +5,15 @@ import json
 import ssl
 from typing import NamedTuple
 
-import aiohttp
 import msgspec
 from msgspec import Struct
 
+from draftcell.storage.etcd_connections import FAILURES, Connection, Connections, EndedError
 from draftcell.storage.store import TRY_FOR_S, StoreError
 
 # With this, a member that has no leader refuses at once instead of holding the call through an election.
 HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+ANOTHER_ERA = "every connection to it was lost since this was decided"
 SILENT = "no answer in time"
 STALE_TOKEN = ("invalid auth token", "revision of auth store is old")
 OWN_CLIENT = "its JSON gateway cannot reach it. If that lasts, etcd's certificate needs clientAuth beside serverAuth"
@@ -33,7 +34,9 @@ CAUSES = {
 
 # The gateway leaves out whatever is zero, false or empty, and sends numbers as strings.
 class Stored(Struct):
+    create_revision: str
     mod_revision: str
+    version: str
     value: bytes = b""
 
 
@@ -56,6 +59,7 @@ class Transaction(Struct):
     header: Header
     responses: list[Step]
     succeeded: bool = False
+    era: int = 0  # of the connection that it came on
 
 
 class Login(Struct):
@@ -74,9 +78,10 @@ class EtcdMember:
     index. After a restore it may never. So a token is given up when a call with it times out, as well as when refused.
     """
 
-    def __init__(self, http: aiohttp.ClientSession, url: str, credentials: EtcdCredentials) -> None:
+    def __init__(self, connections: Connections, url: str, credentials: EtcdCredentials) -> None:
         self.url = url.rstrip("/")
-        self._http = http
+        self._connections = connections
+        self._idle: list[Connection] = []
         self._login: asyncio.Task[str] | None = None
         self._calls: set[asyncio.Task[Transaction | str]] = set()
         self.use(credentials)
@@ -84,9 +89,10 @@ class EtcdMember:
     def use(self, credentials: EtcdCredentials) -> None:
         """The next call logs in afresh."""
         self._credentials, self._token = credentials, ""
+        self._drop_idle()
 
-    async def transact(self, transaction: object) -> Transaction | str:
-        """The reply, or why there is none."""
+    async def transact(self, transaction: object, era: int | None = None) -> Transaction | str:
+        """The reply, or why there is none. With an `era`, it is sent only on a connection of that one."""
         if self._credentials.account is not None and not self._token:
             # Shared and shielded, since checking a password can take longer than one try is given.
             if self._login is None or self._login.done():
@@ -94,19 +100,25 @@ class EtcdMember:
             if reason := await asyncio.shield(self._login):
                 return reason
         # Shielded too, so that a token that hangs is found out even while another member answers first.
-        self._calls.add(call := asyncio.create_task(self._transact(transaction)))
+        self._calls.add(call := asyncio.create_task(self._transact(transaction, era)))
         call.add_done_callback(self._calls.discard)
         return await asyncio.shield(call)
 
     def close(self) -> None:
         for task in filter(None, (self._login, *self._calls)):
             task.cancel()
+        self._drop_idle()
 
-    async def _transact(self, transaction: object) -> Transaction | str:
+    def _drop_idle(self) -> None:
+        while self._idle:
+            self._connections.drop(self._idle.pop())
+
+    async def _transact(self, transaction: object, era: int | None) -> Transaction | str:
         token = self._token
         try:
-            return msgspec.json.decode(await self._post("kv/txn", transaction), type=Transaction)
-        except (aiohttp.ClientError, OSError, StoreError, msgspec.MsgspecError) as error:
+            data, era = await self._post("kv/txn", transaction, era)
+            return msgspec.structs.replace(msgspec.json.decode(data, type=Transaction), era=era)
+        except (*FAILURES, StoreError, msgspec.MsgspecError) as error:
             stale = isinstance(error, TimeoutError) or any(sign in str(error) for sign in STALE_TOKEN)
             if stale and token == self._token:
                 self._token = ""
@@ -115,23 +127,37 @@ class EtcdMember:
     async def _log_in(self) -> str:
         """Why it failed, if it did."""
         try:
-            reply = await self._post("auth/authenticate", self._credentials.account)
+            reply, _ = await self._post("auth/authenticate", self._credentials.account)
             self._token = msgspec.json.decode(reply, type=Login).token
-        except (aiohttp.ClientError, OSError, StoreError, msgspec.MsgspecError) as error:
+        except (*FAILURES, StoreError, msgspec.MsgspecError) as error:
             return _explain(error)
         return ""
 
-    async def _post(self, call: str, body: object) -> bytes:
+    async def _post(self, call: str, body: object, era: int | None = None) -> tuple[bytes, int]:
         headers = HEADERS | ({"Authorization": self._token} if self._token else {})
-        url, tls = f"{self.url}/v3/{call}", self._credentials.tls or True
-        async with (
-            asyncio.timeout(TRY_FOR_S),
-            self._http.post(url, data=json.dumps(body), headers=headers, ssl=tls, allow_redirects=False) as response,
-        ):
-            data = await response.read()
-        if response.status != 200:
-            raise StoreError(f"HTTP {response.status} {data[:400].decode(errors='replace')}")
-        return data
+        connections, credentials = self._connections, self._credentials
+        connections.tend(credentials.tls)
+        async with asyncio.timeout(TRY_FOR_S):
+            while True:
+                connection = self._idle.pop() if self._idle else await connections.connect(self.url, credentials.tls)
+                answered = False
+                try:
+                    if era not in (None, connections.era):
+                        raise StoreError(ANOTHER_ERA)
+                    if connection.era == connections.era:
+                        status, data = await connection.ask(f"/v3/{call}", json.dumps(body), headers)
+                        answered = True
+                        break
+                except EndedError:
+                    pass
+                finally:
+                    if answered and credentials is self._credentials:
+                        self._idle.append(connection)
+                    else:
+                        connections.drop(connection)
+        if status != 200:
+            raise StoreError(f"HTTP {status} {data[:400].decode(errors='replace')}")
+        return data, connection.era
 
 
 def _explain(error: Exception) -> str:

@@ -7,6 +7,7 @@ from functools import partial
 from typing import TypeVar
 
 from draftcell.errors import UserError
+from draftcell.ports import Reading
 from draftcell.settings import Fleet, RecordSettings
 from draftcell.storage.binding import Binding
 from draftcell.storage.registry import Registry
@@ -26,13 +27,13 @@ class CellRecords:
         self._calls: set[asyncio.Task[None]] = set()
         self._closed = False
 
-    def read(self, cell: int, done: Callable[[bytes | None], object], failed: Callable[[str], object]) -> None:
+    def read(self, cell: int, done: Callable[[Reading], object], failed: Callable[[str], object]) -> None:
         self._start(partial(self._read, cell), done, failed)
 
     def swap(
         self,
         cell: int,
-        old: bytes | None,
+        old: Reading,
         new: bytes,
         done: Callable[[bool], object],
         failed: Callable[[str], object],
@@ -49,18 +50,18 @@ class CellRecords:
     def _expected(self) -> Identity | None:
         return None if self._binding is None else self._binding.expected
 
-    async def _read(self, cell: int) -> bytes | None:
+    async def _read(self, cell: int) -> Reading:
         """Only reads look into a changed store, since a swap that fails is always followed by one."""
         expected = self._expected()
         try:
-            return await self._store.read(cell, expected)
+            return await self._store.look(cell, expected)
         except OtherStoreError:
             if self._binding is None:
                 raise
             async with self._renewing:
                 if self._expected() == expected:
                     await self._binding.renew()
-        return await self._store.read(cell, self._expected())
+        return await self._store.look(cell, self._expected())
 
     def _start(
         self, ask: Callable[[], Awaitable[T]], done: Callable[[T], object], failed: Callable[[str], object]

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from draftcell.errors import UserError
+from draftcell.ports import Reading
 from draftcell.storage.store import LINEAGE, TRY_FOR_S, Identity, OtherStoreError, StoreError
 
 WORKER = Path(__file__).with_name("sqlite_worker.py")
@@ -42,11 +43,15 @@ class SqliteStore:
         return {self.name: Identity(CLUSTER, await self.read(LINEAGE))}
 
     async def read(self, cell: int, expected: Identity | None = None) -> bytes | None:
-        value = await self._ask(expected, cell=cell)
-        return None if value is None else bytes.fromhex(value)
+        return (await self.look(cell, expected)).value
 
-    async def swap(self, cell: int, old: bytes | None, new: bytes, expected: Identity | None = None) -> bool:
-        return bool(await self._ask(expected, cell=cell, old=_hex(old), new=new.hex()))
+    async def look(self, cell: int, expected: Identity | None = None) -> Reading:
+        answer = await self._ask(expected, cell=cell)
+        return Reading(None if answer["value"] is None else bytes.fromhex(answer["value"]), answer["era"], None)
+
+    async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
+        value, era = (old.value, old.era) if isinstance(old, Reading) else (old, None)
+        return bool((await self._ask(expected, cell=cell, old=_hex(value), new=new.hex(), era=era))["value"])
 
     async def read_credentials(self) -> None:
         pass
@@ -99,7 +104,7 @@ class Worker:
             raise OtherStoreError("the file has been emptied or replaced")
         if "error" in answer:
             raise StoreError(answer["error"])
-        return answer["value"]
+        return answer
 
     async def close(self) -> None:
         _, writer = await self._streams

@@ -2,17 +2,25 @@
 
 No lock is held while it waits for its server. The file is opened afresh for each question, and keeps no
 write-ahead log, so a file that was deleted or replaced is seen for what it now is.
+
+A restore would take any mark inside the file back with it. So a note beside the file has the time at which these
+workers last changed it, which no copy can carry along. Any other change begins a new era.
 """
 
+import fcntl
 import json
 import os
+import secrets
 import signal
 import sqlite3
 import sys
 import time
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
 
 BUSY_RETRY_S = 0.002
+NOTE_BYTES = 64
 
 Guards = list[tuple[int, str | None]]  # rows that must hold these values
 
@@ -41,13 +49,45 @@ def transact(path: str, guards: Guards, cell: int, old: str | None, new: str | N
         return {"value": True}
 
 
+@contextmanager
+def noting(path: str) -> Iterator[str]:
+    """The file's era. Whatever happens to the file inside this block is these workers' own doing."""
+
+    def changed() -> str:
+        found = Path(path).stat()
+        return f"{found.st_ino}:{found.st_ctime_ns}"
+
+    with os.fdopen(os.open(f"{path}-era", os.O_RDWR | os.O_CREAT, 0o600), "r+", errors="replace") as note:
+        fcntl.flock(note, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        os.close(os.open(path, os.O_RDONLY | os.O_CREAT, 0o600))
+        era, _, last = note.read(NOTE_BYTES).strip().partition(" ")
+        if last != changed():
+            era = secrets.token_hex(8)
+        yield era
+        if last != (now := changed()):
+            note.seek(0)
+            note.write(f"{era} {now}".ljust(NOTE_BYTES))
+
+
 def answer(
-    path: str, until: float, guards: Guards, cell: int, old: str | None = None, new: str | None = None
+    path: str,
+    until: float,
+    guards: Guards,
+    cell: int,
+    old: str | None = None,
+    new: str | None = None,
+    era: str | None = None,
 ) -> dict[str, object]:
     # SQLite's own waiting backs off to 100 ms, which a takeover would feel.
     while time.monotonic() < until:
         try:
-            return transact(path, guards, cell, old, new)
+            with noting(path) as found:
+                said = transact(path, guards, cell, old, new) if era in (None, found) else {"value": False}
+                return {"era": found, **said}
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            return {"error": str(error)}
         except sqlite3.Error as error:
             if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY:
                 return {"error": str(error)}

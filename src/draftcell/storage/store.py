@@ -2,6 +2,8 @@
 
 from typing import NamedTuple, Protocol
 
+from draftcell.ports import Reading
+
 ANSWER_WITHIN_S = 2.0
 TRY_FOR_S = 1.8  # a store gives up a little early, so that it can say why
 LINEAGE, SERVERS = -1, -2  # kept beside the cells' records, in the place of a cell's id
@@ -35,8 +37,13 @@ class Store(Protocol):
 
     async def read(self, cell: int, expected: Identity | None = None) -> bytes | None: ...
 
-    async def swap(self, cell: int, old: bytes | None, new: bytes, expected: Identity | None = None) -> bool:
-        """True: it landed, and cannot land again. False: it did not land, and never will."""
+    async def look(self, cell: int, expected: Identity | None = None) -> Reading: ...
+
+    async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
+        """True: it landed, and cannot land again. False: it did not land, and never will.
+
+        A whole reading must still hold in every part.
+        """
 
     async def read_credentials(self) -> None:
         """Read its certificates and password from their files again. If they are bad, raise `UserError`."""

@@ -13,6 +13,7 @@ from draftcell.engine.seating.connections import Denials
 from draftcell.ports import TOKEN_REFUSED
 from draftcell.protocol.admin import Concern
 from draftcell.protocol.limits import ALIVE_EVERY_S, LONGEST_ROUND_TRIP_S, PROMISED_WAIT_S
+from draftcell.replication.claims import lacking
 from draftcell.replication.timing import ABSENT_S
 
 LASTING_S = 3.0  # a failover or a restart is over sooner
@@ -81,6 +82,9 @@ def of_cell(cell: Cell, probes: Probes, now: float) -> Iterator[Concern]:
 
 def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
     number, shares, handover = cell.settings.id, service.shares, service.handover
+    if awaited := service.primary.census.overdue(now - LASTING_S):
+        text = f"cell {number} cannot change its standbys or fail over until it has {lacking(awaited)}"
+        yield Concern("records", text, number)
     if shares.url and now - shares.heard_at > LASTING_S:
         silent = f"the shaper of cell {number} has not answered for {now - shares.heard_at:.0f} s"
         silent += f" ({shares.trouble})" if shares.trouble else ""

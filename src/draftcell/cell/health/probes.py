@@ -56,7 +56,7 @@ class Probes:
                     failure = before[number].failure if number in before else ""
                     self.shapers[number] = ShaperProbe(self._network, fleet.url(shaper), number, failure)
         if cells:
-            next(iter(cells.values())).context.read_record(lambda *_: self._read(""), self._read)
+            next(iter(cells.values())).context.records.read(next(iter(cells)), lambda _: self._read(""), self._read)
 
     def _read(self, failure: str) -> None:
         self.records_failure = failure

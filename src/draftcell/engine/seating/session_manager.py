@@ -288,7 +288,7 @@ class SessionManager:
             else:
                 self._seat(connection, resume, session, now, new)
         else:
-            self._scheduler.primary.survey.settle(partial(self._missing, connection, resume, now))
+            self._scheduler.outbox.post(connection, _missing(resume, session))
 
     def _make_room(self, session: Session, now: float, new: bool) -> bool:
         """A session that has been admitted takes the cache from requests that have not, the latest first."""
@@ -309,22 +309,6 @@ class SessionManager:
         if wait_s := connection.account.quote(cost_s, others, session is not None, now):
             self._refuse(connection, ticket, (wait_s, TOO_OFTEN), now)
         return wait_s > 0
-
-    def _missing(self, connection: PhoneConnection, resume: Resume, asked_at: float, suspects: list[str]) -> None:
-        """A reply ends in an error only if no server may still have its tokens."""
-        session = self._composer.owned(connection.phone, resume.session)
-        post = partial(self._scheduler.outbox.post, connection)
-        if suspects:
-            reason = f"the session may be saved on {' or '.join(suspects)}, whose copy has not been merged yet"
-            self._refuse(connection, resume.ticket, (RETRY_RESUME_S, reason), asked_at)
-        elif session is not None and session.begins_with(resume.position, resume.text_hash):
-            self._refuse(connection, resume.ticket, (0, "the session has just been merged"), asked_at)
-        elif session is None:
-            post(Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired"))
-        elif resume.position <= len(session.tokens):
-            post(Error(resume.ticket, "text_differs", OTHER_TEXT))
-        else:
-            post(Error(resume.ticket, "position_not_saved", f"only {len(session.tokens)} tokens are saved"))
 
     def _holder(self, seat: Seat, connection: PhoneConnection) -> PhoneConnection | None:
         """Another link of the same phone, whose unfinished session has the seat."""
@@ -389,3 +373,12 @@ class SessionManager:
         self._vacate(seat, now)
         self._scheduler.forget(seat, now)
         self._seats.free(seat, now)
+
+
+def _missing(resume: Resume, session: Session | None) -> Error:
+    """These are final, since a primary that serves has every token that was shown."""
+    if session is None:
+        return Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired")
+    if resume.position <= len(session.tokens):
+        return Error(resume.ticket, "text_differs", OTHER_TEXT)
+    return Error(resume.ticket, "position_not_saved", f"only {len(session.tokens)} tokens are saved")

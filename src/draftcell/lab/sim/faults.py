@@ -267,11 +267,11 @@ class Faults:
         return station.resume
 
     def etcd_down(self) -> Repair:
-        return self._cluster.store.cut_off(None)
+        return self._cluster.store.stop()
 
     def etcd_leader(self, machine: Machine) -> Repair:
         """The record store's leader dies together with the server."""
-        self._world.after(ELECTION_S, self.etcd_down())
+        self._world.after(ELECTION_S, self._cluster.store.cut_off(None))
         return self.kill(machine)
 
     def cut_from_records(self, machine: Machine) -> Repair:
@@ -321,12 +321,19 @@ class Faults:
                     each.folder.contents[other] = folders[each].get(other, CellContents())
         return _together([*others, partial(self._world.after, self._world.rng.uniform(0, LATE_DISK_S), start_good)])
 
-    def _recover(self, cell: int) -> None:
+    def go_on_without(self, *names: str) -> None:
+        """The operator's `draftcell recover --without`, for every cell."""
+        for cell in self._cluster.stations:
+            self._recover(cell, names)
+
+    def _recover(self, cell: int, without: tuple[str, ...] = ()) -> None:
         cluster = self._cluster
-        if cell not in cluster.store.values:
-            machine = cluster.primary(cell)
-            cluster.call(machine, partial(_try_to_recover, machine.node, cell))
-            self._world.after(1, partial(self._recover, cell))
+        holders = [each for each in self._servers() if each.process.alive and cell in each.node.cells]
+        awaited = {name for each in holders for name in each.node.cells[cell].replica.awaited}
+        if cell not in cluster.store.values or awaited & set(without):
+            for machine in holders:
+                cluster.call(machine, partial(_try_to_recover, machine.node, cell, without))
+            self._world.after(1, partial(self._recover, cell, without))
 
     def _servers(self) -> list[Machine]:
         return [self._cluster.machines[server.name] for server in self._cluster.fleet.servers]
@@ -350,9 +357,9 @@ def _edited(fleet: Fleet, rng: random.Random) -> Fleet:
     return replace(fleet, servers=tuple(servers), cells=tuple(cells), standbys=min(rng.randint(1, 3), len(servers) - 1))
 
 
-def _try_to_recover(node: Node, cell: int) -> None:
-    with suppress(UserError):  # it still leads, or has not yet found the record missing
-        node.recover(cell)
+def _try_to_recover(node: Node, cell: int, without: tuple[str, ...]) -> None:
+    with suppress(UserError):  # it no longer holds the cell
+        node.recover(cell, without)
 
 
 def _together(repairs: list[Repair]) -> Repair:

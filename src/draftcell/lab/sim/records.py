@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 
 from draftcell.lab.sim.world import Process, World
+from draftcell.ports import Reading
 from draftcell.protocol.peer import Record
 
 TIMEOUT_S = 2.0
@@ -23,6 +24,9 @@ class RecordStore:
         self.outages: Counter[str | None] = Counter()  # by the server that cannot reach it, or None for all
         self.vagueness = 0.0  # the chance that a call times out, though a swap may land all the same
         self.tampered = False  # a record has been lost or rolled back
+        self.era = 0  # counts the times that every connection to it was broken
+        self.restored_in = 0  # the era that the last restore began
+        self.puts: Counter[int] = Counter()
         self.reads = 0
         self.swaps = 0
         self.on_change: Callable[[int, bytes], object] = lambda cell, value: None
@@ -31,10 +35,23 @@ class RecordStore:
         self.outages[name] += 1
         return partial(self.outages.subtract, [name])
 
-    def swap(self, cell: int, old: bytes | None, new: bytes) -> bool:
-        if self.values.get(cell) != old:
+    def stop(self) -> Callable[[], object]:
+        """Every member is killed, so nobody can tell afterwards whether it was restored."""
+        self.era += 1
+        return self.cut_off(None)
+
+    def reading(self, cell: int) -> Reading:
+        return Reading(self.values.get(cell), str(self.era), self.puts[cell])
+
+    def swap(self, cell: int, old: Reading | bytes | None, new: bytes) -> bool:
+        """A swap that was sent before a break may still land after it, unless the store was restored."""
+        if isinstance(old, Reading):
+            if old != self.reading(cell)._replace(era=old.era) or int(old.era) < self.restored_in:
+                return False
+        elif old != self.values.get(cell):
             return False
         self.values[cell] = new
+        self.puts[cell] += 1
         self.versions[cell].append(new)
         self.snapshots.append(dict(self.values))
         self.on_change(cell, new)
@@ -42,13 +59,15 @@ class RecordStore:
 
     def restore(self, values: dict[int, bytes]) -> None:
         """This can also undo a stale swap that landed after an earlier restore, which then is not the latest."""
-        self.values, self.tampered = dict(values), True
+        self.values, self.tampered, self.era = dict(values), True, self.era + 1
+        self.restored_in = self.era
+        self.puts = Counter({cell: msgspec.json.decode(value).get("puts", 0) for cell, value in values.items()})
         for cell, value in values.items():
             restored, last = (msgspec.json.decode(each, type=Record) for each in (value, self.versions[cell][-1]))
             if restored.newer_than(last):
                 self.versions[cell].append(value)
 
-    def swap_late(self, cell: int, old: bytes | None, new: bytes) -> None:
+    def swap_late(self, cell: int, old: Reading, new: bytes) -> None:
         if self.outages[None]:
             self.world.after(0.5, partial(self.swap_late, cell, old, new))
         else:
@@ -64,16 +83,20 @@ class RecordClient:
         self._process = process
         self._rng = store.world.rng
 
-    def read(self, cell: int, done: Callable[[bytes | None], object], failed: Callable[[str], object]) -> None:
+    def read(self, cell: int, done: Callable[[Reading], object], failed: Callable[[str], object]) -> None:
         self._store.reads += 1
-        self._call(lambda: partial(done, self._store.values.get(cell)), failed)
+        self._call(lambda: partial(done, self._store.reading(cell)), failed)
 
     def swap(
-        self, cell: int, old: bytes | None, new: bytes, done: Callable[[bool], object], failed: Callable[[str], object]
+        self, cell: int, old: Reading, new: bytes, done: Callable[[bool], object], failed: Callable[[str], object]
     ) -> None:
         store = self._store
         store.swaps += 1
-        if not self._call(lambda: partial(done, store.swap(cell, old, new)), failed) and self._rng.random() < 0.6:
+
+        def serve() -> Callable[[], object]:
+            return partial(done, old.era == store.reading(cell).era and store.swap(cell, old, new))
+
+        if not self._call(serve, failed) and self._rng.random() < 0.6:
             landing_s = self._rng.choice((self._delay_s(), self._rng.uniform(0, LATEST_LANDING_S)))
             store.world.after(landing_s, partial(store.swap_late, cell, old, new))
 

@@ -1,0 +1,74 @@
+"""What a primary does when no running process can vouch for the cell: it hears from every server that might hold it.
+
+No server can tell an old disk from a current one. So each is merged, which also makes it refuse earlier epochs. Then
+each of those processes must answer once more, since a disk could have been restored while the others were merged. At
+the moment of that roll call the primary had every token that is left, and no other could acknowledge one.
+"""
+
+from math import inf
+
+from draftcell.protocol.peer import Member, PreVote, Record
+from draftcell.replication.context import Context
+from draftcell.replication.timing import HEARTBEAT_S
+
+
+class Census:
+    """Owns the list of processes that this epoch has merged, and the roll call."""
+
+    def __init__(self, context: Context, record: Record) -> None:
+        self.taken_at = -inf  # when the last roll call that everyone answered began
+        self._context = context
+        self._named = record.holders
+        self._merged: dict[str, Member] = {}
+        self._after: float | None = None
+        self._poll = 0  # negative, unlike an election's
+        self._called_at: float | None = None
+        self._repeat_at = -inf
+        self._present: set[str] = set()
+
+    @property
+    def to_merge(self) -> list[str]:
+        return [name for name in self._roll() if name not in self._merged]
+
+    @property
+    def awaited(self) -> list[str]:
+        return self.to_merge or [name for name in self._roll() if name not in self._present]
+
+    def overdue(self, since: float) -> list[str]:
+        """Those who are awaited, if the need arose before that moment."""
+        return self.awaited if self._after is not None and self._after < since else []
+
+    def want(self, after: float | None, now: float) -> None:
+        """Work towards a roll call that begins after that moment. None means that none is needed."""
+        self._after = None if after is None or self.taken_at > after else after
+        if self._after is None or self.to_merge or now <= self._after:
+            self._called_at = None
+            return
+        if self._called_at is None or self._called_at <= self._after:
+            self._poll, self._called_at, self._repeat_at, self._present = self._poll - 1, now, now, set()
+        if not self.awaited:
+            self.taken_at, self._after = self._called_at, None
+        elif now >= self._repeat_at:
+            self._repeat_at = now + HEARTBEAT_S
+            for name in self.awaited:
+                self._context.send(name, PreVote(self._context.cell, self._poll))
+
+    def merged(self, member: Member) -> None:
+        if self._merged.get(member.name) != member:
+            self._merged[member.name], self._called_at = member, None
+
+    def answered(self, member: Member, poll: int) -> None:
+        if poll != self._poll or self._called_at is None:
+            return
+        if self._merged.get(member.name) == member:
+            self._present.add(member.name)
+        else:
+            self._merged.pop(member.name, None)
+            self._called_at = None
+
+    def _roll(self) -> list[str]:
+        if self._after is None:
+            return []
+        context = self._context
+        names, gone = dict.fromkeys([*self._named, *context.candidates]), context.gone or ()
+        return [name for name in names if name != context.me.name and name not in gone]

@@ -1,0 +1,177 @@
+"""Connections to etcd, and noticing that it may have been restored.
+
+A restore can take 0.2 s and keep the cluster's id, so neither timers nor ids show it. But it stops every member, and so
+ends every connection. One connection to each member, its anchor, is therefore held open. A new connection leads to
+the same store if an anchor answers after it was made. If none does, a new era begins.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Coroutine, Iterable
+from contextlib import suppress
+from math import inf
+from typing import Any, TypeVar
+
+import aiohttp
+
+from draftcell.storage.store import TRY_FOR_S
+
+VOUCH_WITHIN_S = 1.2
+ASK_AGAIN_S = 0.1
+TEND_EVERY_S = 5.0  # so that nothing on the way drops an anchor as idle
+KEEP_CONNECTIONS_S = 600.0
+FAILURES = (aiohttp.ClientError, OSError)
+
+T = TypeVar("T")
+Tls = ssl.SSLContext | None
+
+
+class EndedError(aiohttp.ClientConnectionError):
+    """The connection had ended, so nothing was sent."""
+
+
+async def _once(request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType) -> aiohttp.ClientResponse:
+    """aiohttp would try again after these, and the refusal to reconnect would hide why the connection failed."""
+    try:
+        return await send(request)
+    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as error:
+        raise aiohttp.ClientConnectionError(str(error)) from error
+
+
+class Connection:
+    """One connection to one member, which is never replaced behind its user's back."""
+
+    def __init__(self, url: str, tls: Tls) -> None:
+        self.url = url
+        self.era = 0
+        self._tls = tls or True
+        self._made = False
+        trace = aiohttp.TraceConfig()
+        trace.on_connection_create_start.append(self._connecting)
+        connector = aiohttp.TCPConnector(keepalive_timeout=KEEP_CONNECTIONS_S, limit=1)
+        self._http = aiohttp.ClientSession(
+            connector=connector, trace_configs=[trace], timeout=aiohttp.ClientTimeout(), middlewares=[_once]
+        )
+
+    async def ask(self, path: str, body: str | None = None, headers: dict[str, str] | None = None) -> tuple[int, bytes]:
+        if self._http.closed:
+            raise EndedError
+        method, url = "GET" if body is None else "POST", self.url + path
+        async with self._http.request(
+            method, url, data=body, headers=headers, ssl=self._tls, allow_redirects=False
+        ) as response:
+            return response.status, await response.read()
+
+    async def close(self) -> None:
+        await self._http.close()
+
+    async def _connecting(self, *_: object) -> None:
+        if self._made:
+            raise EndedError("the connection was closed")
+        self._made = True
+
+
+class Connections:
+    """Owns every connection to one store, and the count of its eras."""
+
+    def __init__(self, urls: Iterable[str]) -> None:
+        self.era = 0
+        self._urls = [url.rstrip("/") for url in urls]
+        self._open: set[Connection] = set()
+        self._anchors: dict[str, Connection] = {}
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._closing: set[asyncio.Task[None]] = set()
+        self._tended_at = -inf
+
+    async def connect(self, url: str, tls: Tls) -> Connection:
+        while (connection := await self._connect(url, tls)) is None:
+            pass
+        return connection
+
+    def drop(self, connection: Connection) -> None:
+        if connection in self._open:
+            self._open.remove(connection)
+            if self._anchors.get(connection.url) is connection:
+                del self._anchors[connection.url]
+            self._closing.add(closing := asyncio.create_task(connection.close()))
+            closing.add_done_callback(self._closing.discard)
+
+    def tend(self, tls: Tls) -> None:
+        """Try each anchor and replace those that have ended, so that members can restart one at a time."""
+        if (now := asyncio.get_running_loop().time()) >= self._tended_at + TEND_EVERY_S:
+            self._tended_at = now
+            for url in self._urls:
+                self._spawn(self._tend(url, tls))
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await asyncio.gather(*(connection.close() for connection in self._open), *self._closing)
+
+    async def _connect(self, url: str, tls: Tls) -> Connection | None:
+        """None if it became the member's anchor."""
+        self._open.add(connection := Connection(url, tls))
+        try:
+            await connection.ask("/version")
+            while not connection.era:
+                era = self.era
+                vouched = bool(self._anchors) and await self._vouched(url)
+                if era == self.era:
+                    if not vouched:
+                        self._begin_era()
+                    connection.era = self.era
+        except BaseException:
+            self.drop(connection)
+            raise
+        return None if self._anchors.setdefault(url, connection) is connection else connection
+
+    def _begin_era(self) -> None:
+        self.era += 1
+        for connection in [each for each in self._open if each.era]:
+            self.drop(connection)
+
+    async def _vouched(self, url: str) -> bool:
+        """Another member counts only with a quorum, since one that was cut off may have run through a restore."""
+
+        async def vouches(anchor: Connection) -> bool:
+            path = "/version" if anchor.url == url else "/health"
+            while (status := await self._status(anchor, path)) and status != 200 and anchor.url != url:
+                await asyncio.sleep(ASK_AGAIN_S)
+            return bool(status)
+
+        asking = [self._spawn(vouches(anchor)) for anchor in self._anchors.values()]
+        try:
+            with suppress(TimeoutError):
+                for answer in asyncio.as_completed(asking, timeout=VOUCH_WITHIN_S):
+                    if await answer:
+                        return True
+            return False
+        finally:
+            for task in asking:
+                task.cancel()
+
+    async def _status(self, anchor: Connection, path: str) -> int:
+        """0 if the anchor has ended. A question that is given up goes on waiting, or a pause would end it."""
+
+        async def ask() -> int:
+            try:
+                return (await anchor.ask(path))[0]
+            except FAILURES:
+                self.drop(anchor)
+                return 0
+
+        return await asyncio.shield(self._spawn(ask()))
+
+    async def _tend(self, url: str, tls: Tls) -> None:
+        with suppress(*FAILURES):
+            async with asyncio.timeout(TRY_FOR_S):
+                if (anchor := self._anchors.get(url)) is not None and await self._status(anchor, "/version"):
+                    return
+                if (spare := await self._connect(url, tls)) is not None:
+                    self.drop(spare)
+
+    def _spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        self._tasks.add(task := asyncio.create_task(work))
+        task.add_done_callback(self._tasks.discard)
+        return task

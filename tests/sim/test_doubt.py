@@ -1,0 +1,226 @@
+"""A cell that cannot be sure of its copy, or of being the only one, waits. Engines waver here, so a loss would show."""
+
+from contextlib import nullcontext
+
+import pytest
+from msgspec.structs import replace
+from planted import planted
+from sim.test_differing import LONG_REPLIES, wavering
+from sim.test_skip import between
+from simulated import LONG, Probe, acks_sent, flowing, running, stored, waits_for
+
+from draftcell.lab.sim.world import ViolationError
+from draftcell.protocol import phone as wire
+
+EVERYONE = set(range(6))
+
+
+def rider(sim):
+    probe = Probe(sim)
+    probe.ask(LONG)
+    return probe
+
+
+def reaches_the_mark(sim, probe):
+    """A resume from the very start gets all that was ever shown in its first ack, within 5 s."""
+    sim.run_until(sim.serving, 4, "the cell to be served")
+    again = Probe(sim)
+    again.resume(LONG, 0)
+    sim.run_until(again.tokens, 1, "the saved tokens", step_s=0.001)
+    assert probe.tokens() and again.tokens()[: len(probe.tokens())] == probe.tokens()
+
+
+def skip(sim, name):
+    """Acks do without this standby for a while, and the record goes on listing it. Returns the repair."""
+    sim.store.swap_late = lambda *swap: None
+    repairs = [sim.store.cut_off(None), sim.faults.inject("partition", sim.machines[name])]
+    assert flowing(sim, 6) == EVERYONE
+    return lambda: [repair() for repair in repairs]
+
+
+@pytest.mark.parametrize("damage", ["wipe", "rollback"])
+def test_a_skipped_standby_and_a_forgetful_primary_wait_for_the_whole_copy(damage):
+    sim = wavering(LONG_REPLIES)
+    probe, mend = rider(sim), skip(sim, "s2")
+    wake = sim.faults.inject("pause", sim.machines["s1"])
+    sim.faults.inject(damage)()
+    mend()
+    waits_for(sim, "s1", for_s=8)
+    wake()
+    reaches_the_mark(sim, probe)
+    sim.conclude(waits_from_s=sim.now_s + 3)
+
+
+@pytest.mark.parametrize("old", [["s0"], ["s0", "s2"]])
+def test_old_disks_after_a_power_cut_wait_for_the_whole_copy_and_give_no_error(old):
+    sim = wavering(LONG_REPLIES)
+    probe, mend = rider(sim), skip(sim, "s2")
+    starts = {
+        name: sim.faults.inject("rollback" if name in old else "kill", each) for name, each in sim.machines.items()
+    }
+    mend()
+    starts["s0"]()
+    starts["s2"]()
+    waits_for(sim, "s1")
+    early = Probe(sim, sim.machines["s0"])
+    early.resume(LONG, len(probe.tokens()))
+    sim.run_for(3)
+    assert not early.all(wire.Error | wire.Admit)
+    starts["s1"]()
+    reaches_the_mark(sim, probe)
+
+
+@pytest.mark.parametrize("drained", [False, True])
+def test_the_reserve_keeps_the_last_copy_of_a_stopped_cell(drained):
+    sim = running(servers=4, retention_s=15)
+    probe, reserve = rider(sim), sim.machines[sim.record(0).reserve.name]
+    sim.run_for(1)
+    starts = [sim.faults.inject("wipe", machine) for machine in sim.members()]
+    if drained:
+        reserve.node.drain()
+    sim.run_for(40)
+    assert not reserve.node.drained()
+    for start in starts:
+        start()
+    reaches_the_mark(sim, probe)
+
+
+def split_and_restore(side):
+    """The others go on without these two, which hear nothing. Then the store goes back to before that."""
+    sim = wavering(LONG_REPLIES, servers=4)
+    snapshot, others = dict(sim.store.values), [name for name in sim.machines if name not in side]
+    heal = sim.faults.cut(between(side, others))
+    reconnect = [sim.faults.cut_from_records(sim.machines[name]) for name in side]
+    sim.run_until(lambda: not set(side) & set(sim.record(0).names) and sim.serving(), 5, "the others to go on")
+    probe = rider(sim)
+    sim.run_for(1)
+    acks = [acks_sent(sim, sim.machines[name]) for name in side]
+    mend = [sim.faults.cut_from_records(sim.machines[name]) for name in others]
+    sim.store.restore(snapshot)
+    for repair in reconnect:
+        repair()
+    sim.run_for(8)
+    if any(acks) or any(sim.machines[name].status(0).serving for name in side):
+        raise ViolationError("both pairs served")
+    for repair in (heal, *mend):
+        repair()
+    sim.settle()
+    reaches_the_mark(sim, probe)
+
+
+@pytest.mark.parametrize("bug", [None, "a store that is believed after any break"])
+@pytest.mark.parametrize("side", [("s0", "s3"), ("s1", "s2")])
+def test_a_restored_store_allows_no_second_primary(side, bug):
+    with planted(bug) if bug else nullcontext(), pytest.raises(ViolationError) if bug else nullcontext():
+        split_and_restore(side)
+
+
+def test_a_store_that_restarts_costs_the_next_failover_nothing():
+    sim = running(servers=4)
+    sim.faults.inject("etcd_down")()
+    sim.run_for(4)
+    sim.faults.inject("kill")
+    assert sim.run_until(lambda: sim.record(0).epoch > 1 and sim.serving(), 1, "a takeover") < 0.5
+    sim.conclude()
+
+
+def test_three_wiped_founders_and_an_empty_store_do_not_found_the_cell_again():
+    sim = running(servers=5)
+    founders = sim.members()
+    starts = []
+    for machine in founders:
+        starts.append(sim.faults.inject("wipe", machine))
+        sim.run_for(3)
+    probe = rider(sim)
+    heal = sim.faults.cut(between(["s0", "s1", "s2"], ["s3", "s4"]))
+    mend = [sim.faults.cut_from_records(sim.machines[name]) for name in ("s3", "s4")]
+    sim.store.restore({})
+    for start in starts:
+        start()
+    sim.run_for(8)
+    assert sim.store.values == {}
+    assert founders[0].status(0).awaited == ["s3", "s4"]
+    for repair in (heal, *mend):
+        repair()
+    sim.settle()
+    reaches_the_mark(sim, probe)
+
+
+@pytest.mark.parametrize("servers", [3, 5])
+def test_an_operator_goes_on_without_a_server_whose_later_return_does_no_harm(servers):
+    sim = wavering(LONG_REPLIES, servers=servers)
+    sim.run_for(1)
+    starts = {name: sim.faults.inject("kill", machine) for name, machine in sim.machines.items()}
+    start_gone = starts.pop("s0")
+    for start in starts.values():
+        start()
+    waits_for(sim, "s0")
+    sim.faults.go_on_without("s0")
+    sim.run_until(sim.serving, 2, "a recovery")
+    probe = rider(sim)
+    assert flowing(sim, 3) == EVERYONE
+    start_gone()
+    sim.settle()
+    reaches_the_mark(sim, probe)
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+def test_the_operators_word_does_not_apply_to_a_later_fault():
+    sim = running()
+    for machine in sim.machines.values():
+        machine.node.recover(0, ["s2"])
+    sim.run_for(6)
+    starts = [sim.faults.inject("kill", sim.machines[name]) for name in ("s0", "s2")]
+    starts[0]()
+    waits_for(sim, "s2")
+
+
+@pytest.mark.parametrize("ailment", ["hang_verifier", "full_disk", "cut_from_records"])
+@pytest.mark.parametrize("after_its_claim", [False, True])
+def test_a_home_that_cannot_serve_leaves_the_recovery_to_the_others(ailment, after_its_claim):
+    sim = running(servers=4)
+    probe, home = rider(sim), sim.machines["s0"]
+    sim.run_for(1)
+    sim.faults.inject("power_cut")()
+    sim.run_until(lambda: home.process.alive, 2, "its start", step_s=0.0001)
+    if after_its_claim:
+        sim.run_until(lambda: sim.record(0).quorum, 2, "its claim", step_s=0.0001)
+    sim.faults.inject(ailment, home)
+    sim.run_until(lambda: sim.serving() and sim.primary() is not home, 5, "another server to serve")
+    reaches_the_mark(sim, probe)
+
+
+def test_nothing_expires_under_a_primary_whose_verifier_has_not_started():
+    sim = running(retention_s=15)
+    probe, home = rider(sim), sim.machines["s0"]
+    sim.run_for(1)
+    sim.faults.inject("power_cut")()
+    sim.run_until(lambda: home.process.alive, 2, "its start", step_s=0.0001)
+    wake = sim.faults.inject("hang_verifier", home)
+    sim.run_until(lambda: sim.record(0).epoch > 1 and not sim.record(0).quorum, 2, "its standbys", step_s=0.001)
+    mend = sim.store.cut_off(None)
+    assert not flowing(sim, 25)
+    wake()
+    mend()
+    reaches_the_mark(sim, probe)
+
+
+def test_both_standbys_restart_while_the_store_is_down():
+    sim = running()
+    sim.faults.inject("etcd_down")
+    for start in [sim.faults.inject("kill", machine) for machine in sim.members()[1:]]:
+        start()
+    sim.run_for(2)
+    assert flowing(sim) == EVERYONE
+
+
+def test_a_cell_that_is_put_back_after_its_copies_were_dropped_serves_again():
+    sim = running(3, 3, retention_s=15)
+    fleet = sim.fleet
+    probe = rider(sim)
+    probe.link.close()
+    sim.reload(replace(fleet, cells=fleet.cells[1:]))
+    sim.run_for(20)
+    sim.reload(fleet)
+    sim.run_until(sim.serving, 5, "the cell to be served")
+    assert stored(sim, LONG) is None

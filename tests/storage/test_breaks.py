@@ -1,0 +1,82 @@
+"""A reading's era changes whenever the store may have been restored, and otherwise seldom."""
+
+import asyncio
+import shutil
+import signal
+from contextlib import suppress
+
+import pytest
+import uvloop
+from storage.test_records import FailedError, store
+
+
+async def look(client):
+    async with asyncio.timeout(60):
+        while True:
+            with suppress(FailedError):
+                return await client.look(0)
+            await asyncio.sleep(0.05)
+
+
+@pytest.mark.parametrize("put_back", [shutil.copyfile, shutil.copy2, shutil.move])
+def test_a_sqlite_file_that_is_put_back_begins_an_era_and_other_servers_writes_do_not(put_back, tmp_path):
+    async def run():
+        async with store("sqlite", tmp_path) as (connect, _):
+            client, other, file = connect(), connect(), tmp_path / "records.sqlite"
+            await client.swap(0, None, b"first")
+            before = await client.look(0)
+            for path in (file, tmp_path / "records.sqlite-era"):
+                shutil.copy2(path, f"{path}.backup")
+            assert await other.swap(0, await other.look(0), b"second")
+            assert (await client.look(0)).era == before.era
+            await asyncio.sleep(0.02)  # a file's times are only as fine as the kernel's tick
+            for path in (file, tmp_path / "records.sqlite-era"):
+                put_back(f"{path}.backup", path)
+            assert await client.swap(0, before, b"decided before") is False
+            after = await client.look(0)
+            assert (after.value, after.era != before.era) == (b"first", True)
+
+    uvloop.run(run())
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("kind", ["etcd", "etcd-tls"])
+def test_an_etcd_that_is_put_back_begins_an_era(kind, tmp_path):
+    async def run():
+        async with store(kind, tmp_path) as (connect, etcd):
+            client = connect()
+            await client.swap(0, None, b"first")
+            before, data = await client.look(0), tmp_path / "e0"
+            etcd.processes[0].send_signal(signal.SIGSTOP)
+            shutil.copytree(data, tmp_path / "backup")
+            etcd.processes[0].send_signal(signal.SIGCONT)
+            assert await look(client) == before
+            assert await connect().swap(0, b"first", b"second")
+            etcd.kill(0)
+            shutil.rmtree(data)
+            (tmp_path / "backup").rename(data)
+            etcd.start(0)
+            await etcd.ready()
+            after = await look(client)
+            assert after == before._replace(era=after.era) != before
+            assert await client.swap(0, before, b"decided before") is False
+            assert await client.swap(0, after, b"decided after") is True
+
+    uvloop.run(run())
+
+
+@pytest.mark.cluster
+def test_the_loss_of_etcds_leader_is_no_break(tmp_path):
+    async def run():
+        async with store("etcd", tmp_path, members=3) as (connect, etcd):
+            client = connect()
+            await client.swap(0, None, b"first")
+            before = await client.look(0)
+            async with asyncio.timeout(30):
+                while len(client.records._store._connections._anchors) < 3:
+                    await look(client)
+            etcd.kill(await etcd.leader())
+            await etcd.ready()
+            assert await look(client) == before
+
+    uvloop.run(run())
