@@ -3,7 +3,7 @@
 Everything runs on one thread. No port calls back from inside the call that was made to it.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple, Protocol
 
 from draftcell.protocol.peer import Head, Piece
@@ -83,15 +83,18 @@ class Compaction(NamedTuple):
     scrub: bool  # nothing that has been deleted so far may leave a trace in any file
 
 
+Listing = dict[bytes, tuple[int, int]]  # each session's length, and when it was touched
+
+
 class ArchiveReader(Protocol):
     """One cell's archived sessions, each as one whole piece. It may not show a change until that is `done`."""
 
     def find(self, session: bytes) -> Piece | None: ...
 
-    def listing(self, second: int) -> dict[bytes, int]:
-        """The length of each session that was last touched in that second."""
+    def listing(self, seconds: Collection[int]) -> Listing:
+        """The sessions that were last touched in those seconds. A call may scan each span that has one of them."""
 
-    def touched_in(self, second: int) -> list[Piece]: ...
+    def touched_in(self, seconds: Collection[int]) -> list[Piece]: ...
 
     def owned_by(self, owner: bytes, /) -> list[Piece]:
         """All the sessions of the phone that has this `sessions.table.owner`, and perhaps a few others."""

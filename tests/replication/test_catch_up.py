@@ -34,7 +34,7 @@ def scattered(rng, prompt_bytes=10):
 
 
 def contents(table):
-    return {name: (length, second) for second in table.sums() for name, length in table.listing(second).items()}
+    return table.listing(table.sums())
 
 
 def begun(gives=True, disputes=None):

@@ -14,6 +14,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from draftcell.ports import Listing
 from draftcell.protocol.peer import Compare, Fill, Filled, Holdings, Piece, encode
 from draftcell.replication.timing import LIVE_S
 from draftcell.sessions.disputes import Disputes, Keep
@@ -24,18 +25,15 @@ CHUNK_SESSIONS = 500
 CHUNK_S = 0.12  # besides the round trip
 FIRST_BYTES, LEAST_BYTES, MOST_BYTES = 64_000, 4_000, 1_000_000
 
-Page = dict[bytes, tuple[int, int]]  # each session's length, and when it was touched
 ABSENT = (-1, -1)
 
 
-def page(table: Table, seconds: list[int], most: int) -> tuple[list[int], Page]:
+def page(table: Table, seconds: list[int], most: int) -> tuple[list[int], Listing]:
     """The first seconds, until they hold `most` sessions. The live ones never stop changing, so they stay together."""
-    sessions: Page = {}
-    for count, second in enumerate(seconds):
-        if len(sessions) >= most and second < table.clock - LIVE_S:
-            return seconds[:count], sessions
-        sessions |= {session: (length, second) for session, length in table.listing(second).items()}
-    return seconds, sessions
+    count = len(table.first_seconds(seconds, most))
+    if count < len(seconds) and seconds[count] < table.clock - LIVE_S:
+        seconds = seconds[:count]
+    return seconds, table.listing(seconds)
 
 
 def holdings(table: Table, whole: bool, in_step_epoch: int, compare: Compare) -> Holdings:
@@ -44,7 +42,7 @@ def holdings(table: Table, whole: bool, in_step_epoch: int, compare: Compare) ->
     unequal |= {s for s, total in table.text_sums().items() if compare.text_sums.get(s, total) != total}
     differing = sorted(second for second in unequal if second >= compare.first)
     seconds, sessions = page(table, differing, compare.most)
-    listed = table.touched_in(set(seconds))
+    listed = table.touched_in(seconds)
     hashes = {session.id: session.hash_at(len(session.tokens)) for session in listed}
     step, standing = (compare.cell, compare.epoch, compare.sync), (whole, table.clock, table.mark)
     return Holdings(*step, *standing, seconds, sessions, seconds != differing, table.erasures, hashes, in_step_epoch)
@@ -93,8 +91,8 @@ class CatchUp:
         self._compared_clock, self._adopted = table.clock, []
         self._live = {session.id: session.touched for session in table.touched_since(table.clock - LIVE_S)}
         first = max(self._first, table.mark)
-        sums = {second: total for second, total in table.sums().items() if second >= first}
-        return Compare(*self._step, seq, sums, first, PAGE_SESSIONS, table.clock, table.erasures, table.text_sums())
+        sums, text_sums = ({s: each[s] for s in each if s >= first} for each in (table.sums(), table.text_sums()))
+        return Compare(*self._step, seq, sums, first, PAGE_SESSIONS, table.clock, table.erasures, text_sums)
 
     def adopted(self, pieces: list[Piece]) -> None:
         """Another copy's pieces can move a session to any past second, even to one on which both sums agreed."""

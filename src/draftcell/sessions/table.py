@@ -11,14 +11,13 @@ Two replies that differ are never joined. One replaces the other only when a pri
 import hashlib
 from array import array
 from collections import Counter
-from collections.abc import Callable, Collection, Container, Iterable, Iterator
-from math import inf
+from collections.abc import Callable, Collection, Iterable, Iterator
 from operator import itemgetter
 from weakref import WeakValueDictionary
 
 from msgspec import Struct
 
-from draftcell.ports import ArchiveReader
+from draftcell.ports import ArchiveReader, Listing
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Head, Piece
 from draftcell.protocol.phone import Finish
@@ -29,6 +28,7 @@ TOKEN_TYPE = "I"
 TOKEN_BYTES = 4
 OWNER_BYTES = 12
 LAST_STEP_S = 2  # a walk takes these last seconds in one step, since running sessions move between them
+WALK_SESSIONS = 1000  # in one step, roughly
 
 Erasures = dict[bytes, int]  # by owner: the sessions that were last touched before this second are erased
 
@@ -205,21 +205,32 @@ class Table:
         sums = self._summed(dict(self.archive.text_sums), itemgetter(2))
         return {second: total for second, total in sums.items() if second not in unknown}
 
-    def listing(self, second: int) -> dict[bytes, int]:
-        """The length of each session that was last touched in that second."""
-        listing = {session.id: len(session.tokens) for session in self.in_memory() if session.touched == second}
-        if second in self.archive.totals and (reader := self.archive.reader):
-            listing |= {name: length for name, length in reader.listing(second).items() if name not in self.sessions}
+    def first_seconds(self, seconds: Iterable[int], most: int) -> list[int]:
+        """The first of those seconds, until they hold about `most` sessions. It reads nothing from the disk."""
+        unarchived = Counter(s.touched for s in self.in_memory() if s.archived is None or s.archived[0] != s.touched)
+        taken, totals = [], self.archive.totals
+        for second in seconds:
+            taken.append(second)
+            if (most := most - unarchived[second] - totals.get(second, (0, 0))[0]) <= 0:
+                break
+        return taken
+
+    def listing(self, seconds: Collection[int]) -> Listing:
+        """The sessions that were last touched in those seconds."""
+        wanted, reader = set(seconds), self.archive.reader
+        listing = {s.id: (len(s.tokens), s.touched) for s in self.in_memory() if s.touched in wanted}
+        if reader and (archived := self._archived(wanted)):
+            listing |= {name: row for name, row in reader.listing(archived).items() if name not in self.sessions}
         return listing
 
-    def touched_since(self, since: int, until: float = inf) -> list[Session]:
-        seconds = {*self.archive.totals, *(session.touched for session in self.in_memory())}
-        return self.touched_in({second for second in seconds if since <= second < until})
+    def touched_since(self, since: int) -> list[Session]:
+        seconds = [*self.archive.totals, *(session.touched for session in self.in_memory())]
+        return self.touched_in([second for second in seconds if second >= since])
 
-    def touched_in(self, seconds: Container[int]) -> list[Session]:
-        reader, archived = self.archive.reader, [second for second in self.archive.totals if second in seconds]
-        pieces = [piece for second in archived for piece in reader.touched_in(second)] if reader else []
-        return [session for session in self._with_memory(pieces) if session.touched in seconds]
+    def touched_in(self, seconds: Collection[int]) -> list[Session]:
+        wanted, reader = set(seconds), self.archive.reader
+        pieces = reader.touched_in(archived) if reader and (archived := self._archived(wanted)) else []
+        return [session for session in self._with_memory(pieces) if session.touched in wanted]
 
     def recent(self, since: int) -> list[Session]:
         """Of the sessions that were touched since that second: all in memory, and the last one of each phone."""
@@ -227,11 +238,11 @@ class Table:
         return [s for s in self._with_memory(reader.latest(since, MAX_SEATS) if reader else []) if s.touched >= since]
 
     def walk(self) -> Iterator[list[Session]]:
-        """Every session, a second at a time. The table may change between steps, and a session may then come twice."""
-        second = min(self.sums(), default=self.clock)
-        while second < self.clock - LAST_STEP_S:
-            yield self.touched_since(second, second + 1)
-            second += 1
+        """Every session, in steps. The table may change between them, and a session may then come twice."""
+        second = min([self.clock, *self.archive.totals, *(session.touched for session in self.in_memory())])
+        while seconds := self.first_seconds(range(second, self.clock - LAST_STEP_S), WALK_SESSIONS):
+            yield self.touched_in(seconds)
+            second = seconds[-1] + 1
         yield self.touched_since(second)
 
     def in_memory(self) -> list[Session]:
@@ -248,6 +259,9 @@ class Table:
             if session.archived is not None and self._counted(session):
                 sums[session.archived[0]] -= checksum(session.id, part(session.archived))
         return {second: total % SUM_MODULUS for second, total in sums.items() if total % SUM_MODULUS}
+
+    def _archived(self, seconds: Iterable[int]) -> list[int]:
+        return [second for second in seconds if second in self.archive.totals]
 
     def _with_memory(self, pieces: list[Piece]) -> list[Session]:
         return self.in_memory() + list(self._read(piece for piece in pieces if piece.session not in self.sessions))

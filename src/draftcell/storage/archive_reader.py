@@ -1,17 +1,23 @@
 """Reads of the archive. They have a connection of their own, so none waits for a write or a sync."""
 
+import json
 import sqlite3
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from functools import cache
 
+from draftcell.ports import Listing
 from draftcell.protocol.peer import Piece
 from draftcell.sessions import texts
 from draftcell.storage.entries import CorruptError, checking
 from draftcell.storage.segments import Row, Segment, Segments, owner_key
 
 ROWS = "FROM segments CROSS JOIN sessions ON segment = segments.id WHERE cell = ?"
-IN_SECOND = "AND since <= ?2 AND ?2 < until AND touched = ?2"
+# Rows are in the order of their ids, so finding a second scans its whole segment. One scan serves all the seconds.
+IN_SECONDS = (
+    "AND EXISTS (SELECT 1 FROM json_each(?2) WHERE since <= value AND value < until) "
+    "AND touched IN (SELECT value FROM json_each(?2))"
+)
 # A row's checksum is read only if a search finds the row, and a damaged segment number hides it and those after it.
 UNREACHABLE = (
     "SELECT (SELECT count(*) FROM sessions) - total(segment = segments.id) "
@@ -41,12 +47,14 @@ class SegmentReader:
         found = self._pieces(f"SELECT sessions.* {ROWS} AND sessions.id = ?", session)
         return max(found, key=lambda piece: piece.touched, default=None)
 
-    def listing(self, second: int) -> dict[bytes, int]:
+    def listing(self, seconds: Collection[int]) -> Listing:
+        query = f"SELECT sessions.id, length, touched {ROWS} {IN_SECONDS}"
         with self._reporting():
-            return dict(self._db().execute(f"SELECT sessions.id, length {ROWS} {IN_SECOND}", (self._cell, second)))
+            rows = self._db().execute(query, (self._cell, json.dumps(list(seconds))))
+            return {session: (length, touched) for session, length, touched in rows}
 
-    def touched_in(self, second: int) -> list[Piece]:
-        return self._pieces(f"SELECT sessions.* {ROWS} {IN_SECOND}", second)
+    def touched_in(self, seconds: Collection[int]) -> list[Piece]:
+        return self._pieces(f"SELECT sessions.* {ROWS} {IN_SECONDS}", json.dumps(list(seconds)))
 
     def owned_by(self, owner: bytes) -> list[Piece]:
         return self._pieces(f"SELECT sessions.* {ROWS} AND owner = ?", owner_key(owner))

@@ -1,11 +1,11 @@
 """A data folder that keeps only what was synced."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import NamedTuple, Self
 
 from draftcell.lab.sim.world import Callback, Process, World
-from draftcell.ports import ArchiveChange, Compaction, Stored
+from draftcell.ports import ArchiveChange, Compaction, Listing, Stored
 from draftcell.protocol.peer import Piece, encode
 from draftcell.sessions.table import TOKEN_BYTES, owner
 
@@ -36,11 +36,12 @@ class CellContents:
     def find(self, session: bytes) -> Piece | None:
         return self.archived.get(session)
 
-    def listing(self, second: int) -> dict[bytes, int]:
-        return {piece.session: len(piece.tokens) // TOKEN_BYTES for piece in self.touched_in(second)}
+    def listing(self, seconds: Collection[int]) -> Listing:
+        return {piece.session: (len(piece.tokens) // TOKEN_BYTES, piece.touched) for piece in self.touched_in(seconds)}
 
-    def touched_in(self, second: int) -> list[Piece]:
-        return [piece for piece in self.archived.values() if piece.touched == second]
+    def touched_in(self, seconds: Collection[int]) -> list[Piece]:
+        wanted = set(seconds)
+        return [piece for piece in self.archived.values() if piece.touched in wanted]
 
     def owned_by(self, name: bytes, /) -> list[Piece]:
         return [piece for piece in self.archived.values() if piece.head and owner(piece.head.phone) == name]
