@@ -10,7 +10,7 @@ from itertools import groupby
 from typing import Any, NamedTuple
 
 from draftcell.errors import UserError
-from draftcell.models.schemas import enforceable, repeatable_keys
+from draftcell.models.schemas import enforceable, misread
 from draftcell.models.text import ChatMessage, Tool, ToolCall
 
 OPEN = "<tool_call>"
@@ -42,8 +42,8 @@ _OPEN_ENDED = {"additionalProperties", "patternProperties", "allOf", "anyOf", "o
 class SchemaError(UserError):
     """A schema that must be enforced in full cannot be."""
 
-    def __init__(self, tool: str, field: str) -> None:
-        super().__init__(f"{tool and f'{tool}: '}{field}: a key could be written twice to meet it")
+    def __init__(self, tool: str, problem: str) -> None:
+        super().__init__(f"{tool and f'{tool}: '}{problem}")
         self.tool = tool
 
 
@@ -110,11 +110,14 @@ class Delta(NamedTuple):
 class CallReader:
     """Splits a reply that obeys `tool_grammar` into its text and its calls, as it grows."""
 
-    def __init__(self, *, text_may_lead: bool = True, may_call: bool = True) -> None:
+    def __init__(self, *, text_may_lead: bool = True, may_call: bool = True, stop: Sequence[str] = ()) -> None:
         """`text_may_lead` is false if a call is required, or for an `answer`, whose strings may spell anything.
 
         Text ends at any marker, since what follows a stray one is a call that is not allowed or a made-up result.
+        A `stop` string ends the reply only in that text, which a request's own cannot tell from a call.
         """
+        self.stopped = False
+        self._stop = tuple(stop) if text_may_lead else ()
         self._may_call = may_call
         self.calls: list[ToolCall] = []
         self._text_may_lead = text_may_lead
@@ -125,6 +128,11 @@ class CallReader:
     def whole(self) -> bool:
         """Whether there is a call, and every call is complete."""
         return bool(self.calls) and self._step == self._read_head and not self._held
+
+    @property
+    def at_rest(self) -> bool:
+        """Whether the reply could end here: in free text, or after a whole call."""
+        return self.whole or (self._text_may_lead and self._step in (self._read_text, self._skip))
 
     def feed(self, text: str) -> list[Delta]:
         self._held += text
@@ -139,15 +147,18 @@ class CallReader:
     def flush(self, cut_short: bool = False) -> list[Delta]:
         """Text that was held back in case it began a marker, unless the reply was `cut_short` and it still may."""
         is_text = self._step == self._read_text and self._text_may_lead and not cut_short
-        return [Delta(self._held)] if self._held and is_text else []
+        end = min((self._held.index(stop) for stop in self._stop if stop in self._held), default=None)
+        return [Delta(text)] if is_text and (text := self._held[:end]) else []
 
     def _read_text(self) -> Delta:
         if not (self._text_may_lead or OPEN.startswith(self._held[: len(OPEN)])):
             self._step = self._read_answer
             return Delta("")
-        text = self._take_until(*MARKERS)
+        text = self._take_until(*MARKERS, *self._stop)
         if self._held.startswith(MARKERS):
             self._step = self._skip
+        elif self._held.startswith(self._stop) and not OPEN.startswith(self._held):
+            self.stopped, self._may_call, self._step = True, False, self._skip
         return Delta(text)
 
     def _skip(self) -> Delta:
@@ -179,7 +190,7 @@ class CallReader:
         held = self._held
         starts = range(max(len(held) - max(map(len, markers)), 0), len(held) + 1)
         undecided = next(start for start in starts if any(marker.startswith(held[start:]) for marker in markers))
-        at = min((held.index(marker) for marker in markers if marker in held), default=undecided)
+        at = min([undecided, *(held.index(marker) for marker in markers if marker in held)])
         self._held = held[at:]
         return held[:at]
 
@@ -198,8 +209,8 @@ def _arguments(tool: Tool) -> dict[str, Any]:
 
 def _json_rule(schema: dict[str, Any], strict: bool, tool: str = "") -> str:
     """A server that refuses the schema calls it by its title."""
-    if strict and (field := repeatable_keys(schema)):
-        raise SchemaError(tool, field)
+    if strict and (problem := misread(schema)):
+        raise SchemaError(tool, problem)
     options = _SPACING | _SPELLING | ({} if strict else {"lenient": True})
     titled = {"title": tool} if tool else {}
     return "%json " + _json(enforceable(schema, strict) | titled | {"x-guidance": options})
