@@ -9,7 +9,7 @@ import pytest
 from client.stub_cell import in_loop
 from gateway.test_gateway import CHAT, asked, raw, serving
 
-from draftcell.client import CallReader, Decoding, ToolCall
+from draftcell.client import CallReader, Decoding, Reply, ToolCall
 from draftcell.models.standin.words import Words
 from draftcell.models.tools import call_text
 from draftcell.protocol import phone as wire
@@ -153,3 +153,47 @@ async def test_a_cell_that_refuses_the_grammar_is_reported_under_the_callers_fie
         cell.answer = lambda ticket: wire.Error(ticket, "bad_request", "grammar is not supported by this cell's model")
         with pytest.raises(openai.BadRequestError, match=f"{next(iter(fields))} is not supported"):
             await sdk.chat.completions.create(**CHAT, **fields)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(
+    ("text", "fields", "stop", "content", "calls"),
+    [
+        (call_text(CALLS[0]), {"tools": TOOLS, "tool_choice": "required"}, ["\n", "Zug"], "", CALLS[:1]),
+        (REPLY, {"tools": TOOLS}, ["\n", "_", '"'], SAID, CALLS),
+        (call_text(CALLS[0]), {"tools": TOOLS}, ["<"], "", CALLS[:1]),
+        (REPLY, {"tools": TOOLS}, ["will k"], "A <tool> ", []),
+        ("Soon <to", {"tools": TOOLS}, ["t"], "Soon <", []),
+        ('{"to": "St. Albans"}', {"response_format": {"type": "json_object"}}, ["."], '{"to": "St. Albans"}', []),
+    ],
+)
+@in_loop
+async def test_a_stop_string_ends_free_text_and_never_a_call_or_json(text, fields, stop, content, calls, stream):
+    async with reciting(text) as (cell, sdk):
+        if stream:
+            async with sdk.chat.completions.stream(**CHAT, **fields, stop=stop) as events:
+                answer = (await events.until_done()).current_completion_snapshot
+        else:
+            answer = await sdk.chat.completions.create(**CHAT, **fields, stop=stop)
+        assert cell.requests[0].stop == ()
+    (choice,) = answer.choices
+    assert (choice.message.content or "", calls_of(choice.message)) == (content, calls)
+    assert choice.finish_reason == ("tool_calls" if calls else "stop")
+
+
+@pytest.mark.parametrize(
+    ("text", "fields", "reason"),
+    [
+        ('{"to": "St.', {"response_format": {"type": "json_object"}}, "length"),
+        (call_text(CALLS[0])[:50], {"tools": TOOLS}, "length"),
+        ("<tool", {"tools": TOOLS, "tool_choice": "required"}, "length"),
+        ("Soon", {"tools": TOOLS}, "stop"),
+    ],
+)
+@in_loop
+async def test_a_call_or_json_that_the_models_own_stop_string_cuts_does_not_look_whole(
+    text, fields, reason, monkeypatch
+):
+    monkeypatch.setattr(Reply, "finish", wire.Finish.STOP_STRING)
+    async with reciting(text) as (_, sdk):
+        assert (await sdk.chat.completions.create(**CHAT, **fields)).choices[0].finish_reason == reason

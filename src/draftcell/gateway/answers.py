@@ -5,8 +5,8 @@ import time
 from collections.abc import AsyncIterator
 
 from draftcell.client import Reply
-from draftcell.gateway.bodies import StreamOptions
-from draftcell.models.tools import CallReader, Delta
+from draftcell.gateway.bodies import Body, ChatBody, StreamOptions
+from draftcell.models.tools import Delta
 from draftcell.protocol.phone import Finish
 
 Json = dict[str, object]
@@ -15,11 +15,12 @@ Json = dict[str, object]
 class Answer:
     """Reads one reply, and shapes it as the OpenAI API would."""
 
-    def __init__(self, reply: Reply, calls: CallReader | None, model: str, prompt_tokens: int, *, chat: bool) -> None:
+    def __init__(self, reply: Reply, body: Body, model: str, prompt_tokens: int) -> None:
         self._reply = reply
-        self._calls = calls
+        self._calls = body.call_reader()
+        self._structured = body.structured()
         self._prompt_tokens = prompt_tokens
-        self._chat = chat
+        self._chat = chat = isinstance(body, ChatBody)
         self._id = secrets.token_hex(12)
         self._head: Json = {
             "id": f"{'chatcmpl' if chat else 'cmpl'}-{self._id}",
@@ -57,6 +58,8 @@ class Answer:
         async for text in self._reply.text():
             for piece in [Delta(text)] if self._calls is None else self._calls.feed(text):
                 yield piece
+            if self._calls is not None and self._calls.stopped:
+                return
         for piece in [] if self._calls is None else self._calls.flush(self._reply.finish == Finish.LENGTH):
             yield piece
 
@@ -74,9 +77,14 @@ class Answer:
         }
 
     def _finish_reason(self) -> str:
-        if self._reply.finish == Finish.LENGTH:
+        calls, finish = self._calls, self._reply.finish
+        if calls is not None and calls.stopped:
+            return "stop"
+        # The model's own stop strings end any reply, even inside a call or a JSON value.
+        cut = finish == Finish.STOP_STRING and self._structured and not (calls and calls.at_rest)
+        if cut or finish == Finish.LENGTH:
             return "length"
-        return "tool_calls" if self._calls is not None and self._calls.whole else "stop"
+        return "tool_calls" if calls is not None and calls.whole else "stop"
 
     def _usage(self) -> Json:
         prompt, completion = self._prompt_tokens, len(self._reply.tokens)

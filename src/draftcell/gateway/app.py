@@ -5,6 +5,7 @@ import contextlib
 import ssl
 import time
 from collections.abc import AsyncIterator, Collection
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
 
@@ -18,7 +19,7 @@ from draftcell.client.patience import awake_timeout
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
 from draftcell.gateway.answers import Answer, Json
-from draftcell.gateway.bodies import ChatBody, CompletionBody, Move
+from draftcell.gateway.bodies import Body, ChatBody, CompletionBody, Move
 from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
 from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.pool import Pool
@@ -28,6 +29,7 @@ from draftcell.protocol.phone import Request
 from draftcell.protocol.requests import TOO_LONG, objection
 
 MAX_BODY_BYTES = 1 << 20  # the longest prompt fits, however its JSON is escaped
+SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
 READER_PATIENCE_S = 30.0
 SEAT_WITHIN_S = 1.0  # a short refusal, as for a phone that has just sent long prompts, is not worth a 429
 SHUTDOWN_S = 1.0
@@ -59,6 +61,7 @@ class Gateway:
         self._access = access
         self._stations = stations
         self._context_tokens = context_tokens
+        self._readers = ThreadPoolExecutor(1, "short bodies"), ThreadPoolExecutor(1, "long bodies")
         self._draining = False
         self._under_way: set[asyncio.Future[None]] = set()
 
@@ -151,9 +154,10 @@ class Gateway:
             self._under_way.remove(answered)
             answered.set_result(None)
 
-    async def _answer(self, kind: type[ChatBody | CompletionBody], http: web.Request) -> web.StreamResponse:
+    def _read(self, kind: type[ChatBody | CompletionBody], data: bytes) -> tuple[Body, Request, int]:
+        """With the prompt's length in tokens. It can take seconds, so it must not run on the loop."""
         try:
-            body = kind.parse(await http.read())
+            body = kind.parse(data)
             self._check_model(body.model)
             request = body.request(self._text, self._max_tokens)
         except (msgspec.DecodeError, UnicodeError, RecursionError, UserError) as error:
@@ -163,6 +167,12 @@ class Gateway:
         prompt_tokens = self._text.count(request.text)
         if (most := self._context_tokens) is not None and prompt_tokens >= most:
             raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
+        return body, replace(request, stop=()) if body.structured() else request, prompt_tokens
+
+    async def _answer(self, kind: type[ChatBody | CompletionBody], http: web.Request) -> web.StreamResponse:
+        data = await http.read()
+        reader = self._readers[len(data) > SHORT_BODY_BYTES]
+        body, request, prompt_tokens = await asyncio.get_running_loop().run_in_executor(reader, self._read, kind, data)
         until = time.monotonic() + SEAT_WITHIN_S
         while True:
             try:
@@ -171,9 +181,7 @@ class Gateway:
                 if time.monotonic() > until or not self._pool.has_another(refusal):
                     raise
 
-    async def _ask(
-        self, http: web.Request, body: ChatBody | CompletionBody, request: Request, prompt_tokens: int
-    ) -> web.StreamResponse:
+    async def _ask(self, http: web.Request, body: Body, request: Request, prompt_tokens: int) -> web.StreamResponse:
         async with self._pool.lease(request.text) as client:
             if not request.prefix:
                 prefix, prompt = client.split(request.prompt)
@@ -184,7 +192,7 @@ class Gateway:
                     await reply.admission()
                 except RequestError as error:
                     raise from_client(error, body.grammar_field()) from None
-                answer = Answer(reply, body.call_reader(), self._name, prompt_tokens, chat=isinstance(body, ChatBody))
+                answer = Answer(reply, body, self._name, prompt_tokens)
                 if body.stream:
                     return await _stream(http, answer.chunks(body.stream_options))
                 return web.json_response(await answer.whole())

@@ -61,6 +61,13 @@ class Body(Strict, kw_only=True):
     def call_reader(self) -> CallReader | None:
         return None
 
+    def structured(self) -> bool:
+        """Whether the reply may be JSON or a call. A cell would cut those at a stop string, so it is sent none."""
+        return self.response_format.schema is not None
+
+    def _stops(self) -> tuple[str, ...]:
+        return tuple(filter(None, [self.stop] if isinstance(self.stop, str) else self.stop))
+
     def _grammar(self) -> str:
         schema = self.response_format.schema
         return "" if schema is None else json_grammar(schema)
@@ -68,7 +75,6 @@ class Body(Strict, kw_only=True):
     def _request(self, prefix: tuple[str, ...], prompt: str, max_tokens: int, otherwise: str = "") -> Request:
         """`otherwise` is the grammar if the fields ask for none."""
         seed = secrets.randbits(63) if self.seed is None or self.seed == ANY_SEED else self.seed % 2**64
-        stop = tuple(filter(None, [self.stop] if isinstance(self.stop, str) else self.stop))
         max_tokens = max_tokens if self.max_tokens is None else min(self.max_tokens, MAX_REPLY_TOKENS)
         top_k = 0 if self.top_k == -1 else self.top_k
         try:
@@ -78,7 +84,13 @@ class Body(Strict, kw_only=True):
             raise bad_field(name, f"{name} is not supported as it is: {error}") from None
         decoding = Decoding(self.top_p, top_k, self.min_tokens, self.ignore_eos, grammar)
         return Request(
-            prompt, seed, max_tokens, self.temperature, stop, prefix, decoding if decoding != Decoding() else None
+            prompt,
+            seed,
+            max_tokens,
+            self.temperature,
+            self._stops(),
+            prefix,
+            decoding if decoding != Decoding() else None,
         )
 
 
@@ -107,8 +119,11 @@ class ChatBody(Body, kw_only=True):
     def call_reader(self) -> CallReader | None:
         free = self.response_format.schema is None
         if self._callable():
-            return CallReader(text_may_lead=free and self.tool_choice == "auto")
+            return CallReader(text_may_lead=free and self.tool_choice == "auto", stop=self._stops())
         return CallReader(may_call=False) if free and (self.tools or self._shows_calls()) else None
+
+    def structured(self) -> bool:
+        return bool(self._callable()) or super().structured()
 
     def _shows_calls(self) -> bool:
         return any(message.tool_calls for message in self.messages)

@@ -103,7 +103,8 @@ def conversation(messages: list[Message]) -> list[ChatMessage]:
             r.tool_call_id for r in results if r.tool_call_id is not None
         ):
             raise bad_field("messages", f"messages[{at}]: tool_calls must be followed by one tool message for each id")
-        results.sort(key=lambda result: ids.index(str(result.tool_call_id)))
+        places = {call: place for place, call in reversed(list(enumerate(ids)))}
+        results.sort(key=lambda result: places[str(result.tool_call_id)])
         turns += [turn.plain() for turn in (message, *results)]
         at += 1 + len(ids)
     return turns

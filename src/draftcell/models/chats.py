@@ -4,16 +4,18 @@ from collections import OrderedDict
 from collections.abc import Sequence
 from hashlib import sha256
 from itertools import pairwise
+from threading import Lock
 
 import msgspec
 
 from draftcell.errors import UserError
 from draftcell.models.text import ChatMessage, Text, Tool
-from draftcell.protocol.limits import MAX_BLOCKS
+from draftcell.protocol.limits import MAX_BLOCKS, MAX_PROMPT_BYTES
 
 CUTS_KEPT = 20_000
 # Where each earlier turn ended. Without these, every turn would render the chat once for each turn before it.
 _cuts: OrderedDict[bytes, int] = OrderedDict()
+_cuts_lock = Lock()
 
 
 def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> tuple[tuple[str, ...], str]:
@@ -22,6 +24,8 @@ def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Too
     A cell may share the first block among riders, so it ends before anything that the rider said.
     """
     whole = text.chat_prompt(messages, tools)
+    if len(whole) > MAX_PROMPT_BYTES:  # no cell takes it, and each cut would cost as much again
+        return (), whole
     cuts: set[int] = set()
     if messages and messages[0].role == "system":
         cuts.update(_cut(start, whole) for start in system_blocks(text, messages[0].content, tools))
@@ -29,14 +33,14 @@ def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Too
         openings = (rendered(text, [ChatMessage("user", word)], tools) for word in "ab")
         cuts.add(min(common_length(opening, whole) for opening in openings) or min(len(whole), 1))
     so_far = sha256(msgspec.json.encode((text.tokenizer, tools)))
+    turns = 0  # a template may give many turns one cut, and each costs a rendering
     for place, message in enumerate(messages):
         so_far.update(msgspec.json.encode(message))
-        if place and message.role == "assistant" and len(cuts) < MAX_BLOCKS:
-            key = so_far.digest()
-            _cuts[key] = _cuts.pop(key, 0) or _cut(rendered(text, messages[:place], tools), whole)
-            cuts.add(min(_cuts[key], len(whole)))
-    while len(_cuts) > CUTS_KEPT:
-        _cuts.popitem(last=False)
+        if place and message.role == "assistant" and len(cuts) < MAX_BLOCKS and turns < 2 * MAX_BLOCKS:
+            key, turns = so_far.digest(), turns + 1
+            cut = _cuts.get(key) or _cut(rendered(text, messages[:place], tools), whole)
+            _remember(key, cut)
+            cuts.add(min(cut, len(whole)))
     blocks = [whole[first:end] for first, end in pairwise([0, *sorted(cuts - {0, len(whole)}), len(whole)])]
     return tuple(blocks[:-1]), blocks[-1]
 
@@ -51,6 +55,14 @@ def common_length(one: Sequence[object], other: Sequence[object]) -> int:
     """How many characters, blocks or tokens the two begin with alike."""
     pairs = enumerate(zip(one, other, strict=False))
     return next((place for place, (ours, theirs) in pairs if ours != theirs), min(len(one), len(other)))
+
+
+def _remember(key: bytes, cut: int) -> None:
+    with _cuts_lock:
+        _cuts[key] = cut
+        _cuts.move_to_end(key)
+        if len(_cuts) > CUTS_KEPT:
+            _cuts.popitem(last=False)
 
 
 def _cut(start: str, whole: str) -> int:

@@ -23,10 +23,18 @@ def prepare() -> None:
     logging.getLogger("draftcell").setLevel(logging.INFO)
     for library in ("picows", "aiofastnet"):  # they have a line for every connection
         logging.getLogger(library).setLevel(logging.CRITICAL)
+    logging.getLogger("aiohttp.server").addFilter(_quotes_no_request)
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     wanted = MOST_FILES if hard == resource.RLIM_INFINITY else min(hard, MOST_FILES)
     if soft != resource.RLIM_INFINITY and soft < wanted:
         resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
+
+
+def _quotes_no_request(record: logging.LogRecord) -> bool:
+    """aiohttp's error for a malformed request shows the line at fault, which may hold a key, a token or a prompt."""
+    error = record.exc_info[1] if record.exc_info else None
+    modules = {type(each).__module__ for each in (error, error and error.__cause__)}
+    return "aiohttp.http_exceptions" not in modules  # by name, as importing it would slow every process's start
 
 
 def crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

@@ -1,0 +1,28 @@
+# A stop string cut a tool call, which then looked whole
+
+State: fixed
+
+Found by: the review of 0.3.0
+
+## How it showed
+
+With a required call, `stop="."` gave the arguments `{"to": "St`, and `stop="\n"` gave no call. Both had the `finish_reason` `stop`. A JSON reply was cut in the same way.
+
+## What caused it
+
+The gateway passed stop strings to the cell, which applies them to all text and knows nothing of calls.
+
+## The fix
+
+A request that may give a call or JSON goes to the cell with no stop strings. The gateway applies them to the free text before any call (`CallReader`), and gives the seat back when one
+matches. The model's own stop strings still end any reply, and a call or JSON value that they cut is reported as `length`.
+
+Refusing such requests would have been simpler, but would break apps that always send both.
+
+## The tests
+
+`test_a_stop_string_ends_free_text_and_never_a_call_or_json` and `test_a_call_or_json_that_the_models_own_stop_string_cuts_does_not_look_whole` in `tests/gateway/test_tools.py`.
+
+## What it cost
+
+Where tools are offered and the free text meets a stop string, the cell makes a few more tokens before it hears of that, and `usage` counts those that had arrived.
