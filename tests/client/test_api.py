@@ -136,3 +136,15 @@ async def test_a_denial_is_raised_at_once():
         cell.denial = "the token has expired"
         with pytest.raises(DeniedError, match=r"^the token has expired$"):
             await client.ask(REQUEST).admission()
+
+
+@in_loop
+async def test_a_second_loop_gets_the_text_that_the_first_held_back():
+    text, tokens = load_text("hash"), [100, 1, 9, 101, 102, 1, 10, 103]
+    whole = b"".join(map(text.piece, tokens)).decode()
+    stop = tuple(f"{letter}\n" for letter in "aeiou")
+    async with StubCell(tokens) as cell, Client(cell.urls, "ada", text=text) as client:
+        reply, got = client.ask(Request("Hi", 2, 100, stop=stop)), ""
+        while piece := await anext(reply.text(), ""):
+            got += piece
+    assert got == whole

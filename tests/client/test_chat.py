@@ -4,7 +4,7 @@ import pytest
 from client.stub_cell import in_loop
 from rich.console import Console
 
-from draftcell.cli.chat import Conversation
+from draftcell.cli.chat import Conversation, Said
 from draftcell.cli.connection import Connection, Phones
 from draftcell.cli.gateway import gateway
 from draftcell.cli.screen import ReplyScreen
@@ -43,13 +43,13 @@ def test_a_reply_stays_text(terminal):
 
 @in_loop
 async def test_a_long_conversation_forgets_its_oldest_exchanges_but_not_for_a_question_that_fails():
-    conversation, taken = Conversation(Words(), "Be brief."), []
+    conversation, taken = Conversation(Words(), "Be brief.", 9), []
 
-    async def answer(prefix, prompt):
+    async def answer(prefix, prompt, max_tokens):
         if len(prompt := "".join(prefix) + prompt) > 70:
             raise RequestError("bad_request", "too long")
         taken.append(prompt)
-        return "Yes"
+        return Said("Yes", 1, False)
 
     await conversation.take_turn("A", answer)
     await conversation.take_turn("B", answer)
@@ -57,6 +57,25 @@ async def test_a_long_conversation_forgets_its_oldest_exchanges_but_not_for_a_qu
         await conversation.take_turn("long" * 20, answer)
     await conversation.take_turn("C", answer)
     assert taken[-1] == "system: Be brief.\nuser: B\nassistant: Yes\nuser: C\nassistant:"
+
+
+@in_loop
+async def test_every_reply_has_room_for_its_limit_unless_its_question_fills_the_model():
+    conversation, prompts, lengths = Conversation(Words(), None, 20), [], []
+
+    async def answer(prefix, prompt, max_tokens):
+        prompts.append(prompt := "".join(prefix) + prompt)
+        if (room := 100 - Words().count(prompt)) <= 0:
+            raise RequestError("bad_request", "too long")
+        lengths[-1] += (count := min(room, max_tokens))
+        return Said(" abc" * count, count, count < max_tokens)
+
+    for number in range(30):
+        lengths.append(0)
+        assert await conversation.take_turn("?" * (number * 7 % 30), answer)
+    assert set(lengths) == {20}
+    assert len(prompts) <= 32 and sum(prompt.endswith(" abc") for prompt in prompts) == 1
+    assert not await conversation.take_turn("?" * 350, answer)
 
 
 @in_loop

@@ -1,12 +1,13 @@
 """draftcell chat"""
 
 import asyncio
+import math
 import secrets
 import sys
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from functools import partial
-from typing import Annotated
+from contextlib import ExitStack
+from typing import Annotated, NamedTuple
 
 from cyclopts import Parameter, validators
 from rich.console import Console
@@ -51,14 +52,10 @@ def chat(
     source = Phones(connection or Connection())
     text, notes = source.text, Console(stderr=True, markup=False, highlight=False, emoji=False)
     interactive = question is None and sys.stdin.isatty()
-    conversation = Conversation(text, system)
+    conversation = Conversation(text, system, max_tokens)
 
     async def connect() -> Client:
         return source.client()
-
-    async def answer(client: Client, prefix: tuple[str, ...], prompt: str) -> str:
-        request = Request(prompt, secrets.randbits(63) if seed is None else seed, max_tokens, temperature, (), prefix)
-        return await _show_reply(client, text, request, notes)
 
     # The loop runs only during a reply, so that the prompt is a plain `input` with its editing and its Ctrl-C.
     with asyncio.Runner() as runner:
@@ -66,7 +63,8 @@ def chat(
         try:
             for line in _questions(interactive) if question is None else [question]:
                 try:
-                    runner.run(conversation.take_turn(line, partial(answer, client)))
+                    turn = Turn(client, text, notes, secrets.randbits(63) if seed is None else seed, temperature)
+                    runner.run(turn.take(conversation, line))
                 except (ClientError, KeyboardInterrupt) as error:
                     notes.print(printable(f"draftcell: {error}" if str(error) else "stopped"), soft_wrap=True)
                     if not interactive:
@@ -79,27 +77,43 @@ def chat(
             runner.run(asyncio.sleep(0.01))
 
 
+class Said(NamedTuple):
+    text: str
+    tokens: int
+    crowded: bool  # it filled the model's context before its own limit
+
+
 class Conversation:
-    def __init__(self, text: Text, system: str | None) -> None:
+    def __init__(self, text: Text, system: str | None, max_tokens: int) -> None:
         self._text = text
+        self._max_tokens = max_tokens
         self._opening = [ChatMessage("system", system)] if system else []
         self._turns: list[ChatMessage] = []
+        self._context_tokens = math.inf  # until a reply has filled it
 
-    async def take_turn(self, line: str, answer: Callable[[tuple[str, ...], str], Awaitable[str]]) -> None:
-        """Only the cell knows how long a prompt its model takes, so the oldest exchanges go until it takes one.
+    async def take_turn(self, line: str, answer: Callable[[tuple[str, ...], str, int], Awaitable[Said]]) -> bool:
+        """The oldest exchanges go until the prompt and its reply fit. False if even the question left too little room.
 
+        Only the cell knows the model's context. So the first reply to fill it is continued from a shorter history.
         A turn that fails forgets nothing.
         """
-        turns = [*self._turns, ChatMessage("user", line)]
+        turns, reply, left = [*self._turns, ChatMessage("user", line)], "", self._max_tokens
         while True:
+            prefix, prompt = chat_blocks(self._text, self._opening + turns)
+            size, last = self._text.count("".join(prefix) + prompt + reply), len(turns) == 1
             try:
-                reply = await answer(*chat_blocks(self._text, self._opening + turns))
-                break
+                if last or size + left <= self._context_tokens:
+                    said = await answer(prefix, prompt + reply, left)
+                    reply, left = reply + said.text, left - said.tokens
+                    if last or not said.crowded:
+                        break
+                    self._context_tokens = size + said.tokens
             except RequestError as error:
-                if error.code != "bad_request" or len(turns) == 1:
+                if error.code != "bad_request" or last:
                     raise
-                del turns[:2]
+            del turns[:2]
         self._turns = [*turns, ChatMessage("assistant", reply)]
+        return not said.crowded
 
 
 def _questions(interactive: bool) -> Iterator[str]:
@@ -121,29 +135,51 @@ def _explain_wait(client: Client, notes: Console) -> None:
         notes.print(f"waiting for {why}", style="italic cyan")
 
 
-async def _show_reply(client: Client, text: Text, request: Request, notes: Console) -> str:
-    began, first_s = time.monotonic(), 0.0
-    settled, parts, servers = ReplyText(text), [], list[str]()
-    with client.ask(request) as reply:
-        hint = asyncio.get_running_loop().call_later(HINT_AFTER_S, _explain_wait, client, notes)
-        try:
-            await reply.admission()
-        finally:
-            hint.cancel()
-        with ReplyScreen(Console()) as screen:
+class Turn:
+    """Shows one reply, which may take more than one request."""
+
+    def __init__(self, client: Client, text: Text, notes: Console, seed: int, temperature: float) -> None:
+        self._client = client
+        self._text = text
+        self._notes = notes
+        self._seed, self._temperature = seed, temperature
+        self._stack = ExitStack()
+        self._screen: ReplyScreen | None = None
+        self._began, self._first_s = time.monotonic(), 0.0
+        self._tokens, self._finish = 0, Finish.NOT_YET
+        self._servers: list[str] = []
+
+    async def take(self, conversation: Conversation, line: str) -> None:
+        with self._stack:
+            had_room = await conversation.take_turn(line, self._answer)
+        self._client.leave()  # the loop is about to stop, and the seat would be held while the user reads
+        if not had_room:
+            self._notes.print("draftcell: the reply is cut short, as the question fills the model", soft_wrap=True)
+        if self._notes.is_terminal:
+            cut, servers = " (the limit)" if self._finish == Finish.LENGTH else "", " then ".join(self._servers)
+            rate = f"{self._tokens / (time.monotonic() - self._began):.0f} a second, the first in {self._first_s:.2f} s"
+            self._notes.print(printable(f"{self._tokens} tokens{cut}, {rate}, from {servers}"), style="italic cyan")
+
+    async def _answer(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Said:
+        client, settled, parts = self._client, ReplyText(self._text), []
+        with client.ask(Request(prompt, self._seed, max_tokens, self._temperature, (), prefix)) as reply:
+            hint = asyncio.get_running_loop().call_later(HINT_AFTER_S, _explain_wait, client, self._notes)
+            try:
+                await reply.admission()
+            finally:
+                hint.cancel()
+            screen = self._screen = self._screen or self._stack.enter_context(ReplyScreen(Console()))
             async for update in reply.updates(drafts=screen.shows_drafts):
                 if update.final:
-                    first_s = first_s or time.monotonic() - began
+                    self._first_s = self._first_s or time.monotonic() - self._began
                     parts.append(settled.feed(update.final))
                     screen.add(parts[-1])
-                    if client.primary and [client.primary] != servers[-1:]:
-                        servers.append(client.primary)
+                    if client.primary and [client.primary] != self._servers[-1:]:
+                        self._servers.append(client.primary)
                 screen.show(settled.preview(update.draft))
+        count, self._finish = len(reply.tokens), reply.finish
+        self._tokens += count
+        if not (crowded := reply.finish == Finish.LENGTH and count < max_tokens):  # or it may end in half a character
             parts.append(settled.flush())
             screen.add(parts[-1])
-    client.leave()  # the loop is about to stop, and the seat would be held while the user reads
-    if notes.is_terminal:
-        count, cut = len(reply.tokens), " (the limit)" if reply.finish == Finish.LENGTH else ""
-        rate = f"{count / (time.monotonic() - began):.0f} a second, the first in {first_s:.2f} s"
-        notes.print(printable(f"{count} tokens{cut}, {rate}, from {' then '.join(servers)}"), style="italic cyan")
-    return "".join(parts)
+        return Said("".join(parts), count, crowded)

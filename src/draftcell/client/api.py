@@ -48,6 +48,7 @@ class Reply(Listener):
         self._refusal: RefusedError | None = None  # the latest since the last token
         self._refused_s = 0.0  # that refusals have told it to wait
         self._read = 0
+        self._settled: ReplyText | None = None  # it holds text back, which the next loop must get
         self._drafts_wanted = False
         self._session = phone.ask(request, self)
         self._patience = Patience(clock, patience_s, self._give_up, self._session.uploading)
@@ -63,7 +64,7 @@ class Reply(Listener):
 
     async def admission(self) -> None:
         """Wait until the cell has given the reply a seat."""
-        while self._session.id is None:
+        while self._session.id is None and not self._session.finish:
             if self._error is not None:
                 raise self._error
             await self._wait()
@@ -89,7 +90,7 @@ class Reply(Listener):
         """The final text as it grows: whole characters, and no part of a stop string."""
         if self._text is None:
             raise RuntimeError("text needs the model's tokenizer: pass text=load_text(MODEL) to the client")
-        settled = ReplyText(self._text, self._session.request.stop)
+        settled = self._settled = self._settled or ReplyText(self._text, self._session.request.stop)
         async for update in self.updates(drafts=False):
             if piece := settled.feed(update.final):
                 yield piece
