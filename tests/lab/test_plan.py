@@ -95,4 +95,4 @@ def test_samples_are_made_through_a_cell_and_a_second_run_adds_what_is_missing(t
     assert out.read_text().startswith(first)
     samples = list(map(json.loads, out.read_text().splitlines()))
     assert sorted(each["question"] for each in samples) == ["Is it late?", "Next train?", "Which platform?"]
-    assert max(len(each["reply"].split()) for each in samples) == 9  # seeds are random, and a few tokens are no word
+    assert {len(each["reply"].split()) for each in samples} == {9}
