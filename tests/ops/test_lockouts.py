@@ -2,15 +2,19 @@
 
 import asyncio
 import signal
+from base64 import b64encode
 from datetime import UTC, datetime, timedelta
 
 import pytest
 import trustme
+from client.stub_cell import in_loop
 from msgspec.structs import replace
 from ops.test_rotation import load, reload
 from real_fleet import real_fleet, refusal, until
+from tools import need
 
 from draftcell.errors import UserError
+from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.net.admin_client import AdminClient, AdminError
 from draftcell.net.security import Security
 from draftcell.settings import Fleet, ServerSettings, TlsSettings, check_addresses
@@ -115,3 +119,26 @@ def test_a_servers_ports_are_changed_as_the_manual_says(tmp_path):
         until(lambda: fleet.run("reload").returncode == 0)
         fleet.settled("a")
         all_served()
+
+
+@pytest.mark.cluster
+@in_loop
+async def test_a_lost_etcd_is_replaced_at_other_urls_and_no_cell_goes_dark(tmp_path):
+    def operate():
+        with real_fleet(tmp_path, records=old.settings) as fleet, load(fleet) as all_served:
+            old.kill(0)
+            fleet.write(replace(fleet.settings, records=new.settings))
+            assert fleet.run("adopt-store", "--data", tmp_path / "a").returncode == 0
+            reload(fleet)
+            record = {"key": b64encode(b"draftcell/cells/0").decode()}
+            until(lambda: asyncio.run(new.call("kv/range", record)).get("kvs"))
+            for name in "abc":  # which needs handovers, and so the store
+                fleet.servers[name].process.send_signal(signal.SIGTERM)
+                assert fleet.servers[name].process.wait(60) == 0
+                all_served()
+                fleet.start(name)
+                fleet.settled("a")
+
+    need("etcd")
+    async with LocalEtcd(tmp_path / "old") as old, LocalEtcd(tmp_path / "new") as new:
+        await asyncio.to_thread(operate)

@@ -160,15 +160,15 @@ async def test_a_certificate_that_etcd_refuses_is_not_taken_and_a_renewed_one_is
         shutil.copy(tls.key, ours.key)
 
     async with LocalEtcd(tmp_path / "etcd", tls=good) as etcd:
-        store = open_store(replace(etcd.settings, tls=replace(ours, ca=good.ca)))
+        store = open_store(settings := replace(etcd.settings, tls=replace(ours, ca=good.ca)))
         with pytest.raises(StoreError):
             await store.read(0)
         install(good)
-        await store.read_credentials()
+        await store.reload(settings)
         assert await store.read(0) is None
         install(foreign)
         with pytest.raises(UserError, match="etcd takes the old certificates and password, but not the new"):
-            await store.read_credentials()
+            await store.reload(settings)
         assert await store.read(0) is None
         await store.close()
 

@@ -263,7 +263,7 @@ def test_a_token_from_before_a_restore_is_replaced(members, reloaded, tmp_path):
                 await held.survey(patient=True)
                 await restart(put_back)
                 if reloaded:
-                    await held.read_credentials()
+                    await held.reload(settings)
                 else:
                     with pytest.raises(StoreError, match="no answer in time"):
                         await held.read(0)

@@ -14,8 +14,6 @@ from draftcell.server.front.port import PhonePort
 from draftcell.settings import PORTS, Fleet, check_addresses, load_fleet
 from draftcell.storage.store import Store
 
-FIXED_AT_START = ("model", "records")
-
 
 class Reloader:
     """Owns the rule that a reload applies whole or not at all, and says what it could not apply."""
@@ -56,7 +54,7 @@ class Reloader:
             newer = self._security.read_again(fleet, (fleet.server(node.me.name) or self._me).host)
             self._check_rotation(newer)
             use_corpus = await self._corpus.prepare(fleet.corpus)
-            await self._store.read_credentials()
+            await self._store.reload(fleet.records)
             await self._phones.reload(fleet)
         except UserError as error:
             raise UserError(f"{error}; nothing was reloaded") from error
@@ -69,7 +67,7 @@ class Reloader:
 
     def _needs_restart(self, fleet: Fleet) -> str | None:
         first, name = self._started_with, self._node.me.name
-        changed = [key for key in FIXED_AT_START if getattr(fleet, key) != getattr(first, key)]
+        changed = [key for key, value in _fixed(fleet).items() if value != _fixed(first)[key]]
         if (me := fleet.server(name)) is not None:
             changed += [key for key in self._own_keys if getattr(me, key) != getattr(self._me, key)]
         if most_padding(fleet) > most_padding(first):
@@ -83,6 +81,12 @@ class Reloader:
             raise UserError("secret_file: list a new secret in other_secret_files first, and reload every server")
         if not new.accepts_tokens_of(old):
             raise UserError("other_secret_files: keep the old secret here until every server signs with the new one")
+
+
+def _fixed(fleet: Fleet) -> dict[str, object]:
+    """The way to etcd may change, but not which records are meant."""
+    records = fleet.records
+    return {"model": fleet.model, "records": ("etcd", records.prefix) if records.etcd else records}
 
 
 def most_padding(fleet: Fleet) -> int:

@@ -11,7 +11,7 @@ from draftcell.ports import Reading
 from draftcell.settings import RecordSettings
 from draftcell.storage.etcd_connections import Connections
 from draftcell.storage.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
-from draftcell.storage.store import LINEAGE, SERVERS, TRY_FOR_S, Identity, OtherStoreError, StoreError
+from draftcell.storage.store import ANSWER_WITHIN_S, LINEAGE, SERVERS, TRY_FOR_S, Identity, OtherStoreError, StoreError
 from draftcell.textfile import read_text
 
 ASK_ANOTHER_AFTER_S = 0.15
@@ -34,22 +34,27 @@ class EtcdStore:
         self._connections = Connections(settings.etcd)
         self._members = [EtcdMember(self._connections, url, credentials) for url in settings.etcd]
 
-    async def read_credentials(self) -> None:
-        """Cells run on without etcd, so credentials that it refuses would otherwise show only at the next failover."""
-        credentials, ends_at = _credentials(self._settings), shown_chain_ends(self._settings.tls)
-        trials = [EtcdMember(self._connections, member.url, credentials) for member in self._members]
+    async def reload(self, settings: RecordSettings) -> None:
+        """Cells run on without etcd, so settings that it refuses would otherwise show only at the next failover."""
+        credentials, ends_at = _credentials(settings), shown_chain_ends(settings.tls)
+        moving = settings.etcd != self._settings.etcd
+        connections = Connections(settings.etcd) if moving else self._connections
+        spare = [EtcdMember(connections, url, credentials) for url in settings.etcd]
         try:
-            new, old = await asyncio.gather(self._survey(trials, patient=False), self.survey(patient=False))
+            _check_change(*await asyncio.gather(self.survey(patient=False), self._survey(spare, patient=False)), moving)
+            self._settings, self.certificate_ends_at = settings, ends_at
+            if moving:
+                self._members, spare, self._preferred = spare, self._members, 0
+                self._connections, connections = connections, self._connections
+                await asyncio.sleep(ANSWER_WITHIN_S)  # calls that are under way end where they began
+            else:
+                for member in self._members:
+                    member.use(credentials)
         finally:
-            for trial in trials:
-                trial.close()
-        if all(isinstance(found, str) for found in new.values()) and not all(isinstance(f, str) for f in old.values()):
-            raise UserError(
-                f"records: etcd takes the old certificates and password, but not the new: {new.popitem()[1]}"
-            )
-        for member in self._members:
-            member.use(credentials)
-        self.certificate_ends_at = ends_at
+            for member in spare:
+                member.close()
+            if moving:
+                await connections.close()
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         return await self._survey(self._members, patient)
@@ -118,14 +123,14 @@ class EtcdStore:
         self, transaction: object, expected: Identity | None, until: float, era: int | None = None
     ) -> tuple[Transaction, int]:
         """The first good answer and the number of tries made. Members are asked in turn, without giving up on any."""
-        loop, count = asyncio.get_running_loop(), len(self._members)
+        loop, members, count = asyncio.get_running_loop(), self._members, len(self._members)
         first, tries = self._preferred, 0
         asking: dict[asyncio.Task[Transaction | str], int] = {}
         reasons: dict[int, str] = {}
         try:
             while loop.time() < until and not (tries >= count and _most_are_other(reasons, count)):
                 member = (first + tries) % count
-                asking[loop.create_task(self._members[member].transact(transaction, era))] = member
+                asking[loop.create_task(members[member].transact(transaction, era))] = member
                 reasons.setdefault(member, SILENT)
                 tries += 1
                 next_at = min(loop.time() + ASK_ANOTHER_AFTER_S, until)
@@ -146,7 +151,17 @@ class EtcdStore:
             for task in asking:
                 task.cancel()
         kind = OtherStoreError if OTHER in reasons.values() else StoreError
-        raise kind("; ".join(f"{self._members[member].url}: {why}" for member, why in sorted(reasons.items())))
+        raise kind("; ".join(f"{members[member].url}: {why}" for member, why in sorted(reasons.items())))
+
+
+def _check_change(old: dict[str, Identity | str], new: dict[str, Identity | str], moving: bool) -> None:
+    """Anything will do in the place of a store that does not answer."""
+    before, after = ({each.cluster for each in side.values() if isinstance(each, Identity)} for side in (old, new))
+    if before and not after:
+        changed = "URLs" if moving else "certificates and password"
+        raise UserError(f"records: etcd takes the old {changed}, but not the new: {new.popitem()[1]}")
+    if moving and before and after - before:
+        raise UserError("records.etcd: this is another cluster, and the old one still answers. Stop that one first")
 
 
 def _most_are_other(reasons: dict[int, str], members: int) -> bool:

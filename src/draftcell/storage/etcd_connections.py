@@ -9,11 +9,13 @@ import asyncio
 import ssl
 from collections.abc import Coroutine, Iterable
 from contextlib import suppress
+from itertools import count
 from math import inf
 from typing import Any, TypeVar
 
 import aiohttp
 
+from draftcell.net.names import Resolver
 from draftcell.storage.store import TRY_FOR_S
 
 VOUCH_WITHIN_S = 1.2
@@ -24,6 +26,8 @@ FAILURES = (aiohttp.ClientError, OSError)
 
 T = TypeVar("T")
 Tls = ssl.SSLContext | None
+
+_eras = count(1)  # shared, so that a move to other URLs is a break too
 
 
 class EndedError(aiohttp.ClientConnectionError):
@@ -48,7 +52,7 @@ class Connection:
         self._made = False
         trace = aiohttp.TraceConfig()
         trace.on_connection_create_start.append(self._connecting)
-        connector = aiohttp.TCPConnector(keepalive_timeout=KEEP_CONNECTIONS_S, limit=1)
+        connector = aiohttp.TCPConnector(keepalive_timeout=KEEP_CONNECTIONS_S, limit=1, resolver=Resolver())
         self._http = aiohttp.ClientSession(
             connector=connector, trace_configs=[trace], timeout=aiohttp.ClientTimeout(), middlewares=[_once]
         )
@@ -72,7 +76,7 @@ class Connection:
 
 
 class Connections:
-    """Owns every connection to one store, and the count of its eras."""
+    """Owns every connection to one store, and its present era."""
 
     def __init__(self, urls: Iterable[str]) -> None:
         self.era = 0
@@ -127,7 +131,7 @@ class Connections:
         return None if self._anchors.setdefault(url, connection) is connection else connection
 
     def _begin_era(self) -> None:
-        self.era += 1
+        self.era = next(_eras)
         for connection in [each for each in self._open if each.era]:
             self.drop(connection)
 

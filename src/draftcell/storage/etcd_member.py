@@ -15,7 +15,7 @@ from draftcell.storage.store import TRY_FOR_S, StoreError
 HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
 ANOTHER_ERA = "every connection to it was lost since this was decided"
 SILENT = "no answer in time"
-STALE_TOKEN = ("invalid auth token", "revision of auth store is old")
+UNAVAILABLE = "HTTP 503"  # as in an election
 OWN_CLIENT = "its JSON gateway cannot reach it. If that lasts, etcd's certificate needs clientAuth beside serverAuth"
 # What etcd says, and what to do about it. The first that matches is used.
 CAUSES = {
@@ -119,8 +119,7 @@ class EtcdMember:
             data, era = await self._post("kv/txn", transaction, era)
             return msgspec.structs.replace(msgspec.json.decode(data, type=Transaction), era=era)
         except (*FAILURES, StoreError, msgspec.MsgspecError) as error:
-            stale = isinstance(error, TimeoutError) or any(sign in str(error) for sign in STALE_TOKEN)
-            if stale and token == self._token:
+            if token == self._token and _may_be_the_token(error):
                 self._token = ""
             return _explain(error)
 
@@ -158,6 +157,13 @@ class EtcdMember:
         if status != 200:
             raise StoreError(f"HTTP {status} {data[:400].decode(errors='replace')}")
         return data, connection.era
+
+
+def _may_be_the_token(error: Exception) -> bool:
+    """Each release of etcd has its own words for an outdated token, so any refusal with no other known cause counts."""
+    said = str(error)
+    unexplained = said.startswith("HTTP ") and not any(sign in said for sign in (UNAVAILABLE, *CAUSES))
+    return unexplained or isinstance(error, TimeoutError)
 
 
 def _explain(error: Exception) -> str:

@@ -17,6 +17,7 @@ from typing import Any
 
 from draftcell.errors import UserError
 from draftcell.ports import Reading
+from draftcell.settings import RecordSettings
 from draftcell.storage.store import LINEAGE, TRY_FOR_S, Identity, OtherStoreError, StoreError
 
 WORKER = Path(__file__).with_name("sqlite_worker.py")
@@ -53,7 +54,7 @@ class SqliteStore:
         value, era = (old.value, old.era) if isinstance(old, Reading) else (old, None)
         return bool((await self._ask(expected, cell=cell, old=_hex(value), new=new.hex(), era=era))["value"])
 
-    async def read_credentials(self) -> None:
+    async def reload(self, settings: RecordSettings) -> None:
         pass
 
     async def close(self) -> None:

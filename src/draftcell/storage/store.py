@@ -3,6 +3,7 @@
 from typing import NamedTuple, Protocol
 
 from draftcell.ports import Reading
+from draftcell.settings import RecordSettings
 
 ANSWER_WITHIN_S = 2.0
 TRY_FOR_S = 1.8  # a store gives up a little early, so that it can say why
@@ -45,7 +46,7 @@ class Store(Protocol):
         A whole reading must still hold in every part.
         """
 
-    async def read_credentials(self) -> None:
-        """Read its certificates and password from their files again. If they are bad, raise `UserError`."""
+    async def reload(self, settings: RecordSettings) -> None:
+        """Use these endpoints, and read their certificates and password again. If they are bad, raise `UserError`."""
 
     async def close(self) -> None: ...

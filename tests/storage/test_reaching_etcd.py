@@ -1,0 +1,99 @@
+"""A store goes on reaching etcd when its token is outdated, other names hang, or its URLs change."""
+
+import asyncio
+import json
+import socket
+import threading
+from contextlib import asynccontextmanager
+
+import pytest
+from aiohttp import web
+from client.stub_cell import in_loop
+from msgspec.structs import replace
+from storage.test_records import closing_store
+from tools import need
+
+from draftcell.errors import UserError
+from draftcell.lab.cluster.etcd import LocalEtcd
+from draftcell.settings import RecordSettings
+
+EMPTY = {"header": {"cluster_id": "1"}, "responses": [{}, {}]}
+
+
+@asynccontextmanager
+async def member(handle):
+    runner = web.ServerRunner(web.Server(handle))
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    try:
+        yield runner.addresses[0][1]
+    finally:
+        await runner.cleanup()
+
+
+@pytest.mark.parametrize(
+    ("status", "words", "logins"),
+    [
+        (500, "auth: revision in header is old", 2),  # 3.4.16
+        (400, "etcdserver: revision of auth store is old", 2),
+        (401, "etcdserver: invalid auth token", 2),
+        (503, "etcdserver: no leader", 1),
+        (429, "etcdserver: mvcc: database space exceeded", 1),
+    ],
+)
+@in_loop
+async def test_a_refusal_that_may_be_the_tokens_fault_leads_to_a_new_login(tmp_path, status, words, logins):
+    calls = []
+
+    async def handle(request):
+        calls.append(call := request.path.rpartition("/")[2])
+        if call == "txn" and calls.count(call) == 1:
+            return web.Response(status=status, text=json.dumps({"error": words}))
+        return web.json_response(EMPTY | {"token": "good"})
+
+    (password := tmp_path / "password").write_text("open")
+    async with member(handle) as port:
+        settings = RecordSettings(etcd=(f"http://127.0.0.1:{port}",), user="root", password_file=str(password))
+        async with closing_store(settings) as store:
+            assert await store.read(0) is None
+    assert calls.count("authenticate") == logins
+
+
+@in_loop
+async def test_etcd_is_reached_by_name_while_the_loops_threads_are_all_stuck(monkeypatch):
+    async def handle(request):
+        return web.json_response(EMPTY)
+
+    look_up, released = socket.getaddrinfo, threading.Event()
+    async with member(handle) as port, closing_store(RecordSettings(etcd=(f"http://etcd.test:{port}",))) as store:
+        monkeypatch.setattr(socket, "getaddrinfo", lambda _, *more, **named: look_up("127.0.0.1", *more, **named))
+        for _ in range(40):
+            asyncio.get_running_loop().run_in_executor(None, released.wait)
+        try:
+            assert await store.read(0) is None
+        finally:
+            released.set()
+
+
+@pytest.mark.cluster
+@in_loop
+async def test_other_urls_are_a_break_and_must_lead_to_the_same_store_while_it_answers(tmp_path):
+    need("etcd")
+    async with LocalEtcd(tmp_path / "one") as one, LocalEtcd(tmp_path / "two") as two:
+        renamed = replace(one.settings, etcd=(one.settings.etcd[0].replace("127.0.0.1", "localhost"),))
+        async with closing_store(one.settings) as store:
+            assert await store.swap(0, None, b"old")
+            decided = await store.look(0)
+            with pytest.raises(UserError, match="another cluster, and the old one still answers"):
+                await store.reload(two.settings)
+            two.kill(0)
+            with pytest.raises(UserError, match="takes the old URLs, but not the new"):
+                await store.reload(two.settings)
+            assert await store.look(0) == decided
+
+            moving = asyncio.create_task(store.reload(renamed))
+            while not moving.done():
+                assert await store.read(0) == b"old"
+            await moving
+            assert not await store.swap(0, decided, b"new")
+            assert await store.swap(0, await store.look(0), b"new")
