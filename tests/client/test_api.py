@@ -148,3 +148,44 @@ async def test_a_second_loop_gets_the_text_that_the_first_held_back():
         while piece := await anext(reply.text(), ""):
             got += piece
     assert got == whole
+
+
+class Breaking:
+    """Its calls raise from some number on."""
+
+    tokenizer = 0
+
+    def __init__(self, good_calls, methods):
+        self._left = good_calls
+        for method in methods:
+            setattr(self, method, self._call)
+
+    def _call(self, *arguments):
+        self._left -= 1
+        if self._left < 0:
+            raise BrokenPipeError("the drafter's worker has ended")
+
+
+@pytest.mark.parametrize("methods", [("begin", "run_to"), ("guess", "abandon")], ids=["plain", "ranked"])
+@pytest.mark.parametrize("good_calls", [0, 1, 4])
+@in_loop
+async def test_a_drafter_that_raises_costs_only_its_drafts(methods, good_calls, caplog):
+    drafter = Breaking(good_calls, methods)
+    async with StubCell(REPLY) as cell, Client(cell.urls, "ada", drafter=drafter) as client, asyncio.timeout(10):
+        assert [token async for token in client.ask(REQUEST)] == REPLY
+    assert caplog.text.count("the drafter has failed") == 1
+
+
+@in_loop
+async def test_a_server_that_alone_denies_the_phone_is_passed_over():
+    async with StubCell(REPLY) as wrong, StubCell(REPLY) as cell, asyncio.timeout(10):
+        wrong.denial = "the token has expired"
+        async with Client([wrong.urls[0], *cell.urls], "ada") as client:
+            assert await client.prefixes() == {}
+        async with Client([wrong.urls[0], *cell.urls], "ada") as client:
+            assert [token async for token in client.ask(REQUEST)] == REPLY
+        async with Client([wrong.urls[0], cell.urls[1]], "ada", patience_s=1) as client:
+            cell.crash()
+            cell.crash()
+            with pytest.raises(DeniedError, match="expired"):
+                await client.prefixes()

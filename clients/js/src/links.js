@@ -20,7 +20,7 @@ const STRAIGHT_AFTER_MS = 200;
 const REDIAL_MS = { first: 400, other: 1200, silent: 2500, denied: 10_000 };
 // A primary that stops serving for less than this is not worth a new handshake.
 const BLINK_MS = 250;
-// How long a reply that has begun waits for a renewed token, or for another server to take it.
+// How long a denied phone waits for a renewed token, or for another server to take it.
 const DENIED_FOR_MS = 30_000;
 // A longer gap between two ticks means that the page was suspended. Hidden tabs still tick once a second.
 const LONGEST_TICK_MS = 1000;
@@ -60,6 +60,8 @@ export class Links {
   #spareAt = null;
   #epoch = 0;
   #deniedAt = null;
+  /** For each server that this search for a primary has dialled in vain, whether it denied the phone. */
+  #deniedBy = new Map();
   #afreshAt = -Infinity;
   /** By server, why it closed its last link, until it is heard from again or there is a switch. */
   #reasons = new Map();
@@ -151,6 +153,11 @@ export class Links {
     link.socket.send(encode({ ...ALIVE, lost: true }));
   }
 
+  forgetDenials() {
+    this.#deniedAt = null;
+    this.#deniedBy.clear();
+  }
+
   close() {
     for (const link of this.#links.values()) this.#drop(link, 0);
   }
@@ -197,23 +204,26 @@ export class Links {
       socket = new WebSocket(url);
     } catch (error) {
       // The browser itself forbids this address, as it does ws:// on an https page.
-      this.#deny(url, `${url} cannot be dialled: ${error.message}`);
+      this.#deny(url, `${url} cannot be dialled: ${error.message}`, !(this.#options.begun() && this.#anyOpen));
       return;
     }
     const link = { url, socket, status: null, heardAt: this.#now(), dialledIn: this.#epoch, relayAskedAt: 0 };
     this.#links.set(url, link);
     socket.binaryType = "arraybuffer";
     this.#greet(link, hello);
-    socket.onerror = () => {}; // A close always follows.
+    // Node reports a refused connection with no close. A real close comes first, since it may have a reason.
+    socket.onerror = () => setTimeout(() => socket.onclose?.({ reason: "" }));
     socket.onmessage = ({ data }) => {
       this.#receive(link, data);
       afterEvent();
     };
     socket.onclose = ({ reason }) => {
+      const [denied, byPrimary] = [reason.startsWith("denied: "), link === this.primary];
       this.#drop(link, url === this.#known()[0] ? REDIAL_MS.first : REDIAL_MS.other);
       if (link.status && !this.#anyOpen) this.#startAfresh(url);
       if (reason) this.#note(url, reason);
-      if (reason.startsWith("denied: ")) this.#deny(url, reason, link.status !== null);
+      if (denied && this.#deniedBy.has(url)) this.#deniedBy.set(url, true);
+      if (denied) this.#deny(url, reason, this.#isFinal(reason, byPrimary));
       afterEvent();
     };
   }
@@ -249,27 +259,26 @@ export class Links {
       if (this.#links.get(url) !== link) return;
       this.#drop(link, REDIAL_MS.other);
       this.#note(url, `denied: the token could not be fetched: ${error?.message ?? error}`);
-      this.#deny(url, this.#reasons.get(url));
+      this.#deny(url, this.#reasons.get(url), !this.#options.begun());
     }
   }
 
-  #deny(url, reason, wasOpen = false) {
+  #deny(url, reason, final) {
     // With a primary the reply goes on, and this server may have been put right by the time that it is needed.
     if (this.primary) this.#redialAt.set(url, this.#now() + REDIAL_MS.denied);
-    else if (!this.#mayPass(reason, wasOpen)) {
-      this.#deniedAt = null;
+    else if (final || this.#now() - (this.#deniedAt ??= this.#now()) >= DENIED_FOR_MS) {
+      this.forgetDenials();
       this.#options.onDenied(reason);
     }
   }
 
-  /** Whether a renewed token, or a link that is still open, may yet save the reply. */
-  #mayPass(reason, wasOpen) {
-    const begun = this.#options.begun();
+  /** One server may have a wrong date or an old secret. So two must deny the phone, and no other may answer. */
+  #isFinal(reason, byPrimary) {
+    const known = [...new Set(this.#known())];
+    const denials = known.filter((url) => this.#deniedBy.get(url)).length;
+    const allDeny = known.every((url) => this.#deniedBy.has(url)) && denials >= Math.min(known.length, 2);
     const renewable = typeof this.#options.hello.credential === "function" && reason.startsWith("denied: the token");
-    this.#deniedAt ??= this.#now();
-    return (
-      ((renewable && (begun || wasOpen)) || (begun && this.#anyOpen)) && this.#now() - this.#deniedAt < DENIED_FOR_MS
-    );
+    return this.#options.begun() ? allDeny && !renewable : allDeny || (byPrimary && !renewable);
   }
 
   #drop(link, redialMs) {
@@ -279,6 +288,7 @@ export class Links {
     this.#links.delete(link.url);
     this.#redialAt.set(link.url, this.#now() + redialMs * (0.75 + Math.random() / 2));
     this.#failedAt.set(link.url, this.#now());
+    if (!this.primary && !link.status) this.#deniedBy.set(link.url, false);
     this.#crawling ||= isHung(link, this.#now()) && this.#epoch === 0 && !this.#options.begun();
     if (link === this.primary) this.#losePrimary();
   }
@@ -337,6 +347,7 @@ export class Links {
     }
     this.#failedAt.clear();
     this.#reasons.delete(link.url);
+    this.#deniedBy.delete(link.url);
     link.status = status;
 
     if (switched) this.primary = link;
@@ -366,7 +377,7 @@ export class Links {
     // Handshakes would share a thin uplink with the resume, and can be made again once tokens flow.
     for (const other of this.#links.values()) if (!other.status) this.#drop(other, 0);
     this.#reasons.clear();
-    this.#deniedAt = null;
+    this.forgetDenials();
     this.#relayAt = 0;
     this.#crawling = false;
     this.#options.onSwitch();

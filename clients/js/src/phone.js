@@ -130,6 +130,7 @@ export class Phone {
       this.#links.askForRelay();
       this.#links.dial({ spares: session?.wantsSpares });
     } else {
+      this.#links.forgetDenials();
       this.#stopTimer();
     }
   }

@@ -94,10 +94,19 @@ export class Quoter {
     return passages;
   }
 
+  /** `decode` is the app's code, and only saves bytes. */
+  #textOf(tokens) {
+    try {
+      return String(this.#decode([...tokens]));
+    } catch {
+      return "";
+    }
+  }
+
   /** Apps trim and cut replies, so this looks for a reply's start and takes as much as matches. */
   #said(block, sessions) {
     for (const { id, tokens } of this.#decode ? sessions : []) {
-      const reply = this.#decode([...tokens]);
+      const reply = this.#textOf(tokens);
       const trimmed = reply.trimStart();
       const at = trimmed.length < LEAST_CHARS ? -1 : block.indexOf(trimmed.slice(0, LEAST_CHARS));
       if (at < 0) continue;

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { HashDrafter, hashTarget, Phone } from "../src/index.js";
+import { Quoter } from "../src/quoting.js";
 import { Script, settle } from "./script.js";
 
 const [A, B] = ["ws://a", "ws://b"];
@@ -362,4 +363,29 @@ test("rules on decoding go with the request, and a mistyped one is refused at on
     ignore_eos: false,
     grammar: "g",
   });
+});
+
+test("an error with no close, as Node gives for a refused connection, ends the link", async (t) => {
+  const script = new Script(t);
+  await script.run(ASK, dials(A));
+  script.sockets.get(A).onerror({});
+  await new Promise((resolve) => setTimeout(resolve, 5));
+  await script.run(dials(B));
+});
+
+test("a server that denies the phone is passed over, and is believed after 30 s alone", async (t) => {
+  const script = new Script(t);
+  await script.run(ASK, close(A, "denied: the token has expired"), status(B), sent({ url: B, type: "Ask" }), close(B));
+  const began = script.now;
+  while (script.reply.finish === null && script.now < began + 33_000) {
+    for (const socket of script.dialled.splice(0)) socket.onclose?.({ reason: socket.url === A ? "denied: no" : "" });
+    await script.run(wait(100), ...(script.now < began + 29_000 ? [outcome("running")] : []));
+  }
+  await script.run(outcome("denied"));
+});
+
+test("a decode that throws costs only the quotation", () => {
+  const quoter = new Quoter(() => assert.fail("the tokenizer has not loaded"));
+  quoter.remember(new Uint8Array(12), { prefix: [], prompt: "Hi" }, [10]);
+  assert.equal(quoter.ask({ prefix: ["Hello"], prompt: "And then?" }, 0).request.prompt, "And then?");
 });

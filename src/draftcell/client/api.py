@@ -218,12 +218,14 @@ class Client:
         try:
             async with awake_timeout(self._patience_s):
                 while phone.links.primary is None:
-                    if phone.denial is not None:
+                    if phone.denial is not None and phone.denial_is_final:
                         raise DeniedError(phone.denial)
                     phone.links.need(True)
                     await asyncio.sleep(LOOK_EVERY_S)
                     self._check_open()
         except TimeoutError:
+            if phone.denial is not None:
+                raise DeniedError(phone.denial) from None
             raise UnavailableError(f"no primary for {self._patience_s:g} s: {phone.links.trouble}") from None
         finally:
             if phone.session is None:

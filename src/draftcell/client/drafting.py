@@ -1,9 +1,11 @@
 """The chain of drafted tokens beyond the acknowledged text: how far it runs, and when it is sent."""
 
+import logging
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from math import inf
+from typing import TypeVarTuple
 
 from draftcell.client.links import Links
 from draftcell.client.rest import Rest
@@ -18,6 +20,10 @@ HEAD_START_TOKENS = 8  # drafted while the phone waits to be admitted, unless it
 PACE_WINDOW_TOKENS = 32
 LARGEST_COUNT = 2**31 - 1
 NEVER = sys.maxsize
+
+Arguments = TypeVarTuple("Arguments")
+
+log = logging.getLogger(__name__)
 
 
 class Pace:
@@ -45,6 +51,7 @@ class Drafting(ABC):
         self._pace = pace
         self._request = request
         self._grew = grew
+        self._broken = False
         self._stamp = 0
         self._acked_at = self._alive_at = 0.0
         self._timed_at = -inf  # when the last draft with a stamp was sent
@@ -93,6 +100,15 @@ class Drafting(ABC):
     def alive(self, now: float) -> Alive:
         return Alive(self._stamp, self._held_ms(now)) if self._obeying else Alive()
 
+    def _tell(self, method: Callable[[*Arguments], object], *arguments: *Arguments) -> None:
+        """A drafter is the app's code, and only saves time. One that raises is left alone until the next reply."""
+        if not self._broken:
+            try:
+                method(*arguments)
+            except Exception:
+                self._broken = True
+                log.exception("the drafter has failed, so this reply goes on without it")
+
     def _heard(self, ack: Ack) -> None:
         self._obeying, self._stamp, self._acked_at = True, ack.stamp, self._clock.time()
         self._wanted = bool(ack.order.draft_max or self.least_ahead)
@@ -137,7 +153,7 @@ class Chain(Drafting):
         self._send_max = 0
         self._draft_max = 0
         self._ordered = 0, 0  # from which position, and how far
-        drafter.begin(request, (), self._add)
+        self._tell(drafter.begin, request, (), self._add)
         self._run_to(self._ahead(self._head_start))
 
     @property
@@ -153,7 +169,7 @@ class Chain(Drafting):
         else:
             self._tokens.clear()
             self._sent = self._draft_max = 0
-            self._drafter.begin(self._request, reply, self._add)
+            self._tell(self._drafter.begin, self._request, reply, self._add)
         return won
 
     def obey(self, ack: Ack) -> None:
@@ -174,7 +190,7 @@ class Chain(Drafting):
     def stop(self) -> None:
         self._tokens.clear()
         self._send_at = NEVER
-        self._drafter.run_to(0)
+        self._tell(self._drafter.run_to, 0)
 
     def _draft_on(self) -> None:
         self._run_to(self._ordered[0] + self._ahead(self._ordered[1]))
@@ -183,7 +199,7 @@ class Chain(Drafting):
         if self._start + len(self._tokens) >= self._draft_max:
             self._token_began_at = self._clock.time()
         self._draft_max = min(position, self._request.max_tokens)
-        self._drafter.run_to(self._draft_max)
+        self._tell(self._drafter.run_to, self._draft_max)
 
     def _add(self, token: int) -> None:
         now = self._clock.time()

@@ -55,7 +55,7 @@ class Owner(Protocol):
     def greet(self, send: Callable[[bytes], object]) -> None:
         """Send the hello for a new link, now or once there is a token."""
 
-    def denied(self, reason: str, by_open_link: bool) -> None:
+    def denied(self, reason: str, by_primary: bool) -> None:
         """A server has closed a link as denied, and there is no primary."""
 
     def tick(self, now: float) -> None: ...
@@ -114,6 +114,7 @@ class Links:
         self._last_primary: Line | None = None
         self._redial_at: dict[str, float] = {}
         self._unreached: Counter[str] = Counter()  # dials in a row that were not accepted in time
+        self._denied_by: dict[str, bool] = {}  # for each server that this search for a primary has dialled in vain
         self._likeliest_failed_at = 0.0
         self._unhurried_at = 0.0  # no spare is opened, and no guess dialled beside an open link, before this
         self._lost_at = clock.time()  # since when a primary has been missed
@@ -130,12 +131,20 @@ class Links:
     def any_open(self) -> bool:
         return any(line.status for line in self._lines.values())
 
+    @property
+    def all_deny(self) -> bool:
+        """One server may have a wrong date or an old secret. So two must deny the phone, and no other may answer."""
+        known = {*self._members, *self._seeds}
+        return known <= self._denied_by.keys() and sum(self._denied_by.values()) >= min(len(known), 2)
+
     def follow_move(self, last: "Links") -> None:
         self.newcomer, self._guess_s = True, last._guess_s
 
     def need(self, needed: bool) -> None:
         """A phone with no session keeps the links that it has, but dials none."""
         self._needed, self.flowing = needed, False
+        if not needed:
+            self._denied_by.clear()
         self.pacer.clear()
         if needed and self.primary is None:
             self._dial_next()
@@ -199,12 +208,12 @@ class Links:
         if likeliest:
             self._likeliest_failed_at = self._clock.time()
         denied = reason.startswith(DENIED)
-        spare = self.primary not in (None, line)
+        spare, by_primary = self.primary not in (None, line), line is self.primary
         self._forget(
             line, reason, REDIAL_DENIED_S if denied and spare else REDIAL_LIKELIEST_S if likeliest else REDIAL_S
         )
         if denied and self.primary is None:
-            self._owner.denied(reason.removeprefix(DENIED), line.status is not None)
+            self._owner.denied(reason.removeprefix(DENIED), by_primary)
         elif line.relayed and self._needed:
             self._ask_for_relay(self._clock.time())
         self._dial_next()
@@ -221,6 +230,7 @@ class Links:
             self._guess_s = max(GUESS_S, 1.5 * (line.heard_at - line.dialled_at))
         line.status = status
         self._unreached.pop(line.url, None)
+        self._denied_by.pop(line.url, None)
         if opened and self.primary is None:
             self._hold_off(TAKEOVER_S)
             for first in status.servers[:1]:  # it is vouched for, so its long wait after a silence is over
@@ -232,6 +242,7 @@ class Links:
         if switch:
             self._drop_backlog(line)
             self._drop_handshakes()
+            self._denied_by.clear()
             self.primary, self.epoch, self.flowing = line, status.epoch, False
             self._relay_at, self._crawling = 0.0, False
         if self.primary is not None and (switch or opened):
@@ -310,6 +321,8 @@ class Links:
 
     def _forget(self, line: Line, why: str, redial_s: float) -> None:
         del self._lines[line.url]
+        if self._needed and self.primary is None and line.status is None:
+            self._denied_by[line.url] = why.startswith(DENIED)
         self._redial_at[line.url] = self._clock.time() + self._about(redial_s)
         if line is self.primary:
             self._lose_primary(f"{line.url}: {why}")

@@ -65,6 +65,7 @@ class Phone:
         self.quoter = Quoter(text)
         self.cell = cell
         self.denial: str | None = None  # the latest since there was a primary
+        self.denial_is_final = False
         self._clock = clock
         self._network = network
         self._drafter = drafter
@@ -148,18 +149,26 @@ class Phone:
             if session.over and isinstance(message, Ack):
                 self._clock.call_at(self._clock.time() + LEAVE_AFTER_S, partial(self._leave_after, session))
 
-    def denied(self, reason: str, by_open_link: bool) -> None:
-        """A reply that has begun waits for as long as a renewed token, or a link that is still open, may save it."""
-        self.denial = reason
-        if session := self.session:
-            begun = session.id is not None
-            renewable = not isinstance(self._credential, str) and reason.startswith(TOKEN_DENIED)
-            if not ((renewable and (begun or by_open_link)) or (begun and self.links.any_open)):
-                session.end(DeniedError(reason))
+    def denied(self, reason: str, by_primary: bool) -> None:
+        """The phone goes on for as long as another server or a renewed token may help."""
+        renewable = not isinstance(self._credential, str) and reason.startswith(TOKEN_DENIED)
+        if self._begun:
+            self._deny(reason, self.links.all_deny and not renewable)
+        else:
+            self._deny(reason, self.links.all_deny or (by_primary and not renewable))
+
+    @property
+    def _begun(self) -> bool:
+        return self.session is not None and self.session.id is not None
 
     def _lacks_token(self, reason: str) -> None:
         if self.links.primary is None:
-            self.denied(reason, by_open_link=False)
+            self._deny(reason, not self._begun)
+
+    def _deny(self, reason: str, final: bool) -> None:
+        self.denial, self.denial_is_final = reason, final
+        if final and (session := self.session):
+            session.end(DeniedError(reason))
 
     def tick(self, now: float) -> None:
         if session := self.session:

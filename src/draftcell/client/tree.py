@@ -124,7 +124,7 @@ class Tree(Drafting):
             self._abandon()
         elif self._asked is None and (leaf := self._best_leaf()) and self._pays(-leaf[0]):
             self._asked, self._token_began_at = leaf[1], self._clock.time()
-            self._drafter.guess(self._request, self._reply, leaf[1], self._guessed)
+            self._tell(self._drafter.guess, self._request, self._reply, leaf[1], self._guessed)
 
     def _pays(self, worth: float) -> bool:
         """Beyond the steps that the cell waits for, a long shot is not worth the drafter's time."""
@@ -133,7 +133,7 @@ class Tree(Drafting):
     def _abandon(self) -> None:
         if self._asked is not None:
             self._asked = None
-            self._drafter.abandon()
+            self._tell(self._drafter.abandon)
 
     def _guessed(self, guesses: Guesses) -> None:
         path, self._asked, now = self._asked, None, self._clock.time()

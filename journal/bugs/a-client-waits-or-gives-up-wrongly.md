@@ -1,0 +1,34 @@
+# A client waited for ever, or gave up on one server's word
+
+State: fixed
+
+Found by: the review of 0.3.0
+
+## How it showed
+
+- An app's drafter raised in mid-reply, and its loop waited for ever, whatever its `patience_s`.
+- On Node, a phone took 9 s to resume after its servers restarted.
+- One server booted with a date in 2015. Phones with good tokens got `DeniedError`, while the other two served the cell.
+
+## What caused it
+
+- Giving up stops the drafter first. That raised too, so the reader was never told.
+- The JavaScript phone expected a close after each error. Node reports a refused connection with none, so the dial was waited out.
+- Both clients took the first denial as final.
+
+## The fix
+
+- A Python drafter that raises is logged, and the reply goes on without it. In JavaScript, a `decode` that throws costs only the quotation; it too left an ask unsent for ever.
+- An error ends a link if no close follows it.
+- A denial is final once two servers have given it and no other answers, or when the phone knows only one server. With one denial and silence, it is reported when patience runs out.
+
+A primary that has been serving the phone is still believed when it denies a new ask with a fixed token. That is how an expired token shows on open links, and no other server could serve the ask.
+
+## The tests
+
+`test_a_drafter_that_raises_costs_only_its_drafts` and `test_a_server_that_alone_denies_the_phone_is_passed_over` in `tests/client/test_api.py`, the last three in `clients/js/test/phone.test.js`, and
+two scripts in `tests/vectors/acks.json` that both clients play. The script "a denial is final" required the bug, and now requires the same after every server's denial.
+
+## What it cost
+
+A phone with a bad token makes a handshake with each server before it is told, where it made one. If only one server of several is up, it is told after `patience_s`, or 30 s in JavaScript.
