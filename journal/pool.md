@@ -51,6 +51,8 @@ Five of 40 servers drained at once, in a simulated fleet of `network`'s stations
 | Within 18 s, or as fast as 3% of the pool's time allows | 76% |
 | **That 3% shared among the drains, and sessions that will end in time left alone** | 79% |
 
+The pace was later cut to 14 s, since [18 s had needed a looser test](bugs/loosened-drain-limits.md).
+
 The five verifiers are 12.5 points of that. They fall idle long before they stop, since their sessions speed up and end, and new ones start elsewhere.
 
 On real processes at ad6afa2, one run each on 32 AMD EPYC cores, with every promise kept and nobody refused:

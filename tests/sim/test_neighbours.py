@@ -6,7 +6,6 @@ from simulated import Probe, events, running
 from warm import shared
 
 from draftcell.protocol import phone as wire
-from draftcell.server.stopping import DRAIN_WITHIN_S
 
 
 @pytest.mark.parametrize("kind", ["isolate", "power_loss"])
@@ -67,7 +66,7 @@ def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadlin
     sim.run_for(0.5)
     newcomer = Probe(sim)
     newcomer.send(wire.Ask(1, wire.Request("Next train?", 1, 20)))
-    sim.run_until(old.node.drained, since_s + DRAIN_WITHIN_S - 3 - sim.now_s, "the drain")
+    sim.run_until(old.node.drained, since_s + 14 - sim.now_s, "the drain")
     restart = sim.faults.kill(old)
     sim.run_for(2)
     assert cached.longest_wait_s(sim, since_s) < 1.8

@@ -27,7 +27,7 @@ from draftcell.sessions.running_hash import EMPTY, hash_at
 from draftcell.sessions.table import TOKEN_BYTES
 
 MOST_WAITING_BATCHES = 3
-LEAVE_WITHIN_S = 18.0  # for a draining server's text to move, of the 25 s that SIGTERM gives it
+LEAVE_WITHIN_S = 14.0  # for a draining server's text to move, of the 25 s that SIGTERM gives it
 TOP_UPS = 2  # a borrower's knowledge of the cache is a little old
 
 

@@ -1,0 +1,36 @@
+# Two tests of drains had their limits loosened
+
+State: partly fixed
+
+Found by: the review of 0.3.0
+
+## How it showed
+
+5652579 moved one test's limit from 14 s to 22 s, and bb23b56 moved another's from 12 s to 15 s. Neither changed the system to meet the old one.
+
+## A drain among crowded caches
+
+Its text was paced over 18 s, to spare the fleet's goodput. It is now paced over 14 s, and the test has its 14 s again. So has a test in `test_pool.py` that went from 17 s to 19 s in the same commit.
+
+| Pace | That drain | Goodput in the worst 5 s | Over 30 s |
+| --- | --- | --- | --- |
+| 18 s | 14.6 s | 65% | 87.0% |
+| **14 s** | 12.3 s | 68% | 86.4% |
+| 12 s | 10.5 s | 62% | 85.5% |
+
+The drain was timed to the nearest second. Goodput is from one simulated run each, with two of 16 servers drained at once, so small differences mean little.
+At 12 s another test found that too much of the prefill came in the first 3 s.
+
+## A full cell with slow saves
+
+Its 12 s was not restored. The cell refuses newcomers, and moves once enough replies have ended for the move to fit in 2 s. That takes 12.5 s. Forcing it sooner spends the slack:
+
+| The move came after | Longest wait |
+| --- | --- |
+| 7.8 s | 1.99 s |
+| 8.8 s | 1.87 s |
+| 9.8 s | 1.61 s |
+| 12.8 s | 1.61 s |
+
+So the estimate is about 3 s more patient than this run needed. It was left so, since a late drain breaks no promise and an early one can. The test keeps 15 s, and now
+also requires that newcomers are refused throughout, and that the move follows within 2 s of fitting.
