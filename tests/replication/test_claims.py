@@ -69,6 +69,7 @@ def test_a_claim(me, answers, keys, names, quorum):
         (B2, {B2: LOST, C: LOST}, {"waited_s": 60}, "needs the copy of a and d"),
         (B2, {A2: LOST, B2: LOST, C: LOST, D: LOST}, {"waited_s": 60}, "c is better placed"),
         (B2, {B2: LOST}, {"waited_s": 60}, "needs the copy of a and c and d"),
+        (B2, {B2: LOST, D: LOST}, {"waited_s": 60, "stored": replace(RECORD, skips=True, reserve=D)}, "of a and c;"),
         (B2, {B2: LOST, C2: WIPED, D: LOST}, {"waited_s": 60}, "needs the copy of a;"),
         (B2, {B2: LOST, C2: LOST, D: LOST}, {"waited_s": 60}, "needs the copy of a;"),
         (A2, {A2: LOST, B2: LOST, C2: LOST}, {"waited_s": 60}, "`draftcell recover --without d`"),
