@@ -58,11 +58,21 @@ class ModelSettings(Table, frozen=True, kw_only=True):
 class ControlSettings(Table, frozen=True, kw_only=True):
     policy: PolicyName = "flow"
     draft_length: Annotated[int, Meta(ge=0, le=MAX_DRAFT_TOKENS)] = 4  # this and the next two are for fifo and tetris
+    # Gains: trees give `fifo` 1.08 times the ceiling of chains on `ranked`. Off since `flow` sizes its own, and the
+    # baselines as published use chains. Set it to compare them with ranked drafters. See journal/trees.md.
     tree_tokens: Annotated[int, Meta(ge=0, le=MAX_DRAFT_TOKENS)] = 0
+    # Gains: `fifo` reaches 85% of the ceiling on random cells, not 77%. Off since the plain baseline does without. Turn
+    # it on to compare `flow` with its best rival. See journal/figures-0.2.0.md and journal/starved-fillers.md.
     fill_slots: bool = False
+    # Gains: `loose` reaches 57% of the ceiling on `rush-hour`, not 46%. Off since the rounds as published do without,
+    # and on random cells it adds one point. Turn it on to compare with those at their best. See journal/rivals.md.
     draft_ahead: bool = False  # for lockstep and loose
     floor_tokens_s: Annotated[float, Meta(ge=0, le=1000)] | None = None  # left out, it rises while that is cheap
+    # Gains: every seated rider has the floor; a small test cell seated 67 at 4.9 tokens/s. Off since the other riders
+    # are refused. Turn it on where a slow reply is worse than none. See journal/rate-floor.md.
     admit_to_floor: bool = False
+    # Gains nothing, and is off since it costs 4% on `heavy-drafts`. Turn it on only to measure what choosing shares is
+    # worth. See journal/measurements.md.
     equal_shares: bool = False
 
     @property
@@ -106,6 +116,8 @@ class CellSettings(Table, frozen=True, kw_only=True):
     capacity_mbit_s: Annotated[float, Meta(gt=0, le=1e6)] = 40.0
     bytes_per_draft_token: Annotated[int, Meta(ge=0, le=65_536)] = 0
     packet_overhead_bytes: Annotated[int, Meta(ge=0, le=1400)] = 52
+    # Gains: shares bind even a hostile phone's packets; the effect on goodput was not measured. Off since it needs a
+    # shaper on the radio's path. Set it if you have one. See journal/binding-shares.md.
     shaper: Address | None = None  # host:port of the shaper's control port
 
 
@@ -118,6 +130,8 @@ class Fleet(Table, frozen=True, kw_only=True):
     secret_file: FileName | None = None
     other_secret_files: tuple[FileName, ...] = ()  # accepted but not signed with, during a rotation
     revoked: tuple[str, ...] = ()  # names whose tokens are refused
+    # Gains: no certificates; without TLS, phones whose links were all cut resumed in 0.93 s, not 1.65 s. Off since
+    # prompts and tokens would be readable. Turn it on only on an encrypted network. See journal/figures-0.2.0.md.
     plaintext: bool = False  # whether a server may listen beyond loopback without TLS
     origins: tuple[Origin, ...] | None = None  # of the web pages that may be phones
     tls: TlsSettings | None = None
@@ -125,6 +139,8 @@ class Fleet(Table, frozen=True, kw_only=True):
     model: ModelSettings = ModelSettings()
     control: ControlSettings = ControlSettings()
     prefixes: dict[Name, str] = field(default_factory=dict)  # system prompts, by name
+    # Gains: 14% to 38% more tokens on recorded travel questions. Off since it needs your own model's replies. Set it
+    # when riders ask much the same things. See journal/server-guesses.md.
     corpus: FileName | None = None  # sample replies; without them the server makes no guesses
 
     def __post_init__(self) -> None:

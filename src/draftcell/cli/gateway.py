@@ -32,10 +32,14 @@ def gateway(
     host: str = "127.0.0.1",
     port: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=65_535))] = 8000,
     api_key: Annotated[str | None, Parameter(env_var="DRAFTCELL_API_KEY")] = None,
+    # Gains: a web page can call it; nothing was measured. Off since any page in the user's browser can reach loopback.
+    # Name your own app's origin when it is a page. See journal/credentials.md.
     allow_origin: Annotated[list[str] | None, Parameter(negative=())] = None,
     model_alias: Annotated[list[str] | None, Parameter(negative=())] = None,
     cert: Path | None = None,
     key: Path | None = None,
+    # Gains: no certificate; no speed was measured. Off since the API key and prompts would be readable. Turn it on only
+    # on an encrypted network. journal/gateway.md has the gateway's design, and nothing on this switch.
     plaintext: Annotated[bool, Parameter(negative=())] = False,
     station: Annotated[list[str] | None, Parameter(negative=())] = None,
     phones: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MAX_ADMITTED))] = None,

@@ -38,6 +38,7 @@ class PolicyOptions:
     """
 
     draft_length: Length = _CONTROL.draft_length
+    # Each switch here that is off by default is explained in `ControlSettings`, with its journal entry.
     tree_tokens: Length = 0
     fill_slots: bool = False
     draft_ahead: bool = False
@@ -73,7 +74,11 @@ class RunOptions(PolicyOptions):
         Spread the phones over at most this many processes. Each takes 250 phones or more.
     """
 
+    # Gains: the store that a real fleet has, at much the same failover times. Off since it needs the etcd program. Turn
+    # it on to test faults of the store. See journal/record-stores.md and journal/figures-0.2.0.md.
     etcd: bool = False
+    # Gains: a real fleet's handshakes, which took a power cut from 1.81 s to 2.64 s. Off since those need more cores.
+    # Turn it on to time faults as they would be in a station. See journal/figures-0.2.0.md.
     secure: bool = False
     load_processes: Annotated[int, Parameter(validator=validators.Number(gte=1))] = Setup().load_processes
 

@@ -22,6 +22,7 @@ def stage(
     etcd: Several,
     out: Path,
     policy: PolicyName = "flow",
+    # As `secure` in `RunOptions`, which says what it gains, why it is off, and when to turn it on.
     tls: Annotated[bool, Parameter(negative=())] = False,
     port: Annotated[int, Parameter(validator=validators.Number(gte=1, lte=60_000))] = FIRST_PORT,
 ) -> None:

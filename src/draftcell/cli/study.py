@@ -23,6 +23,8 @@ T = TypeVar("T")
 LOGGED_STEPS = 20
 
 
+# `quick` gains time, by how much was not recorded. It is off since one short seed gives only rough shapes. Turn it on
+# to try a change before the whole study. See journal/study.md.
 def study(*questions: str, quick: bool = False, out: Path = Path("study"), jobs: int | None = None) -> None:
     """Sweep the policies over many cells in the simulator, and write one HTML report with plots.
 

@@ -34,7 +34,7 @@ ENDS_WITHIN_S = 15.0
 
 class Setup(Struct, frozen=True):
     control: ControlSettings = ControlSettings()
-    etcd: bool = False
+    etcd: bool = False  # `RunOptions` says what this and the next gain, why they are off, and when to turn them on
     secure: bool = False
     load_processes: int = os.cpu_count() or 1  # at most
 

@@ -189,11 +189,14 @@ class Scenario(Table, frozen=True, kw_only=True):
     duration_s: Annotated[float, Meta(gt=0, le=LONGEST_S)]
     warmup_s: Seconds = 0.0
     servers: Annotated[int, Meta(ge=2, le=1000)] = 3
+    # Gains: about 1.8 times one verifier's ceiling on `match-day`. Off, unlike a fleet file's, so that a scenario
+    # measures one verifier. Turn it on to measure a fleet that shares them. See journal/lending.md.
     lend: bool = False
     standbys: Annotated[int, Meta(ge=1, le=4)] = 2
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
     station_round_trip_ms: Milliseconds = 0.0
     replies: FileName | None = None  # recorded text, in place of the hash
+    # As `corpus` in `Fleet`, which says what it gains, why it is off, and when to turn it on.
     corpus: FileName | None = None
     verifier: VerifierSpec
     uplink: UplinkSpec
