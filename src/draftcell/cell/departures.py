@@ -44,4 +44,6 @@ class Departures:
         if session is not None and session.head.phone == fetch.phone:
             answer.piece = session.piece(0)
             answer.host = service.scheduler.placement.checker(session.id, context.me.name, self._resources.fleet.lend)
+        else:
+            context.copy.table.archive.confirm_absent(fetch.session)
         context.send(asker, answer)

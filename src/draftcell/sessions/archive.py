@@ -57,6 +57,11 @@ class Archive:
             return None
         return reader.find(session_id) if (reader := self.reader) else None
 
+    def confirm_absent(self, session_id: bytes) -> None:
+        """Call before a phone is told that its session does not exist."""
+        if reader := self.reader:
+            reader.confirm_absent(session_id)
+
     def add(self, piece: Piece, version: Version) -> None:
         self._added.append(piece)
         slot = hash(piece.session) % FILTER_SLOTS

@@ -23,6 +23,10 @@ UNREACHABLE = (
     "SELECT (SELECT count(*) FROM sessions) - total(segment = segments.id) "
     "FROM segments CROSS JOIN sessions ON segment = segments.id"
 )
+BESIDE = " UNION ALL ".join(
+    f"SELECT * FROM (SELECT * FROM sessions WHERE segment = ?1 AND id {side} ?2 ORDER BY id {order} LIMIT 1)"
+    for side, order in (("<", "DESC"), (">", "ASC"))
+)
 CHECKED_A_STEP = 100
 READ_AHEAD_BYTES = 1 << 20
 SESSION_COST_BYTES = 2000  # checking one takes as long as checking this much more text
@@ -46,6 +50,13 @@ class SegmentReader:
     def find(self, session: bytes) -> Piece | None:
         found = self._pieces(f"SELECT sessions.* {ROWS} AND sessions.id = ?", session)
         return max(found, key=lambda piece: piece.touched, default=None)
+
+    def confirm_absent(self, session: bytes) -> None:
+        """A search that a damaged id has misled ends next to that row, whose checksum then fails."""
+        with self._reporting():
+            db, segments = self._db(), self._segments.open.copy()
+            ours = (number for number, segment in segments.items() if segment.span.cell == self._cell)
+            read_rows(db, self._segments, [row for number in ours for row in db.execute(BESIDE, (number, session))])
 
     def listing(self, seconds: Collection[int]) -> Listing:
         query = f"SELECT sessions.id, length, touched {ROWS} {IN_SECONDS}"
@@ -115,7 +126,7 @@ def read_rows(db: sqlite3.Connection, segments: Segments, rows: list[Row]) -> li
             if (segment := segments.open.get(row.segment)) is not None:
                 pieces.append(piece(row, segment))
         except (CorruptError, OSError) as error:
-            # The writer may have deleted it since the query.
-            if row in db.execute("SELECT * FROM sessions WHERE segment = ? AND id = ?", row[:2]).fetchall():
+            # The writer may have deleted it since the query. The plus forces a scan, which no damage misleads.
+            if row in db.execute("SELECT * FROM sessions WHERE segment = ? AND +id = ?", row[:2]).fetchall():
                 raise CorruptError(str(error)) from error
     return pieces

@@ -158,6 +158,9 @@ class Contents:
         others = [p for p in session_files(self._folder) if (it := look(p)) and not any(o.owns(it) for o in ours)]
         with scratch(self._folder, "rewrite") as drafts:
             self._file.copy(drafts / FILE_NAME, self._last)
+            with checking(), closing(connect(drafts / FILE_NAME)) as db:
+                for _ in check_sessions(db, self._segments):
+                    pass
             self._file.empty_log()
             if others:
                 set_aside(self._folder, others, "replaced")

@@ -49,11 +49,16 @@ def last_set_aside(folder: Path) -> Path | None:
 
 def delete_set_aside(folder: Path, older_than_s: float) -> None:
     for aside in folder.glob(f"{PREFIX}*"):
-        age_s = time.time() - aside.stat().st_mtime
+        age_s = time.time() - aside.lstat().st_mtime
         if max(age_s, 0) >= older_than_s:
-            shutil.rmtree(aside)
+            delete(aside)
         elif age_s < 0:  # the date has been put back, so its age is unknown and is counted from now
-            os.utime(aside)
+            os.utime(aside, follow_symlinks=False)
+
+
+def delete(path: Path) -> None:
+    """An operator may have put a file or a link there, such as an archive of what was set aside."""
+    (shutil.rmtree if path.is_dir() and not path.is_symlink() else Path.unlink)(path)
 
 
 def _new(folder: Path, kind: str) -> Path:

@@ -1,7 +1,6 @@
 """What made a fleet's saved state. The record store and every data folder each hold a copy."""
 
 import logging
-import shutil
 import zlib
 from pathlib import Path
 from typing import TypeVar
@@ -80,7 +79,7 @@ def write_stamp(folder: Path, stamp: Stamp) -> None:
 def erase_sessions(folder: Path) -> None:
     found = [*session_files(folder), *folder.glob(f"{damaged.PREFIX}*")]
     for path in found:
-        (shutil.rmtree if path.is_dir() else Path.unlink)(path)
+        damaged.delete(path)
     if found:
         sync(folder)
         log.warning("%s: erased its sessions, which are from before the model was switched", folder)

@@ -36,6 +36,9 @@ class CellContents:
     def find(self, session: bytes) -> Piece | None:
         return self.archived.get(session)
 
+    def confirm_absent(self, session: bytes) -> None:
+        """A dict hides nothing."""
+
     def listing(self, seconds: Collection[int]) -> Listing:
         return {piece.session: (len(piece.tokens) // TOKEN_BYTES, piece.touched) for piece in self.touched_in(seconds)}
 
