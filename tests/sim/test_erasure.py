@@ -98,7 +98,7 @@ def test_an_old_disk_cannot_bring_the_sessions_back(stale, fault):
 
 def assert_gone_after_a_restart_on(sim, backups):
     """The rider is not kept out for as long as the disks are old."""
-    sim.watch.short_copies = True
+    sim.watch.give_up()
     repair = sim.faults.inject("power_cut")
     for name, backup in backups.items():
         sim.machines[name].folder.contents = backup

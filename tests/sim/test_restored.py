@@ -74,7 +74,7 @@ def test_the_store_is_restored_and_some_servers_are_up_first(first, late_s):
 
 def former_members_go_on(sim):
     waits_for(sim, "s2", "s3", "s4")
-    sim.watch.short_copies = True  # the operator has given up the tokens that only those hold
+    sim.watch.give_up()
     sim.faults.go_on_without("s2", "s3", "s4")
     sim.run_until(lambda: sim.primary().name != "s2" and sim.serving(), 5, "the former members to serve")
 

@@ -3,7 +3,7 @@
 Every seed runs a small fleet, which most often meets a storm of faults. Most seeds then run a second fleet, whose
 faults come one at a time so that every wait can be judged. Some second fleets have hundreds of phones. A third
 fleet, in a quarter of the seeds, has verifiers with a cache. In a fifth of the seeds, a last fleet is under pressure.
-In a tenth, a fleet whose engines are not deterministic meets a storm.
+In a quarter, a fleet whose engines are not deterministic meets a storm.
 """
 
 import logging
@@ -13,21 +13,20 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
-from itertools import accumulate, pairwise
-from math import inf
+from itertools import accumulate
 from typing import get_args
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from draftcell.lab.check.checker import BASELINES, Checker
-from draftcell.lab.check.waits import RESUME_WITHIN_S
 from draftcell.lab.phones.greedy import Greedy
 from draftcell.lab.scenario.overrides import overridden
 from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec, draw_phones
-from draftcell.lab.sim.faults import LATE_DISK_S, Repair
-from draftcell.lab.sim.machine import Hardware, Machine
+from draftcell.lab.sim.custody import Custody
+from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.pressures import PRESSURES, Pressure
+from draftcell.lab.sim.strikes import Strikes
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.wavering import WaveringTrial
 from draftcell.lab.sim.world import ViolationError
@@ -35,25 +34,6 @@ from draftcell.replication import catch_up
 from draftcell.replication import session_log as copy
 from draftcell.settings import ControlSettings, PolicyName
 
-# Each of these loses state. The design rides out one at a time, so the next waits until every cell is whole again.
-FORGETFUL = ("wipe", "corrupt", "rollback", "lose_record", "rollback_record")
-# These can put a short copy in charge. Phones must then wait for the good one, and no more state is lost in that run.
-MISLEADING = ("restore_records", "one_good_disk")
-CRASHES = ("kill", "power_loss", "power_cut", "blackout", "etcd_leader", "drain")
-SILENCES = ("pause", "partition", "split", "mute", "deafen", "cut_one_way", "break_links")
-# TCP backs off while these last, so some of their messages arrive long after the repair.
-LATE = ("isolate", "cut_from_phones", "stall_links")
-LONG_CUT_S = 16.0
-AILMENTS = ("full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "lose_guests")
-SLOWNESS = ("stutter", "pause_shaper")
-OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records", "late_and_listed", "late_and_listed")
-KINDS = (*FORGETFUL, *MISLEADING, *CRASHES, *SILENCES, *LATE, *AILMENTS, *SLOWNESS, *OF_RECORDS, "move", "edit_fleet")
-ONE_AT_A_TIME = (
-    *("wipe", "rollback", "kill", "power_loss", "power_cut", "blackout", "drain", "pause", "partition", "mute"),
-    *("deafen", "full_disk", "slow_disk", "hang_verifier", "clock_jump", "drop_phones", "restart_shaper", "etcd_down"),
-    *("isolate", "cut_from_phones", "stutter"),
-)
-EMPTY_EVERY_CACHE = ("power_cut", "blackout")  # after which the time to resume follows the live text
 # So that a cell of a dozen phones compacts its log and catches up in chunks, as a full one does.
 SMALL_LIMITS = (
     (catch_up, "CHUNK_SESSIONS", 6),
@@ -64,6 +44,7 @@ SMALL_LIMITS = (
 )
 POLICIES: tuple[PolicyName, ...] = get_args(PolicyName) + ("flow",) * 5
 PROMISING = tuple(policy for policy in POLICIES if policy not in BASELINES)
+SHORT_RETENTION_S = 15
 CROWD = 200  # phones in one cell
 CROWD_JOINS_S = 3.0
 CACHED_TEXT_TOKENS = 800  # the longest prompt and reply in a fleet with a cache
@@ -93,9 +74,9 @@ THIRD_RUNS = {
     None: 0.73,
 }
 WAVERING_RUNS = {
-    Run(orderly=False, wavering=True): 0.06,
-    Run(orderly=False, cached=True, wavering=True): 0.04,
-    None: 0.90,
+    Run(orderly=False, wavering=True): 0.20,
+    Run(orderly=False, cached=True, wavering=True): 0.05,
+    None: 0.75,
 }
 
 
@@ -138,8 +119,6 @@ class Storm:
         self.trial: Trial | None = None
         self._narrate = narrate
         self._rng = random.Random(f"storm/{seed}")
-        self._repairs: dict[int, tuple[str, Repair]] = {}
-        self._may_forget_at = 0.0
 
     def say(self, sentence: str) -> None:
         if self._narrate is not None:
@@ -163,7 +142,7 @@ class Storm:
                 self._press(draw(random.Random(f"{draw.__name__}/{self.outcome.seed}")))
 
     def _begin(self, fleet: str) -> None:
-        self.trial, self._may_forget_at, self.outcome.fleet = None, 0.0, fleet
+        self.trial, self.outcome.fleet = None, fleet
         self.say(f"Fleet: {fleet}")
 
     def _run(self, run: Run) -> None:
@@ -174,6 +153,8 @@ class Storm:
             scenario = _crowded(rng, scenario)
         if run.cached:
             scenario = _cached(rng, scenario)
+        if not run.crowded:
+            scenario = _awkward(rng, scenario)
         if run.wide:
             scenario = replace(scenario, servers=rng.choice((8, 12, 20)), lend=True)
         control = ControlSettings(policy=rng.choice(run.policies))
@@ -186,11 +167,18 @@ class Storm:
                 for module, name, value in SMALL_LIMITS:
                     stack.enter_context(overridden(vars(module), {name: value}))
             trial = self.trial = (WaveringTrial if run.wavering else Trial)(scenario, control, hardware, seed)
+            custody = Custody(trial, sound=not run.wavering)
+            strikes, waits_from_s = Strikes(trial, custody, rng, outcome.faults, self.say), 0.0
             trial.run_for(rng.uniform(1, 3) + run.crowded * CROWD_JOINS_S + run.cached * rng.uniform(0, 12))
-            waits_from_s = self._one_at_a_time(trial) if orderly else self._all_at_once(trial)
+            if orderly:
+                strikes.one_at_a_time()
+            else:
+                waits_from_s = strikes.all_at_once(_prefill_s(trial))
             trial.settle()
             trial.run_to(waits_from_s)
             self._count(trial, trial.conclude(waits_from_s))
+            if scenario.retention_s == SHORT_RETENTION_S and not run.crowded:
+                custody.await_expiry()
         outcome.waits_judged |= orderly and control.policy not in BASELINES
 
     def _press(self, pressure: Pressure) -> None:
@@ -224,79 +212,6 @@ class Storm:
         outcome.simulated_s += trial.now_s
         outcome.most_seated = max(outcome.most_seated, *(max(accumulate(changes)) for changes in seat_changes))
 
-    def _one_at_a_time(self, trial: Trial) -> float:
-        """Faults that the promises of time cover in full."""
-        cached = trial.scenario.verifier.prefill_token_ms > 0
-        kinds = [kind for kind in ONE_AT_A_TIME if not (cached and kind in EMPTY_EVERY_CACHE)]
-        for _ in range(2):
-            self._strike(trial, self._rng.choice(kinds), for_s := self._rng.uniform(0.1, 4), alone=cached)
-            trial.run_for(for_s + 1)
-            trial.settle()
-            trial.run_for(self._rng.uniform(3, 5))  # for the phones to open their spare links again
-        return 0.0
-
-    def _all_at_once(self, trial: Trial) -> float:
-        """Each run favours a few kinds of fault, since a mix of everything rarely repeats any one race."""
-        rng = self._rng
-        kinds, late_disks = rng.sample(KINDS, rng.randint(2, 9)), self.outcome.faults["one_good_disk"]
-        gap_s, end_s = rng.choice((0.2, 0.6, 1.5)), trial.now_s + rng.uniform(5, 20)
-        while trial.now_s < end_s:
-            kind = rng.choice(kinds)
-            self._strike(trial, kind, rng.choice((0.3, 1.5, 5, *[LONG_CUT_S] * (kind in LATE))) * rng.random())
-            epochs = len(trial.store.versions[cell := rng.choice(trial.scenario.cells)])
-            if rng.random() < 0.4:  # strike again just as a record changes, when a catch-up is likely to be under way
-                for _ in range(150):
-                    if len(trial.store.versions[cell]) == epochs:
-                        trial.run_for(0.01)
-                trial.run_for(rng.random() ** 3 * 0.1)
-            else:
-                trial.run_for(rng.expovariate(1 / gap_s))
-        for number in list(self._repairs):
-            self._repair(number)
-        # The cells get as long as after a power cut, and then a wait may still last its 2 s.
-        late_s = LATE_DISK_S if self.outcome.faults["one_good_disk"] > late_disks else 0.0
-        return trial.now_s + RESUME_WITHIN_S + _prefill_s(trial) + late_s
-
-    def _strike(self, trial: Trial, kind: str, for_s: float, alone: bool = False) -> None:
-        rng = self._rng
-        cell = rng.choice(trial.scenario.cells)
-        members = trial.members(cell)
-        machine: Machine = rng.choice((members[0], rng.choice(members), rng.choice(list(trial.machines.values()))))
-        if kind in MISLEADING and isinstance(trial, WaveringTrial):
-            return  # two lines of primaries may then both show tokens, and only a sound engine makes those agree
-        if kind in FORGETFUL or kind == "one_good_disk":
-            if not trial.whole() or trial.now_s < self._may_forget_at:
-                return
-            self._may_forget_at = trial.now_s + for_s
-        if kind in MISLEADING:
-            self._may_forget_at, trial.watch.short_copies = inf, True
-        self.outcome.faults[kind] += 1
-        if kind == "move":
-            self._move(trial, cell)
-            return
-        if kind == "split" and rng.random() < 0.7:  # a deposed primary is then asked for riders' sessions
-            for _ in range(rng.randint(1, 8)):
-                trial.world.after(rng.uniform(0, for_s), partial(self._move, trial, rng.choice(trial.scenario.cells)))
-        what, number = f"{kind} of {machine} or cell {cell}", self.outcome.faults.total()
-        self.say(f"* {what}")
-        self._repairs[number] = what, trial.faults.inject(kind, machine, cell)
-        trial.world.after(for_s, lambda: self._repair(number))
-        # A loss matters most when no running process can make up for it.
-        if kind in (*FORGETFUL, "restore_records") and not alone and rng.random() < 0.3:
-            self._strike(trial, "power_cut", for_s * rng.uniform(0.5, 1.5))
-
-    def _move(self, trial: Trial, cell: int) -> None:
-        """Each cell's first rider stays, since the checker wants to see every cell serve somebody."""
-        movers = [spec.phone for before, spec in pairwise(draw_phones(trial.scenario)) if before.cell == spec.cell]
-        trial.move(phone := self._rng.choice(movers), cell)
-        self.say(f"* phone {phone} moves to cell {cell}")
-
-    def _repair(self, number: int) -> None:
-        if number in self._repairs:
-            what, repair = self._repairs.pop(number)
-            self.say(f"* repair: {what}")
-            repair()
-
 
 class _Narrator(logging.Handler):
     def __init__(self, storm: Storm) -> None:
@@ -317,7 +232,7 @@ def _draw_scenario(rng: random.Random, seed: int, orderly: bool) -> Scenario:
         servers=servers,
         standbys=min(2 if orderly else rng.choice((1, 2, 2, 2, 3)), servers - 1),
         lend=rng.random() < 0.5,
-        retention_s=rng.choice((15, 15, 900)),
+        retention_s=rng.choice((SHORT_RETENTION_S, SHORT_RETENTION_S, 900)),
         station_round_trip_ms=rng.choice((0, 2, 10, 30)),
         verifier=VerifierSpec(max_batch=rng.choice((6, 8, 64)), fixed_ms=rng.choice((60, 100, 120))),
         uplink=UplinkSpec(capacity_mbit_s=40, bytes_per_draft_token=rng.choice((0, 0, 500))),
@@ -362,6 +277,18 @@ def _cached(rng: random.Random, scenario: Scenario) -> Scenario:
         for group in scenario.phones
     ]
     return replace(scenario, verifier=verifier, phones=tuple(groups), prefix_bytes={"long": 3000, "short": 200})
+
+
+def _awkward(rng: random.Random, scenario: Scenario) -> Scenario:
+    """Some verifiers have uneven batches, and some have a slot or two, or room for less than one prompt."""
+    verifier = scenario.verifier
+    if rng.random() < 0.3:
+        verifier = replace(verifier, jitter=rng.choice((0.2, 0.5)))
+    if rng.random() < 0.2:
+        verifier = replace(verifier, max_batch=rng.choice((1, 1, 2, 3)), fixed_ms=rng.choice((10, 30)))
+    if rng.random() < 0.2:
+        verifier = replace(verifier, max_batch_tokens=rng.choice((64, 128)))
+    return replace(scenario, verifier=verifier)
 
 
 def _prefill_s(trial: Trial) -> float:

@@ -13,7 +13,7 @@ from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.lab.scenario.spec import Fault
 from draftcell.lab.sim.cluster import Cluster
-from draftcell.lab.sim.disk import CellContents, Contents
+from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
 from draftcell.server.stopping import Stopping
 from draftcell.settings import Fleet, ServerSettings
@@ -21,9 +21,9 @@ from draftcell.settings import Fleet, ServerSettings
 Repair = Callable[[], object]
 
 ROLLBACK_S = 5
-LATE_DISK_S = 3.0
 STUTTER_RUNS_S, STUTTER_STOPS_S = 0.05, 0.7
 SLOW_SYNC_S = 0.5
+SLOW_BATCH_MS = 600
 FORGETS_WITHIN_S = 0.5
 JUMP_S = 3600.0
 ELECTION_S = 1.5  # how long etcd goes without a leader
@@ -37,7 +37,6 @@ OF_A_CELL = (
     "pause_shaper",
     "lose_record",
     "rollback_record",
-    "one_good_disk",
     "late_and_listed",
 )
 OF_THE_FLEET = ("power_cut", "blackout", "etcd_down", "vague_records", "restore_records")
@@ -172,6 +171,10 @@ class Faults:
         machine.verifier.hang()
         return machine.verifier.wake
 
+    def slow_verifier(self, machine: Machine) -> Repair:
+        machine.verifier.slow_to(SLOW_BATCH_MS)
+        return partial(machine.verifier.slow_to, self._cluster.fleet.model.fixed_ms)
+
     def lose_guests(self, machine: Machine) -> Repair:
         """It keeps forgetting the text that it holds for other cells, most often in the middle of a batch."""
         process, node, going = machine.process, machine.node, [True]
@@ -305,21 +308,6 @@ class Faults:
         store = self._cluster.store
         store.restore(self._world.rng.choice(store.snapshots))
         return _together([partial(self._recover, cell) for cell in store.versions if cell not in store.values])
-
-    def one_good_disk(self, cell: int) -> Repair:
-        """A power cut that rolls back every disk of the cell but one, whose server is the last to start.
-
-        Another cell that this would leave with no good disk at all keeps its data.
-        """
-        cluster, members = self._cluster, self._cluster.members(cell)
-        good = self._world.rng.choice(members)
-        start_good, folders = self.kill(good), {each: each.folder.contents for each in members if each != good}
-        others = [(self.rollback if each in members else self.kill)(each) for each in self._servers() if each != good]
-        for other in cluster.stations:
-            if set(holders := cluster.members(other)) <= folders.keys():
-                for each in holders:
-                    each.folder.contents[other] = folders[each].get(other, CellContents())
-        return _together([*others, partial(self._world.after, self._world.rng.uniform(0, LATE_DISK_S), start_good)])
 
     def go_on_without(self, *names: str) -> None:
         """The operator's `draftcell recover --without`, for every cell."""

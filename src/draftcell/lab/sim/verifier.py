@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from draftcell.engine.runner import OnBatch
 from draftcell.lab.sim.world import Process, World
 from draftcell.models.base import Job, Verdict, Verified
@@ -24,6 +26,9 @@ class Accelerator(HashVerifier):
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         super().submit(jobs, partial(self._ended, jobs, done))
+
+    def slow_to(self, fixed_ms: float) -> None:
+        self._settings = replace(self._settings, fixed_ms=fixed_ms)
 
     def hang(self) -> None:
         self._hung += 1

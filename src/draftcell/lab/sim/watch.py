@@ -2,7 +2,7 @@
 
 - When a phone is sent an admission or a token, two disks have synced it. If a primary sends it, one is its own.
 - Every running process that the cell record lists has on its disk all that any phone was sent. Where the record allows
-  skips, each token may be missing from one of them if the reserve has it. So may one on a disk named as unmerged.
+  skips, each token may be missing from one of them if the reserve has it.
 - A cell's clock, by which sessions expire, never gets ahead of the fastest server's.
 - One process at most serves phones in each epoch, and the record's epoch never falls.
 """
@@ -32,7 +32,6 @@ _greeted = lru_cache(4096)(from_phone.decode)
 class Watch:
     def __init__(self, cluster: Cluster) -> None:
         self.checks = 0
-        self.short_copies = False  # more was rolled back than any listed process can know of
         self.listeners: list[Callable[[Machine, ToPhone], object]] = []
         self.on_shown: list[Callable[[Machine, Hello, bytes, Admit | Ack], object]] = []  # with the session
         self._cluster = cluster
@@ -43,7 +42,6 @@ class Watch:
         self._on_disk: dict[tuple[int, Process], Lengths] = {}
         self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
         self._records: dict[int, Record] = {}
-        self._precautions: defaultdict[int, set[str]] = defaultdict(set)  # unmerged disks that excuse nothing
         cluster.on_machine = self._attach
         cluster.store.on_change = self._recorded
 
@@ -51,6 +49,10 @@ class Watch:
         """The session is being erased, so no disk need hold it."""
         for shown in self._shown.values():
             shown.pop(session, None)
+
+    def give_up(self) -> None:
+        """A script has destroyed every copy of what was shown so far, or its operator has gone on without them."""
+        self._shown.clear()
 
     def _attach(self, machine: Machine) -> None:
         machine.on_send = self._sent
@@ -116,25 +118,16 @@ class Watch:
         if before is not None and before.newer_than(record) and self._cluster.store.tampered:
             return  # it landed on a rolled-back record, and vouches for no more than that one did
         self._records[cell] = record
-        self._note_precautions(cell, before, record)
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
         disks = cache(lengths_on_disk)
         for session, (length, shown_at) in self._shown[cell].items():
             if shown_at > kept_since and (short := self._short(cell, session, length, disks)):
                 self._fail(f"cell {cell} listed {short}, which lacks tokens of {session.hex()} that were shown")
 
-    def _note_precautions(self, cell: int, before: Record | None, record: Record) -> None:
-        """A takeover may name a disk in case the store was rolled back. If it was not, that disk must not be needed."""
-        named = set(record.unmerged) - set(before.unmerged if before else ())
-        if named or record.quorum:
-            taken_over = before is not None and record.epoch > before.epoch and not record.quorum
-            self._precautions[cell] = named if taken_over and not self._cluster.store.tampered else set()
-        self._precautions[cell] &= set(record.unmerged)
-
     def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine, int], Lengths]) -> str:
         """The members that lack these tokens, if that is more than the record allows."""
         record, machines = self._records[cell], self._cluster.machines
-        if record.quorum or self.short_copies:  # a recovery's record names disks to be merged, and vouches for none
+        if record.quorum:  # a recovery's record names disks to be merged, and vouches for none
             return ""
 
         def lacks(member: Member) -> bool:
@@ -146,11 +139,7 @@ class Watch:
         short = [member for member in record.members if lacks(member)]
         if short and record.skips and record.reserve is not None and lacks(record.reserve):
             short.append(record.reserve)
-        if len(short) <= record.skips:
-            return ""
-        unmerged = set(record.unmerged) - self._precautions[cell]
-        awaited = (lengths_on_disk(machines[name], cell).get(session, -1) >= length for name in unmerged)
-        return "" if any(awaited) else " and ".join(member.name for member in short)
+        return " and ".join(member.name for member in short) if len(short) > record.skips else ""
 
     def _fail(self, what: str) -> None:
         raise ViolationError(f"at {self._cluster.now_s:.3f} s, {what}")

@@ -1,0 +1,80 @@
+"""A fault that begins during a storm and outlasts it, so that progress is judged before everything is repaired."""
+
+import random
+from collections.abc import Callable
+
+from draftcell.lab.sim.faults import Repair
+from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.trial import Trial
+from draftcell.lab.sim.world import Process, ViolationError
+
+AILMENTS = ("hang_verifier", "slow_verifier", "full_disk", "cut_from_records")  # the server still answers
+ABSENCES = ("kill", "pause", "isolate")
+LOOK_EVERY_S = 0.02
+
+
+class Lasting:
+    """Strikes every process that the server starts, until it is ended."""
+
+    def __init__(self, trial: Trial, kind: str, machine: Machine, say: Callable[[str], object]) -> None:
+        self.kind = kind
+        self._trial = trial
+        self._machine = machine
+        self._say = say
+        self._struck: Process | None = None
+        self._repairs: list[Repair] = []
+        self._ended = False
+
+    def hold(self) -> None:
+        machine = self._machine
+        if self._ended:
+            return
+        woken = self.kind == "pause" and not machine.process.paused  # by the repair of another pause
+        if machine.process.alive and (machine.process is not self._struck or woken):
+            self._struck = machine.process
+            self._say(f"* lasting {self.kind} of {machine}")
+            self._repairs.append(self._trial.faults.inject(self.kind, machine, self._trial.scenario.cells[0]))
+        self._trial.world.after(LOOK_EVERY_S, self.hold)
+
+    def end(self) -> None:
+        self._ended = True
+        self._say(f"* repair: lasting {self.kind} of {self._machine}")
+        for repair in self._repairs:
+            repair()
+
+    def leaves_a_way(self, store_troubled: bool) -> bool:
+        """Whether every cell must serve in spite of it, now that all other faults are repaired.
+
+        An ailing server can still give its copy, so it holds nobody up. An absent one is rightly awaited, unless every
+        other process of the record is still running, and has had no reason to doubt the store.
+        """
+        trial = self._trial
+        if any(cell not in trial.store.values for cell in trial.scenario.cells):
+            return False  # the operator has yet to rebuild a record
+        if self.kind in AILMENTS:
+            return True
+        running = {each.member for each in trial.machines.values() if each.process.alive}
+        records = [record for cell in trial.scenario.cells if (record := trial.record(cell))]
+        named = [member for record in records for member in (record.primary, *record.backers)]
+        intact = all(member in running or member.name == self._machine.name for member in named)
+        return intact and not (store_troubled or trial.store.tampered or any(record.quorum for record in records))
+
+    def judge_waiting(self) -> None:
+        """A cell that is not served must say that it awaits this server, and no other."""
+        trial, name = self._trial, self._machine.name
+        others = [each for each in trial.machines.values() if each is not self._machine or self.kind in AILMENTS]
+        for cell in (cell for cell in trial.scenario.cells if cell in trial.store.values):
+            rows = [row for each in others if (row := each.status(cell))]
+            if not any(row.serving or (list(row.awaited) == [name] and name in row.waiting_for) for row in rows):
+                what = f"cell {cell} stood still, and did not say that it awaited {name}"
+                raise ViolationError(f"at {trial.now_s:.3f} s, {what}: {trial.describe()}")
+
+
+def draw_lasting(trial: Trial, rng: random.Random, within_s: float, say: Callable[[str], object]) -> Lasting | None:
+    """For half the storms whose fleet has a server to spare."""
+    if len(trial.machines) < 3 or rng.random() < 0.5:
+        return None
+    members = trial.members(rng.choice(trial.scenario.cells))
+    lasting = Lasting(trial, rng.choice((*AILMENTS, *ABSENCES)), rng.choice((members[0], *members)), say)
+    trial.world.after(rng.uniform(0, within_s), lasting.hold)
+    return lasting

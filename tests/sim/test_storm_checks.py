@@ -1,0 +1,83 @@
+"""Each check that a storm rests on, shown to fail."""
+
+import pytest
+from simulated import running
+
+from draftcell.lab.sim.custody import Custody
+from draftcell.lab.sim.erasing import EraseCommand
+from draftcell.lab.sim.lasting import Lasting
+from draftcell.lab.sim.world import ViolationError
+from draftcell.replication.replica import Replica
+from draftcell.replication.session_log import SessionLog
+from draftcell.sessions.table import Table
+
+SHORT_REPLIES = {"count": 2, "reply_tokens": 10, "think_s": 100}
+
+
+def in_custody(**keys):
+    sim = running(SHORT_REPLIES, for_s=0, **keys)
+    custody = Custody(sim, sound=True)
+    sim.run_for(5)
+    return sim, custody
+
+
+def test_every_disk_is_wiped_but_the_last_copy():
+    sim, custody = in_custody()
+    repair = sim.faults.inject("power_cut")
+    for machine in sim.machines.values():
+        custody.spoil(machine, {})
+    assert [bool(machine.folder.contents) for machine in sim.machines.values()] == [False, False, True]
+    repair()
+    sim.settle()
+    sim.conclude()
+
+
+def test_a_primary_that_lacks_an_acknowledged_token_is_caught_though_no_phone_asks_for_it():
+    sim, _ = in_custody()
+    next(iter(sim.primary().node.copies[0].table.touched_since(0))).tokens.pop()
+    with pytest.raises(ViolationError, match="with 9 of the 10 acknowledged tokens"):
+        sim.run_for(1)
+
+
+def test_an_expired_session_that_comes_back_is_caught():
+    sim, _ = in_custody(retention_s=15)
+    table = sim.primary().node.copies[0].table
+    piece = next(iter(table.touched_since(0))).piece(0)
+    sim.run_for(25)
+    piece.touched = table.clock
+    table.merge(piece)
+    with pytest.raises(ViolationError, match="which had expired"):
+        sim.run_for(1)
+
+
+def test_text_that_never_expires_is_caught(monkeypatch):
+    _, custody = in_custody(retention_s=15)
+    monkeypatch.setattr(Table, "expire", lambda table, mark: None)
+    with pytest.raises(ViolationError, match="every session had expired a minute before"):
+        custody.await_expiry()
+
+
+def test_an_erasure_that_leaves_text_in_a_file_is_caught(monkeypatch):
+    sim, custody = in_custody()
+    said = []
+    EraseCommand(sim, custody, 0, said.append)
+    sim.run_for(3)
+    assert said == ["* phone 0 is erased"]
+    monkeypatch.setattr(SessionLog, "erase", lambda copy, erasures: copy.table.erase(erasures))
+    EraseCommand(sim, custody, 1, said.append)
+    with pytest.raises(ViolationError, match="phone 1 was said to be erased"):
+        sim.run_for(3)
+
+
+def test_a_cell_that_waits_must_say_for_whom(monkeypatch):
+    sim = running()
+    lasting = Lasting(sim, "kill", sim.machines["s2"], print)
+    lasting.hold()
+    assert lasting.leaves_a_way(store_troubled=False)
+    sim.faults.inject("power_cut")()
+    sim.run_for(5)
+    assert not (lasting.leaves_a_way(store_troubled=False) or sim.serving())
+    lasting.judge_waiting()
+    monkeypatch.setattr(Replica, "awaited", [])
+    with pytest.raises(ViolationError, match="did not say that it awaited s2"):
+        lasting.judge_waiting()
