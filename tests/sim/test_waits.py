@@ -1,8 +1,10 @@
 """Crowds, faults and outages that once cost admitted phones their 2 s or their 5 s."""
 
+from msgspec.structs import replace
 from simulated import events, fleet
 
 CHANNELS = [[0, 0.05], [1, 0.08], [10, 0.35], [50, 0.8], [100, 1.0]]
+CACHED = {"max_batch": 8, "fixed_ms": 40, "per_token_ms": 0.1, "prefill_token_ms": 0.1, "cache_tokens": 15_000}
 
 
 def test_a_heavy_tree_that_is_caught_by_a_crowd_costs_no_seat():
@@ -21,3 +23,17 @@ def test_a_poll_does_not_make_a_lender_forget_the_turns_that_wait_for_its_batch(
     sim.faults.inject("kill")
     sim.run_for(6)
     sim.conclude()
+
+
+def test_sessions_leave_a_helper_that_becomes_slow_and_it_helps_again_once_it_is_quick():
+    crowd = {"count": 160, "prompt_bytes": [100, 900], "reply_tokens": [300, 600], "draft_tokens_s": [3, 10]}
+    sim = fleet(CACHED | {"max_batch": 16, "cache_tokens": 250_000}, crowd, lend=True)
+    sim.run_for(8)
+    helper = max(sim.machines.values(), key=lambda machine: machine.node.lender.texts.live(machine.process.time()))
+    quick = helper.verifier._settings
+    helper.verifier._settings = replace(quick, fixed_ms=600)
+    sim.run_for(8)
+    helper.verifier._settings, checked = quick, helper.node.lender.sequences
+    sim.run_for(4)
+    sim.conclude()
+    assert helper.node.lender.sequences > checked + 100

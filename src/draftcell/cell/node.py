@@ -220,21 +220,24 @@ class Node:
         else:
             self._peers.send(name, message)
 
+    def _may_help(self) -> bool:
+        stalls = self.resources.stalls
+        return self.resources.loop.runner.may_help(self._clock.time(), stalls.woke_at) and not stalls.stalling
+
     def _receive(self, sender: Member, message: PeerMessage) -> None:
         resources = self.resources
         if self._stopped:
             return
         if isinstance(message, peer.Need):
-            if resources.prefill.needed or (resources.fleet.lend and not resources.draining):
+            if (resources.prefill.needed or (resources.fleet.lend and not resources.draining)) and self._may_help():
                 self.lender.offers.needed(sender.name, message.cell)
         elif isinstance(message, peer.Borrow):
             led = None if resources.fleet.lend else [number for number, cell in self.cells.items() if cell.service]
             self.lender.borrowed(sender.name, message, led)
             resources.loop.wake()
         elif isinstance(message, peer.Warm):
-            runner, now = resources.loop.runner, self._clock.time()
-            working = runner.measured and not (runner.hung(now, resources.stalls.woke_at) or resources.stalls.stalling)
-            self._send(sender.name, self.lender.stock(message, resources.checked(), working, resources.draining))
+            stock = self.lender.stock(message, resources.checked(), self._may_help(), resources.draining)
+            self._send(sender.name, stock)
             resources.loop.wake()
         elif (cell := self.cells.get(message.cell)) is not None:
             if isinstance(message, peer.Offer | peer.Lent):

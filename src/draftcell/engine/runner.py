@@ -11,6 +11,8 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.probe import probes
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.ports import Clock
+from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.replication.timing import LATE_S
 
 SLOW = 2.0  # times as long as was predicted, for most of the last few batches
 RECENT_BATCHES = 5
@@ -41,7 +43,7 @@ class BatchRunner:
         self._warmed_up = False
         self._recent = deque([1.0] * RECENT_BATCHES, maxlen=RECENT_BATCHES)  # times taken over times predicted
         self._probing_again = False
-        self._probed_at = -inf
+        self._probed_at = self._late_at = -inf
         self._probe(None)
 
     @property
@@ -70,6 +72,13 @@ class BatchRunner:
         due_at = max(self.due_at, since + self.last_s)
         return self.measured and self.batches > 0 and now > due_at + self._verifier.patience_s
 
+    def may_help(self, now: float, since: float) -> bool:
+        """Whether other cells may count on it. They have time to make up for a late verifier only if they hear of it
+        as soon as of a silent server. Time before `since` is not counted."""
+        if self.batches and now > max(self.ends_at, since + self.last_s) + max(LATE_S, self.last_s):
+            self._late_at = now
+        return self.measured and not self.hung(now, since) and now > self._late_at + PROMISED_WAIT_S
+
     def submit(self, jobs: list[Job], reserved: int, then: Callable[[Verified], object]) -> None:
         """`reserved` is the cache that was set aside for what the batch yields."""
         drafted = sum([len(job.draft) for job in jobs])
@@ -80,6 +89,9 @@ class BatchRunner:
             self.due_at = verified.end + (self.last_s if self.batches else 0.0)
             if self.measured and verified.typical:
                 self._recent.append((verified.end - verified.start) / predicted_s)
+                over_s = verified.end - verified.start - predicted_s
+                if self.slow and over_s > max(predicted_s, LATE_S / RECENT_BATCHES):
+                    self._late_at = verified.end
             if self._warmed_up and verified.typical and not self._probing_again:
                 self._cost.observe(len(jobs), drafted, verified.end - verified.start, prefilled)
             self._warmed_up = True

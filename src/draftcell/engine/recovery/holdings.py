@@ -4,12 +4,14 @@ from collections import Counter
 
 import numpy as np
 
+from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.helpers import Helper
 from draftcell.engine.lending.overflow import ROUND_S
 from draftcell.engine.prefill.text import Entry, Rank
 from draftcell.engine.recovery.bounds import prefill_s
 from draftcell.engine.recovery.placement import HOME, NOWHERE, Placement
+from draftcell.engine.runner import SLOW
 from draftcell.models.base import NO_LIMIT
 from draftcell.protocol.peer import Stock
 
@@ -25,7 +27,10 @@ class Holdings:
         self.leaving: Flags = np.array([stock.leaving for stock in stocks])
         self.leaving_s: Floats = np.array([stock.leaving_s for stock in stocks])
         self.idle: Flags = np.array([False, *(helper.idle for helper in helpers)])
-        self.checkers: Flags = np.array([True, *(h.stock.hashes and h.name in lenders for h in helpers)])
+        self.turns_s: Floats = np.array([stock.turns_s for stock in stocks]).clip(1)
+        # A loan waits for two batches. A helper that stays slow comes to expect it, and may be SLOW times slower still.
+        quick = self.turns_s >= min(self.turns_s[0] / SLOW, placement.prefill.max_batch / (RESERVE_S / 2 / SLOW))
+        self.checkers: Flags = quick & [True, *(h.stock.hashes and h.name in lenders for h in helpers)]
         self.staying: Flags = self.checkers & ~self.leaving
 
         families = Counter(text.entry.parent for text in texts.values())
@@ -50,7 +55,6 @@ class Holdings:
         rows[[HOME, *(helper.number for helper in helpers)]] = np.arange(len(stocks))
         self.host: Ints = rows[placement.host[seats]]
 
-        self.turns_s: Floats = np.array([stock.turns_s for stock in stocks]).clip(1)
         self.sessions: Ints = np.bincount(self.host[self.host > 0], minlength=len(stocks))
         self.sessions += [stock.sessions for stock in stocks]  # that each checks, for any cell
 
