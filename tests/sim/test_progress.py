@@ -40,3 +40,23 @@ def test_seats_follow_the_sequences_that_the_token_limit_allows():
 def test_a_batch_of_one_token_is_refused_by_name():
     with pytest.raises(msgspec.ValidationError, match="max_batch_tokens"):
         msgspec.convert({"max_batch_tokens": 1}, ModelSettings)
+
+
+def test_with_one_slot_prefill_and_due_guests_both_have_batches():
+    verifier = {"max_batch": 1, "fixed_ms": 40, "prefill_token_ms": 0.5, "cache_tokens": 250_000}
+    readers = {"count": 6, "prompt_bytes": [100, 300], "reply_tokens": [300, 600], "draft_tokens_s": [3, 10]}
+    askers = {"cell": 1, "count": 3, "join_s": [8, 10], "prompt_bytes": [6000, 12000], "reply_tokens": [1, 5]}
+    sim = fleet(verifier, readers, askers, lend=True)
+    sim.run_for(16)
+    sim.conclude()
+    assert len({row["phone"] for row in events(sim, "ack") if row["tokens"]}) == 9
+
+
+def test_whole_loans_leave_slots_for_a_helpers_own_due_turns():
+    verifier = {"max_batch": 4, "fixed_ms": 60, "per_token_ms": 10, "prefill_token_ms": 0.5, "cache_tokens": 30_000}
+    counts = 23, 56, 1, 56, 7, 37, 1, 37
+    groups = [{"cell": n, "count": count, "prefix": "trips", "join_s": [0, 5]} for n, count in enumerate(counts)]
+    keys = {"prefix_bytes": {"trips": 936}, "uplink": {"capacity_mbit_s": 40, "bytes_per_draft_token": 4000}}
+    sim = fleet(verifier, *groups, policy="lockstep", servers=8, lend=True, seed=5, **keys)
+    sim.run_for(6)
+    sim.conclude()

@@ -51,6 +51,7 @@ class BatchPlanner:
         self._lender = lender
         self._drafted = 0.0  # tokens in a usual batch
         self._look_at, self._most_drafted = 0.0, 0
+        self._prefilled_at = 0.0
 
     def plan(self, now: float, starts_at: float, schedulers: list[CellScheduler], queued: bool) -> Batch | None:
         """A batch is `queued` behind a running one only if it fills without that one's sessions."""
@@ -89,10 +90,14 @@ class BatchPlanner:
         top_ups = sum(cell.placement.with_checks for cell in cells)
 
         slots, spare_s = self._for_prefill(line, texts, wanted, checks_s)
+        if slots and cost.max_batch == 1:
+            if jobs := self._prefill_alone(line, checks_s, starts_at, space):
+                return jobs, [], [NOBODY] * len(cells)
+            slots = 0
         backlog_s += top_ups * cost.prefill_token_s
         due = line.due(max(space.slots - slots, 1), checks_s, pace.chunk_s, backlog_s)[: len(cells)]
         owed = sum(map(len, due))
-        guests = lender.take_due(space.slots - slots - owed, space)  # the first come first, as many as fit
+        guests = self._due_guests(space.slots - slots - owed, owed, space)
         top_ups += sum(job.prefill for job in _jobs_of(guests))
 
         kept = top_ups + slots + (owed if recovering else wanted)  # of the batch's tokens
@@ -101,6 +106,14 @@ class BatchPlanner:
         self._most_drafted = 0 if recovering else self._for_drafts(line, top_ups + sum(job.prefill for job in jobs))
         self._look_at = starts_at + LOOK_EVERY_S * (owed < cost.max_batch)
         return jobs, guests, due
+
+    def _due_guests(self, slots: int, owed: int, space: Space) -> list[Guests]:
+        """The first come first. A loan goes whole, and may be half of a batch, so the rest is kept for `owed` turns."""
+        kept = min(owed, space.slots // 2)
+        space.slots, space.tokens = space.slots - kept, space.tokens - kept
+        guests = self._lender.take_due(slots, space)
+        space.slots, space.tokens = space.slots + kept, space.tokens + kept
+        return guests
 
     @property
     def _least_s(self) -> float:
@@ -116,6 +129,18 @@ class BatchPlanner:
         late_s = MARGIN_S if prefill.queue.waiting[Rank.URGENT] else 0.0
         spare_s = min(line.spare_s(max(size - slots, 1), checks_s, paced=True, late_s=late_s), prefill.pace.chunk_s)
         return (slots, spare_s) if spare_s >= self._least_s else (min(slots, 1), self._least_s)
+
+    def _prefill_alone(self, line: Line, checks_s: float, starts_at: float, space: Space) -> list[Job]:
+        """With one slot, prefill takes whole batches: those that every turn can sit out, and its least part of the
+        time. While a phone waits for it, that is one batch in three."""
+        prefill = self._prefill
+        spare_s = min(line.spare_s(1, checks_s, paced=True) - checks_s, prefill.pace.chunk_s)
+        urgent = bool(prefill.queue.waiting[Rank.URGENT])
+        if spare_s < self._least_s and starts_at < self._prefilled_at + checks_s / (0.5 if urgent else 1 - TURNS_PART):
+            return []
+        if jobs := self._prefills(max(spare_s, checks_s), 1, 0, space):
+            self._prefilled_at = starts_at + checks_s
+        return jobs
 
     def _for_drafts(self, line: Line, prefilled: int) -> int:
         """The tokens that can be checked without pushing a turn past the longest wait."""

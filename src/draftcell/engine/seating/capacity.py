@@ -32,8 +32,8 @@ def sessions(cost: VerifierCost, after_loss: bool = False, resuming: bool = Fals
     round_s = TURNS_PART * (LONGEST_WAIT_S + (after_loss + resuming) * RESERVE_S / 2)
     reserve_left = (PROMISED_WAIT_S - MARGIN_S - batch_s) / (RESERVE_S - 2 * MARGIN_S)
     batches = max(int(round_s / batch_s), 1)
-    slots = size - (cost.prefill_s > 0 and batches > 1)  # one is for prefill
-    return max(int(slots * min(reserve_left, 1.0)), 1) * batches
+    prefills = cost.prefill_s > 0 and batches > 1  # in a slot of each batch, or in a batch of each round
+    return max(int((size - prefills) * min(reserve_left, 1.0)), 1) * (batches - (prefills and size == 1))
 
 
 def surviving(servers: int, cells: int, lend: bool) -> float:
