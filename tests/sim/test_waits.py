@@ -1,10 +1,14 @@
 """Crowds, faults and outages that once cost admitted phones their 2 s or their 5 s."""
 
 from msgspec.structs import replace
-from simulated import events, fleet
+from simulated import Probe, events, fleet, flowing
+
+from draftcell.protocol import phone as wire
+from draftcell.protocol.limits import SEAT_KEPT_S
 
 CHANNELS = [[0, 0.05], [1, 0.08], [10, 0.35], [50, 0.8], [100, 1.0]]
 CACHED = {"max_batch": 8, "fixed_ms": 40, "per_token_ms": 0.1, "prefill_token_ms": 0.1, "cache_tokens": 15_000}
+READERS = {"join_s": [0, 5], "prompt_bytes": [100, 900], "reply_tokens": [600, 1200], "draft_tokens_s": [3, 10]}
 
 
 def test_a_heavy_tree_that_is_caught_by_a_crowd_costs_no_seat():
@@ -37,3 +41,28 @@ def test_sessions_leave_a_helper_that_becomes_slow_and_it_helps_again_once_it_is
     sim.run_for(4)
     sim.conclude()
     assert helper.node.lender.sequences > checked + 100
+
+
+def test_replies_that_have_lost_their_seats_resume_on_helpers_when_their_own_cache_is_full():
+    sim = fleet(CACHED, READERS | {"count": 60}, servers=5, lend=True)
+    sim.run_for(12)
+    reading = flowing(sim)
+    repair = sim.faults.inject("drop_phones")
+    service = sim.primary().node.cells[0].service
+    service.scheduler.seats.served_s += SEAT_KEPT_S
+    sim.run_for(2)
+    assert not service.scheduler.seats
+    repair()
+    assert flowing(sim, 4.9) >= reading and len(reading) > 50
+
+
+def test_a_rider_who_moves_to_a_cache_that_is_full_of_guests_is_checked_where_it_was():
+    empty = [{"cell": cell, "count": 1, "join_s": 900} for cell in (1, 4)]
+    sim = fleet(CACHED, READERS | {"count": 100}, *empty, servers=8, lend=True)
+    sim.run_for(20)
+    request = wire.Request("Which platform for the airport? " * 200, 2**40, 1000)
+    Probe(sim, cell=4).ask(request)
+    moved = Probe(sim, cell=1)
+    moved.resume(request, 0, from_cell=4)
+    sim.run_for(3)
+    assert len(moved.tokens()) > 5 and not moved.all(wire.Refuse)

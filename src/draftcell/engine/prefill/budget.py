@@ -40,6 +40,11 @@ class CacheBudget:
         """For text that this verifier might inherit."""
         return max(int(FULL_PART * self._cache.limit) - self.peak, 0)
 
+    @property
+    def kept(self) -> int:
+        """Of any verifier's room, for sessions that resume."""
+        return int((FULL_PART - NEW_PART) * self._cache.limit)
+
     def offered(self, now: float) -> int:
         """The room that neighbours are told of. They admit no more than that, so their claims shrink to it."""
         wanted, until = self._wanted

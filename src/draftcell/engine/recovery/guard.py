@@ -5,6 +5,7 @@ With lending, every helper would inherit a part of the text. Without it, one sta
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import compress
 from math import ceil, inf
 
 import numpy as np
@@ -111,6 +112,9 @@ class RecoveryGuard:
             fits = False  # a drain is waiting for the text that there is, and no other verifier may check it
         else:
             fits = prefill.budget.admits(text, new, self._room, now)
+        if not (fits or new):
+            holdings = self._holdings
+            fits = placement.find_refuge(text, list(compress(holdings.helpers, holdings.staying[1:])))
         prefill.close(text, now)
         if not (fits or new):
             self._resuming_until = now + PROMISED_WAIT_S  # the next room is for that session
@@ -197,7 +201,7 @@ class RecoveryGuard:
                 helper.poll_at = now  # it may be waiting to stop
             helper.sessions, helper.lendable[:] = sessions[row], False
             slots = helper.offered_slots * (now < helper.offered_at + PROMISED_WAIT_S)
-            if rows[row] and slots:
+            if rows[row] and slots and holdings.room[row] > placement.prefill.budget.kept:
                 helper.lendable[holdings.seats] = holdings.cold[row] <= placement.prefill.pace.top_up
             wanted = helper.sessions < FULL_BATCHES * slots and around.own.sessions > self._full()
             if rows[row] and (wanted or helper.stock.sessions + helper.sessions < most):

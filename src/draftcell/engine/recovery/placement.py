@@ -25,6 +25,15 @@ from draftcell.sessions.table import Session
 HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers
 
 
+def _needs(helper: Helper, text: CachedText) -> int:
+    """Of the helper's cache, for the whole reply."""
+    return (
+        text.prompt_tokens
+        + text.longest
+        - sum(part.tokens for part in text.shared if part.key in helper.stock.prefixes)
+    )
+
+
 class Placement:
     """Owns the cell's texts in this server's cache, and each one's host. It is empty if the verifier has no cache."""
 
@@ -53,6 +62,7 @@ class Placement:
         self._helpers = helpers
         self._left_s = left_s
         self._running = running
+        self._refuges: dict[bytes, Helper] = {}
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
         self._queued: dict[int, CachedText] = {}
@@ -91,6 +101,9 @@ class Placement:
             self.assign(seat, helper)
             if helper is not None:
                 helper.stock.room -= text.prompt_tokens + text.longest
+        elif (helper := self._refuges.pop(text.entry.key, None)) is not None:
+            self.assign(seat, helper)
+            helper.stock.room -= _needs(helper, text)
         elif self.nearly_home(seat):
             self.bring_home(seat)
         elif (cached := self.cached_at.pop(text.entry.key, None)) is not None:
@@ -103,8 +116,17 @@ class Placement:
         pace = self.prefill.pace
         if not self.emptiest or text.entry.tokens > pace.tokens(hosting(pace.batch_s, pace.chunk_s)[1] / 2):
             return None
-        roomy = (helper for helper in self.emptiest if helper.stock.room >= text.prompt_tokens + text.longest)
+        needed = text.prompt_tokens + text.longest + self.prefill.budget.kept
+        roomy = (helper for helper in self.emptiest if helper.stock.room >= needed)
         return min(roomy, key=lambda helper: helper.stock.sessions + helper.sessions, default=None)
+
+    def find_refuge(self, text: CachedText, checkers: list[Helper]) -> bool:
+        """For a session that is about to resume, and has no room at home. A verifier that checks it still has room."""
+        host, _ = self.cached_at.get(text.entry.key, ("", 0.0))
+        roomy = [helper for helper in checkers if helper.stock.room >= _needs(helper, text)]
+        helper = self._helpers.named(host) if host else max(roomy, key=lambda helper: helper.stock.room, default=None)
+        self._refuges = {} if helper is None else {text.entry.key: helper}
+        return helper is not None
 
     def assign(self, seat: int, helper: Helper | None, cached: bool = False) -> None:
         """Make that verifier the seat's host, and have it prefill what it lacks."""
