@@ -88,8 +88,8 @@ class CellScheduler:
             text = placement.add(seat.number, session, new, now)
             if new:
                 self.meter.prompted(text.prompt_tokens, text.missing())
-        elif not new and seat.session is None and placement.unadmitted[seat.number]:
-            placement.place(seat.number, new, now)  # the last primary had admitted it
+        elif not new and (seat.session is None or session.tokens) and placement.unadmitted[seat.number]:
+            placement.place(seat.number, new, now)  # the last primary had admitted it, or another cell has since
 
     def forget(self, seat: Seat, now: float) -> None:
         """The verifier has no more use for the seat's session."""

@@ -62,6 +62,12 @@ class Seat:
         """Its phone is expected back for the rest of a reply."""
         return self.lost_at is not None and (self.inherited_reply if self.session is None else not self.session.finish)
 
+    def owed_elsewhere(self, connection: PhoneConnection) -> bool:
+        """Its phone may still lack part of a reply, if only the last ack, and that link was not the one to get it."""
+        if self.lost_at is None:
+            return self.connection not in (None, connection)
+        return self.session is not None or self.inherited_reply
+
     def attach(self, connection: PhoneConnection, session: Session, resume: Resume, until: float) -> None:
         self._move(STARTING)
         self.connection, self.session, self.lost_at = connection, session, None

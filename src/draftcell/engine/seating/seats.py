@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from math import inf
 
 from draftcell.control.base import Controller
+from draftcell.control.estimates.uploads import LONGEST_EXCUSE_S, SILENT_S
 from draftcell.engine.seating.seat import Seat
 from draftcell.protocol.limits import FLOOR_SHARE, MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, WHOLE_UPLINK
 from draftcell.uplink.shares import HEADROOM_SEATS, ShareTable, allot
@@ -22,7 +23,8 @@ class Seats:
     def __init__(self, controller: Controller, table: ShareTable) -> None:
         self.by_phone: dict[str, Seat] = {}
         self.by_number: dict[int, Seat] = {}
-        self.served_s = 0.0  # the serving clock: it stands still while the primary cannot serve
+        self.served_s = 0.0  # the serving clock: it stands still while the primary cannot serve, or the radio is down
+        self.heard_at = -inf  # from any phone
         self.ended = 0  # as of the last review, the seats whose replies need no more turns
         self.table = table
         self.controller = controller
@@ -37,6 +39,14 @@ class Seats:
 
     def __len__(self) -> int:
         return len(self.by_phone)
+
+    def tick(self, now: float, elapsed_s: float) -> None:
+        """When a whole crowd is silent, the radio is down. Nobody is asking for their seats, so they keep them."""
+        if SILENT_S < now - self.heard_at < LONGEST_EXCUSE_S:
+            seats = self.by_phone.values()
+            if sum(seat.connection is not None or seat.lost_at is not None for seat in seats) > CROWD:
+                return
+        self.served_s += elapsed_s
 
     def running(self) -> dict[bytes, int]:
         """The seat of each session that has turns."""

@@ -69,6 +69,7 @@ class SessionManager:
         self._review_at = 0.0
 
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
+        self._seats.heard_at = now
         seat = self._seats.by_phone.get(connection.phone)
         if seat is not None and seat.connection is not connection:
             seat = None
@@ -115,7 +116,7 @@ class SessionManager:
         seats = self._seats
         if not self.inherited:
             self._inherit(now)
-        seats.served_s += elapsed_s
+        seats.tick(now, elapsed_s)
         seats.table.tick(now)
         self._seat_vetted(now)
         deferred, self._deferred = self._deferred, {}
@@ -264,7 +265,7 @@ class SessionManager:
         if not refusal and (self._closing or not self._guard.has_room(name, request, now, new=True)):
             refusal = full(connection.phone, now)
         if refusal:
-            if seat is not None and not seat.running:
+            if seat is not None and not (seat.running or seat.owed_elsewhere(connection)):  # TCP may deliver late
                 self._free(seat, now)
             self._refuse(connection, ask.ticket, refusal, now)
             return
@@ -327,7 +328,8 @@ class SessionManager:
     def _seat(self, connection: PhoneConnection, resume: Resume, session: Session, now: float, new: bool) -> None:
         seats = self._seats
         seat = seats.by_phone.get(connection.phone) or seats.take(connection.phone, now)
-        if (holder := self._holder(seat, connection)) is not None or seat.interrupted:
+        holder = self._holder(seat, connection)
+        if seat.owed_elsewhere(connection):
             seat.retaken_at = now
         if holder is not None and seat.session is not session:
             self._send(holder, Error(seat.ticket, "replaced", "another session has taken this phone's seat"))

@@ -1,0 +1,53 @@
+"""A phone that has been admitted keeps its place, and gains none by what it claims."""
+
+import pytest
+from simulated import LONG, Probe, fleet, running
+
+from draftcell.protocol import phone as wire
+from draftcell.protocol.limits import FLOOR_SHARE, PROMISED_WAIT_S, SEAT_KEPT_S
+
+GIVEN_UP = wire.Request("A question that was given up", 1, 10)
+
+
+def test_a_crowd_keeps_its_seats_while_the_radio_is_down():
+    sim = running({"count": 12, "reply_tokens": 3000})
+    repair = sim.faults.inject("drop_phones")
+    sim.run_for(2 * SEAT_KEPT_S)
+    assert len(sim.primary().node.cells[0].service.scheduler.seats) == 12
+    repair()
+    sim.conclude()
+
+
+@pytest.mark.parametrize("finished", [False, True])
+def test_a_late_ask_that_is_refused_takes_no_share(finished):
+    sim = running({"count": 20, "join_s": [2, 3]}, max_batch=1, fixed_ms=100, for_s=1)
+    old, live = Probe(sim), Probe(sim)
+    live.ask(wire.Request(LONG.prompt, 1, 30) if finished else LONG)
+    sim.run_for(3)
+    if finished:
+        live.finish()  # for all that the server knows, the last ack is still on its way
+    else:
+        live.link.close()
+        sim.run_for(0.2)
+    old.send(wire.Ask(1, GIVEN_UP))
+    old.wait_for(wire.Refuse)
+    sim.run_for(1)
+    assert sim.stations[0].table.shares.get("probe", 0) >= FLOOR_SHARE
+
+
+def test_a_reply_that_began_in_the_next_cell_does_not_wait_with_the_newcomers_on_its_return(monkeypatch):
+    sim = fleet({"max_batch": 8, "fixed_ms": 40, "prefill_token_ms": 0.1}, 2, 2)
+    sim.run_for(3)
+    monkeypatch.setattr("draftcell.engine.recovery.holdings.Heirs.admit", lambda *_: False)
+    first = Probe(sim)
+    first.send(wire.Ask(1, LONG))
+    sim.run_for(0.5)
+    assert not first.all(wire.Admit)
+    first.link.close()
+    moved = Probe(sim, cell=1)
+    moved.resume(LONG, 0, from_cell=0)
+    sim.run_for(1)
+    back = Probe(sim)
+    back.resume(LONG, len(moved.tokens()), from_cell=1)
+    sim.run_for(PROMISED_WAIT_S)
+    assert moved.tokens() and back.tokens()
