@@ -1,7 +1,7 @@
 """A phone that has been admitted keeps its place, and gains none by what it claims."""
 
 import pytest
-from simulated import LONG, Probe, fleet, running
+from simulated import LONG, Probe, events, fleet, running
 
 from draftcell.protocol import phone as wire
 from draftcell.protocol.limits import FLOOR_SHARE, PROMISED_WAIT_S, SEAT_KEPT_S
@@ -51,3 +51,18 @@ def test_a_reply_that_began_in_the_next_cell_does_not_wait_with_the_newcomers_on
     back.resume(LONG, len(moved.tokens()), from_cell=1)
     sim.run_for(PROMISED_WAIT_S)
     assert moved.tokens() and back.tokens()
+
+
+def test_a_phone_that_lies_about_its_wait_gets_no_more_turns():
+    sim = running(
+        {"count": 60, "reply_tokens": 3000, "agreement": 0.01}, max_batch=8, fixed_ms=100, lend=False, for_s=3
+    )
+    liar = Probe(sim)
+    session, held, since_s = liar.ask(LONG), 0, sim.now_s
+    while sim.now_s < since_s + 8:
+        sim.run_for(0.02)
+        if (tokens := len(liar.tokens())) > held:
+            held = tokens
+            liar.send(wire.Leave())
+            liar.send(wire.Resume(1, session, held, waited_ms=5000))
+    assert 0 < held < 1.5 * sum(len(row["tokens"]) for row in events(sim, "ack", since_s)) / 60

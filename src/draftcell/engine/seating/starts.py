@@ -105,7 +105,9 @@ class Starts:
             return False
         self.cancel(seat)
         seat.until = self._seats.served_s + SEAT_KEPT_S
-        waited_s, least_s = now - start.since, start.least_excused_s
+        # The wait is the phone's word, so it cannot reach back beyond a turn that this server gave it.
+        since = max(start.since, float(self._scheduler.controller.served_at[seat.number]))
+        waited_s, least_s = now - since, start.least_excused_s
         if least_s and seat.session is not None and seat.sent < len(seat.session.tokens):
             waited_s = least_s = 0.0  # tokens that were merged meanwhile end its wait, and the next has only the 2 s
         self._scheduler.start(seat, now, waited_s, 0.0 if least_s is None else max(waited_s, least_s))
