@@ -89,8 +89,9 @@ class BatchRunner:
             self.due_at = verified.end + (self.last_s if self.batches else 0.0)
             if self.measured and verified.typical:
                 self._recent.append((verified.end - verified.start) / predicted_s)
-                over_s = verified.end - verified.start - predicted_s
-                if self.slow and over_s > max(predicted_s, LATE_S / RECENT_BATCHES):
+                if verified.end - verified.start <= max(SLOW * predicted_s, predicted_s + LATE_S / RECENT_BATCHES):
+                    self._late_at = -inf
+                elif self.slow:
                     self._late_at = verified.end
             if self._warmed_up and verified.typical and not self._probing_again:
                 self._cost.observe(len(jobs), drafted, verified.end - verified.start, prefilled)
