@@ -74,6 +74,7 @@ class ControlSettings(Table, frozen=True, kw_only=True):
     # Gains nothing, and is off since it costs 4% on `heavy-drafts`. Turn it on only to measure what choosing shares is
     # worth. See journal/measurements.md.
     equal_shares: bool = False
+    as_published: bool = False  # the bench runs a baseline without the deadlines
 
     @property
     def least_floor_tokens_s(self) -> float:
@@ -149,6 +150,8 @@ class Fleet(Table, frozen=True, kw_only=True):
             raise ValueError("servers: each needs a name of its own")
         if self.other_secret_files and self.secret_file is None:
             raise ValueError("other_secret_files: needs secret_file")
+        if self.control.as_published and self.model.name != ModelSettings().name:
+            raise ValueError("control.as_published: it drops the deadlines, so it is only for the bench's stand-in")
         if len({cell.id for cell in self.cells}) < len(self.cells):
             raise ValueError("cells: each needs an id of its own")
         for cell in self.cells:

@@ -1,10 +1,16 @@
 """Crowds, faults and outages that once cost admitted phones their 2 s or their 5 s."""
 
+import pytest
+from msgspec import convert, to_builtins
 from msgspec.structs import replace
-from simulated import Probe, events, fleet, flowing
+from simulated import Probe, events, fleet, flowing, scenario
 
+from draftcell.lab.scenario.spec import fleet_for
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.trial import Trial
 from draftcell.protocol import phone as wire
 from draftcell.protocol.limits import SEAT_KEPT_S
+from draftcell.settings import ControlSettings, Fleet
 
 CHANNELS = [[0, 0.05], [1, 0.08], [10, 0.35], [50, 0.8], [100, 1.0]]
 CACHED = {"max_batch": 8, "fixed_ms": 40, "per_token_ms": 0.1, "prefill_token_ms": 0.1, "cache_tokens": 15_000}
@@ -66,3 +72,18 @@ def test_a_rider_who_moves_to_a_cache_that_is_full_of_guests_is_checked_where_it
     moved.resume(request, 0, from_cell=4)
     sim.run_for(3)
     assert len(moved.tokens()) > 5 and not moved.all(wire.Refuse)
+
+
+@pytest.mark.parametrize("policy", ["fifo", "tetris", "naive"])
+def test_a_fleet_file_keeps_the_deadlines_whichever_policy_it_names(policy):
+    plan = scenario({"count": 30, "channel": CHANNELS}, uplink={"capacity_mbit_s": 2, "bytes_per_draft_token": 4000})
+    control = ControlSettings(policy=policy)
+    sim = Trial(plan, control, Hardware(), 1, replace(fleet_for(plan, control), control=control))
+    sim.run_for(4)
+    assert sim.conclude().waits.excused == 0
+
+
+def test_only_the_stand_in_runs_without_deadlines():
+    bench = fleet_for(scenario(), ControlSettings(policy="fifo"))
+    with pytest.raises(ValueError, match="as_published"):
+        convert(to_builtins(bench) | {"model": {"name": "distilgpt2"}}, Fleet)

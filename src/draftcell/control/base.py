@@ -54,7 +54,7 @@ class Outcome(Struct, gc=False):
 class Controller:
     """Owns what is known of each seat, and decides its orders, share and turns from what phones and batches show."""
 
-    keeps_promise = True  # a baseline that waits for drafts, however long they take, is left as it was published
+    keeps_promise = True  # on the bench too. A baseline runs there as it was published, and waits for its drafts.
     waits_for_groups = False
 
     def __init__(
@@ -157,8 +157,9 @@ class Controller:
         return np.where(self.waiting, now - self.served_at, -1.0)
 
     def pace_s(self) -> tuple[float, float]:
-        """The wait between turns that it finds cheap, and the longest. Both are endless under a baseline."""
-        return (LONGEST_WAIT_S, LONGEST_WAIT_S) if self.keeps_promise else (np.inf, np.inf)
+        """The wait between turns that it finds cheap, and the longest. Both are endless for the bench's baselines."""
+        endless = self.settings.as_published and not self.keeps_promise
+        return (np.inf, np.inf) if endless else (LONGEST_WAIT_S, LONGEST_WAIT_S)
 
     def pick(self, now: float, room: Room) -> list[tuple[int, int]]:
         """Seats for the next batch, each with how many of its held tokens to check. None is already in a batch."""

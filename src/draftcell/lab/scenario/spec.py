@@ -11,6 +11,7 @@ from typing import Annotated, Literal, cast
 from msgspec import Meta, Struct, field
 from msgspec.structs import asdict, replace
 
+from draftcell.control.policies import POLICIES
 from draftcell.errors import UserError
 from draftcell.models.standin.recording import Recording, load_recording
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
@@ -358,7 +359,7 @@ def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int]
         lend=scenario.lend,
         retention_s=scenario.retention_s,
         model=ModelSettings(seed=scenario.seed, replies=scenario.replies, **asdict(verifier)),
-        control=control,
+        control=replace(control, as_published=not POLICIES[control.policy].keeps_promise),
         prefixes=scenario.prefixes,
         corpus=scenario.corpus,
     )
