@@ -154,3 +154,16 @@ def test_a_drafter_goes_on_without_a_grammar_that_never_answers(tiny):
         return await done
 
     assert len(tiny.runner.run(guess())) > 1
+
+
+def test_processes_that_are_stopped_for_good_are_woken(tiny):
+    session = Session(asking(LETTERS))
+    while not tiny.step(session):
+        pass
+    try:
+        os.killpg(forker(tiny).pid, signal.SIGSTOP)
+        assert any(tiny.step(session) for _ in range(100)) and any(tiny.step(session) for _ in range(100))
+        forker(tiny).suspend()
+        assert tiny.vet(asking(LETTERS)) == ""
+    finally:
+        os.killpg(forker(tiny).pid, signal.SIGCONT)

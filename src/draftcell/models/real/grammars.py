@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from threading import Lock
 
@@ -21,6 +21,7 @@ from draftcell.models.real.grammar_steps import COMPILE_WITHIN_S, MESSAGE_BYTES,
 from draftcell.models.real.tokenizer import RealText
 
 STUCK_S = 10.0  # a process that has had no turn for this long says nothing about its grammar
+WAKE_AFTER_S = 1.0  # without an answer. A stopped process uses no CPU, so no limit would ever end the wait.
 FREE_STEP_S = 0.001  # of CPU for each token, which is not billed
 FROM_OUTSIDE = {-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP}
 
@@ -71,7 +72,7 @@ class Grammars:
         try:
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with theirs:
-                process = _Process(ours)
+                process = _Process(ours, self._wake)
                 socket.send_fds(self.orders(), [b"!"], [theirs.fileno()])
         except OSError as error:
             raise LostProcessError from error
@@ -84,6 +85,11 @@ class Grammars:
             if self._forker is None or self._forker[0].poll() is not None:
                 self._forker = self._start_forker()
             return self._forker[1]
+
+    def _wake(self) -> None:
+        if self._forker is not None and self._forker[0].poll() is None:
+            with suppress(ProcessLookupError):
+                os.killpg(self._forker[0].pid, signal.SIGCONT)
 
     def _start_forker(self) -> tuple[subprocess.Popen[bytes], socket.socket]:
         # To llguidance, a token that starts with the byte 0xFF is a control token.
@@ -115,15 +121,17 @@ def _stop(forker: subprocess.Popen[bytes], orders: socket.socket) -> None:
 class _Process:
     """Owns the link to one grammar's process. Closing it ends the process."""
 
-    def __init__(self, link: socket.socket) -> None:
+    def __init__(self, link: socket.socket, wake: Callable[[], object]) -> None:
         self.close = weakref.finalize(self, link.close)
         self.cpu_s = 0.0
         self.status: int | None = None
         self._link = link
         self._pid = 0
+        self._wake, self._wake_at = wake, 0.0
 
     def send(self, message: object) -> None:
         """It cannot block, since each question waits for the answer to the last."""
+        self._wake_at = time.monotonic() + WAKE_AFTER_S
         try:
             self._link.send(msgpack.encode(message))
         except OSError as error:
@@ -131,7 +139,13 @@ class _Process:
 
     def answer(self, until: float) -> Answer:
         while self.status is None:
-            word = self._read(until)
+            if (word := self._read(min(until, self._wake_at))) is None:
+                if (now := time.monotonic()) >= self._wake_at:
+                    self._wake_at = now + WAKE_AFTER_S
+                    self._wake()
+                if now >= until:
+                    raise NoAnswerError
+                continue
             if isinstance(word, Started):
                 self._pid = word.pid
                 continue
@@ -141,7 +155,7 @@ class _Process:
             self.status = word.status
         raise LostProcessError if self.status in FROM_OUTSIDE else CostlyGrammarError
 
-    def _read(self, until: float) -> Started | Answer | Ended:
+    def _read(self, until: float) -> Started | Answer | Ended | None:
         try:
             self._link.settimeout(max(until - time.monotonic(), 0))
             message = self._link.recv(MESSAGE_BYTES)
@@ -149,7 +163,7 @@ class _Process:
             if self._pid:
                 with suppress(psutil.Error):
                     self.cpu_s = sum(psutil.Process(self._pid).cpu_times()[:2])
-            raise NoAnswerError from None
+            return None
         except OSError as error:
             raise LostProcessError from error
         if not message:
