@@ -36,4 +36,7 @@ its servers are not compared until they are upgraded. A fleet that changes to an
 
 A majority is not enough: engines that are replaced one at a time would outvote the one that made the saved text. So the hash is kept for good.
 
+The tester of the clients then showed that two new servers with a wrong engine could settle on its hash before they heard the third, and kept it after they were put right. A start now
+forgets a hash that its engine does not give, if the folder has no session (`test_the_fleets_hash_binds_a_folder_only_once_it_holds_text`).
+
 Eight replies are a sample, and can miss an engine that differs once in thousands of tokens. The running hash still keeps copies that differ from being joined.

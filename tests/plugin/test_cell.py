@@ -159,3 +159,19 @@ def test_a_server_whose_engine_has_changed_holds_its_copy_and_makes_no_token(tmp
             fleet.settled("a")
         assert "other trial replies" in fleet.run("status").stdout
         asyncio.run(ride(fleet, 1, None, [(50, lambda: restart("a", ""))]))
+
+
+@pytest.mark.parametrize("served", [False, True])
+def test_the_fleets_hash_binds_a_folder_only_once_it_holds_text(tmp_path, monkeypatch, served):
+    monkeypatch.setenv("PLANTED_DRIVER", "")
+    model = ModelSettings(name="plugin:planted:OnAnotherDriver", fixed_ms=10)
+    with real_fleet(tmp_path, "ab", model=model) as fleet:
+        if served:
+            asyncio.run(ride(fleet, 1, None, []))
+        monkeypatch.setenv("PLANTED_DRIVER", "newer")
+        for name in "ab":
+            fleet.kill(name)
+        for name in "ab":
+            fleet.start(name)
+        until(lambda: fleet.log("a").count("passed its trial") == 2 and fleet.log("a").count("listening for") == 2)
+        assert ("other trial replies than the fleet's" in fleet.log("a")) == served

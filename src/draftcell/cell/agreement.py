@@ -40,5 +40,7 @@ class Agreement:
         if not ours.fleet and (theirs.fleet or theirs.own in (ours.own, *self._others.values())):
             self.replies = ours = Replies(ours.own, theirs.fleet or theirs.own)
             self._keep(ours.fleet)
+            if objection := self.objection:
+                logger.warning("this server: %s", objection)
         self._others[name] = theirs.own
         return theirs.fleet in (0, ours.fleet)

@@ -22,6 +22,7 @@ from draftcell.ports import Clock
 from draftcell.settings import ModelSettings
 from draftcell.storage.files import write_durably
 from draftcell.storage.lineage import decoded
+from draftcell.storage.preview import has_sessions
 
 if TYPE_CHECKING:
     from draftcell.models.plugin.verifier import PluginVerifier
@@ -79,6 +80,9 @@ class TrialRecord:
             kept.own = await verifier.rehearse(kept.own)
         except EngineError as error:
             raise UserError(f"model {name} fails a harmless request: {error}") from None
+        own = int.from_bytes(sha256(msgspec.json.encode(kept.own)).digest()[:6]) + 1
+        if kept.fleet not in (0, own) and not has_sessions(self._folder):
+            kept.fleet = 0  # it guards no text, and two new servers with a wrong engine may have settled on it
         if (content := msgspec.json.encode(kept)) != found:
             self._unsaved[REPLIES_FILE_NAME] = content
 
@@ -87,7 +91,6 @@ class TrialRecord:
             self._unsaved[REPLIES_FILE_NAME] = msgspec.json.encode(kept)
             self.save()
 
-        own = int.from_bytes(sha256(msgspec.json.encode(kept.own)).digest()[:6]) + 1
         self.agreement = Agreement(own, kept.fleet, keep)
 
     def _read(self, name: str) -> bytes | None:

@@ -3,6 +3,7 @@
 import shutil
 from collections.abc import Callable, Iterable
 from contextlib import closing
+from itertools import chain, islice
 from pathlib import Path
 
 from draftcell.net.clock import RealClock
@@ -19,6 +20,10 @@ ANY_RETENTION_S = 900
 
 def unfinished(folder: Path) -> list[Session]:
     return _sessions(folder, lambda table: (each for step in table.walk() for each in step if not each.finish))
+
+
+def has_sessions(folder: Path) -> bool:
+    return bool(_sessions(folder, lambda table: islice(chain.from_iterable(table.walk()), 1)))
 
 
 def has_generation(folder: Path, generation: int) -> bool:
