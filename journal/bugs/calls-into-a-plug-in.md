@@ -24,6 +24,14 @@ half. A helper's empty verdict meant only that it lacked the text, so the primar
 - After a batch has cost a restart, its jobs run one at a time.
 - A helper sends its verifier's objection with the verdict, and the primary ends the request. The last release ignores that field.
 
+## What the first fix broke or missed
+
+The tester of the clients found three things:
+
+- Pieces were fetched 256 at a time while the server's loop waited, so a tokenizer that takes 11 ms stalled a cell for 7 s. A fetch now takes the piece that is needed, and others for only 1 ms.
+- A template that loads for 3 s at its first use was killed before it was ever ready, and the cell never served. A start now tries each call once, under its own long deadline.
+- A worker in a session of its own outlived the server. Workers are now also found by a variable that they inherit (`models/plugin/workers.py`). One that has neither that nor the group is still missed.
+
 ## What is left
 
 A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for them: up to 4.5 s with an engine that loads in 2 s.

@@ -240,6 +240,25 @@ class UnrulyText(Bytes):
         return super().piece(token)
 
 
+class SlowText(Bytes):
+    """Its template loads at its first use, and each piece is a call to another server, which the file records."""
+
+    def __init__(self, calls):
+        super().__init__()
+        self.calls, self.loaded = calls, False
+
+    def chat_prompt(self, messages, tools=()):
+        time.sleep(3 * (not self.loaded))
+        self.loaded = True
+        return super().chat_prompt(messages, tools)
+
+    def piece(self, token):
+        with self.calls.open("a") as calls:
+            print(token, file=calls)
+        time.sleep(0.011)
+        return super().piece(token)
+
+
 class UnrulyVerifier(Verifier):
     vocabulary, obeys, patience_s = 1000, frozenset({"grammar"}), 0.3
     broken = False
@@ -271,10 +290,13 @@ class Unruly(Announcer):
     def __init__(self, argument):
         super().__init__("")
         self.folder = Path(argument)
+        if (self.folder / "slow text").exists():
+            self.text = SlowText(self.folder / "slow text")
 
     def verifier(self, settings):
         orders = (self.folder / "orders").read_text()
-        worker = subprocess.Popen(["sleep", "1000"], close_fds=False).pid if "has a worker" in orders else 0
+        options = {"close_fds": False, "start_new_session": "in its own session" in orders}
+        worker = subprocess.Popen(["sleep", "1000"], **options).pid if "has a worker" in orders else 0
         with (self.folder / "starts").open("a") as starts:
             print(os.getpid(), worker, file=starts)
         misbehave("start", orders)

@@ -248,3 +248,33 @@ def test_an_app_ends_while_its_drafter_hangs(engine):
         assert app.wait(30) == 0
     finally:
         app.kill()
+
+
+def test_a_slow_tokenizer_is_asked_only_for_what_is_needed_and_may_load_at_its_first_use(engine, tmp_path):
+    async def script(verifier):
+        assert reply_text(verifier.text, b"Hi") == "Hi"
+        assert set(map(int, calls.read_text().split())) == {0, *b"Hi"}  # each process tries one as it starts
+        assert "Next train?" in rendered(verifier.text, [ChatMessage("user", "Next train?")], ())
+
+    (calls := tmp_path / "slow text").touch()
+    engine.run(script)
+
+
+def test_a_worker_in_its_own_session_ends_before_a_restart_and_with_a_killed_server(engine, tmp_path):
+    engine.order("has a worker in its own session")
+    server = engine.app(f"""
+    verifier = load_verifier(ModelSettings(name=model), RealClock())
+    open({str(tmp_path / "loaded")!r}, "w").close()
+    await asyncio.sleep(100)
+    """)
+    try:
+        until((tmp_path / "loaded").exists)
+        os.kill(engine.starts()[0][0], signal.SIGKILL)
+        until(lambda: len(engine.starts()) == 2)
+        assert [ended(worker) for _, worker in engine.starts()] == [True, False]
+        server.kill()
+        until(lambda: all(ended(pid) for start in engine.starts() for pid in start))
+    finally:
+        server.kill()
+        for pid in (worker for _, worker in engine.starts() if not ended(worker)):
+            os.kill(pid, signal.SIGKILL)

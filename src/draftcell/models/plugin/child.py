@@ -1,6 +1,7 @@
 """The processes in which a server runs a plug-in's code, since only a process can be stopped wherever it has hung."""
 
 import os
+import secrets
 import signal
 import socket
 import struct
@@ -16,6 +17,7 @@ from typing import NoReturn
 
 import psutil
 
+from draftcell.models.plugin import workers
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.streams import finish_log, never_wait_for
 
@@ -26,7 +28,8 @@ TRANSFER_S = 2  # with no progress in the middle of a message
 END_WITHIN_S = 10.0
 # It leads the group, and ends it when the server's end of its input closes. No plug-in's code runs in it, so it acts
 # even if the engine has hung or died, and it keeps the group's number from being used again.
-KEEPER = ("/bin/sh", "-c", "trap '' INT TERM HUP; read _; kill -s KILL 0")
+KEEPER = ("/bin/sh", "-c", "trap '' INT TERM HUP; read _; \"$@\"; kill -s KILL 0", "keeper")
+SWEEP = (sys.executable, "-P", "-m", workers.__name__)  # which it runs first, for workers that have left the group
 
 
 class HungError(EngineError):
@@ -51,17 +54,21 @@ class Child:
 
     def __init__(self, program: Program, first_message: bytes) -> None:
         """It loads meanwhile, and `loaded` waits for that."""
-        self._program, self._began = program, time.monotonic()
+        self._program, self._began, self._mark = program, time.monotonic(), secrets.token_hex(16)
         try:
             near, far = socket.socketpair()
             for option in (socket.SO_SNDTIMEO, socket.SO_RCVTIMEO):
                 near.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", TRANSFER_S, 0))
             self._pipe = Connection(near.detach())
-            self._keeper = subprocess.Popen(KEEPER, stdin=subprocess.PIPE, process_group=0)
+            self._keeper = subprocess.Popen((*KEEPER, *SWEEP, self._mark), stdin=subprocess.PIPE, process_group=0)
             with far:
                 command = sys.executable, "-P", "-m", program.module, str(far.fileno())
                 self._process = subprocess.Popen(
-                    command, stdin=subprocess.DEVNULL, pass_fds=[far.fileno()], process_group=self._keeper.pid
+                    command,
+                    stdin=subprocess.DEVNULL,
+                    pass_fds=[far.fileno()],
+                    process_group=self._keeper.pid,
+                    env=os.environ | {workers.MARK: self._mark},
                 )
             self._pipe.send_bytes(first_message)
         except OSError as error:
@@ -101,7 +108,8 @@ class Child:
         group, until = self._keeper.pid, time.monotonic() + END_WITHIN_S
         with suppress(ProcessLookupError, PermissionError):
             os.killpg(group, signal.SIGKILL)
-        while (self._process.poll() is None or _runs(group)) and time.monotonic() < until:
+        strays = workers.kill_marked(self._mark)
+        while (self._process.poll() is None or _runs(group, strays)) and time.monotonic() < until:
             time.sleep(STEP_S / 10)
         self._keeper.communicate()
 
@@ -118,10 +126,10 @@ class Child:
         raise BlockingIOError
 
 
-def _runs(group: int) -> bool:
+def _runs(group: int, strays: set[int]) -> bool:
     for pid in psutil.pids():
         with suppress(OSError, psutil.Error):
-            if os.getpgid(pid) == group and psutil.Process(pid).status() != psutil.STATUS_ZOMBIE:
+            if (pid in strays or os.getpgid(pid) == group) and psutil.Process(pid).status() != psutil.STATUS_ZOMBIE:
                 return True
     return False
 

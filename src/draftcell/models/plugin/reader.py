@@ -74,14 +74,14 @@ class Reader:
 
 
 class ReadText:
-    """A plug-in's `Text`, through a reader. It owns the pieces that have been asked for, a page at a time."""
+    """A plug-in's `Text`, through a reader. It owns the pieces that have been asked for, and their neighbours."""
 
     def __init__(self, reader: Reader) -> None:
         self.tokenizer, controls, self.stop_strings, self.end_tokens, encodes, self.takes_grammars = reader.ready()
         self.controls: Mapping[str, int] = controls
         self.encode = self._encode if encodes else None
         self._reader = reader
-        self._pages: dict[int, list[bytes | None]] = {}
+        self._pieces: dict[int, bytes | None] = {}
 
     def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> str:
         try:
@@ -94,24 +94,27 @@ class ReadText:
 
     def piece(self, token: int) -> bytes:
         """Nothing if the engine fails on it. That only spoils a guess, or a quotation, which has a checksum."""
-        return self._page(token)[token % PAGE_TOKENS] or b""
+        if token not in self._pieces:
+            self._fetch_page(token)
+        return self._pieces[token] or b""
 
     def sure_piece(self, token: int) -> bytes:
         """For deciding where a reply ends, which no failure may change. Raises `ReadError`."""
-        page, place = self._page(token), token % PAGE_TOKENS
-        if page[place] is None:
-            (page[place],) = self._reader.call(reading.pieces, range(token, token + 1))
-        if (piece := page[place]) is None:
+        if token not in self._pieces:
+            self._fetch_page(token)
+        if self._pieces[token] is None:
+            self._pieces |= self._reader.call(reading.pieces, [token])
+        if (piece := self._pieces[token]) is None:
             raise ReadError(f"it has no piece for the token {token}")
         return piece
 
-    def _page(self, token: int) -> list[bytes | None]:
-        if (first := token - token % PAGE_TOKENS) not in self._pages:
-            try:
-                self._pages[first] = self._reader.call(reading.pieces, range(first, first + PAGE_TOKENS))
-            except ReadError:
-                self._pages[first] = [None] * PAGE_TOKENS
-        return self._pages[first]
+    def _fetch_page(self, token: int) -> None:
+        page = range(first := token - token % PAGE_TOKENS, first + PAGE_TOKENS)
+        wanted = [token, *(other for other in page if other != token and other not in self._pieces)]
+        try:
+            self._pieces |= self._reader.call(reading.pieces, wanted)
+        except ReadError:
+            self._pieces |= dict.fromkeys(wanted)
 
     def _encode(self, text: str) -> list[int]:
         """For guesses, which can do without."""

@@ -4,6 +4,7 @@ Each answer is checked and made of plain values here, so that none of a plug-in'
 """
 
 import pickle
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 from multiprocessing.connection import Connection
@@ -21,6 +22,7 @@ from draftcell.models.plugin.interfaces import Engine, EngineError
 from draftcell.models.text import ChatMessage, Tool
 from draftcell.protocol.phone import Request
 
+PIECES_S = 0.001
 Count = Annotated[int, Meta(ge=0, lt=NO_LIMIT)]
 # The tokenizer's fingerprint, control tokens, stop strings and end tokens, and whether it encodes and takes grammars.
 Facts = tuple[int, dict[str, Count], tuple[Annotated[str, Meta(min_length=1)], ...], tuple[Count, ...], bool, bool]
@@ -28,12 +30,23 @@ Facts = tuple[int, dict[str, Count], tuple[Annotated[str, Meta(min_length=1)], .
 
 def facts(engine: Engine) -> Facts:
     text = engine.text
-    text.count("Hello")  # a tokenizer that loads at its first use does so now
+    text.count("Hello")
+    _warm(engine)
     controls = {spelling: index(token) for spelling, token in text.controls.items()}
     ends = sorted(map(index, getattr(text, "end_tokens", ())))
     can = bool(getattr(text, "encode", None)), bool(getattr(text, "takes_grammars", False))
     found: Facts = msgspec.convert((text.tokenizer, controls, tuple(text.stop_strings), ends, *can), Facts)
     return found
+
+
+def _warm(engine: Engine) -> None:
+    """Whatever loads at its first use does so now, while there is time for that."""
+    for tools in ((), [Tool("hello")]):
+        with suppress(Exception):
+            chat_prompt(engine, [ChatMessage("user", "Hello")], tools)
+    with suppress(Exception):
+        first_objection(engine, Request("Hello", 0, 1), NO_LIMIT)
+    pieces(engine, [0])
 
 
 def parts(engine: Engine, session: bytes, request: Request) -> tuple[Part, ...]:
@@ -75,12 +88,16 @@ def encode(engine: Engine, text: str) -> list[int]:
     return msgspec.convert(list(map(index, engine.text.encode(text))), list[Count])  # type: ignore[attr-defined]
 
 
-def pieces(engine: Engine, tokens: range) -> list[bytes | None]:
-    """None where the engine fails."""
-    found: list[bytes | None] = [None] * len(tokens)
-    for place, token in enumerate(tokens):
+def pieces(engine: Engine, tokens: Sequence[int]) -> dict[int, bytes | None]:
+    """The first, and as many more as come quickly, since a server's loop waits. None where the engine fails."""
+    found: dict[int, bytes | None] = {}
+    until = time.monotonic() + PIECES_S
+    for token in tokens:
+        found[token] = None
         with suppress(Exception):
-            found[place] = bytes(memoryview(engine.text.piece(token)))
+            found[token] = bytes(memoryview(engine.text.piece(token)))
+        if time.monotonic() > until:
+            break
     return found
 
 
