@@ -32,6 +32,9 @@ The tester of the clients found three things:
 - A template that loads for 3 s at its first use was killed before it was ever ready, and the cell never served. A start now tries each call once, under its own long deadline.
 - A worker in a session of its own outlived the server. Workers are now also found by a variable that they inherit (`models/plugin/workers.py`). One that has neither that nor the group is still missed.
 
+The tester of the core found that SIGTERM during a batch ended a server with status 70 and a traceback. Nobody read the error of the batch that the stop had cut short, so asyncio reported
+it. It is now read and dropped (`test_work_that_a_stop_cuts_short_is_no_internal_error`).
+
 ## What is left
 
 A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for them: up to 4.5 s with an engine that loads in 2 s.

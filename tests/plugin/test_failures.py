@@ -1,6 +1,7 @@
 """Every call into a plug-in may raise, end its process or hang. That costs one request, and a bounded time."""
 
 import asyncio
+import gc
 import os
 import signal
 import subprocess
@@ -278,3 +279,17 @@ def test_a_worker_in_its_own_session_ends_before_a_restart_and_with_a_killed_ser
         server.kill()
         for pid in (worker for _, worker in engine.starts() if not ended(worker)):
             os.kill(pid, signal.SIGKILL)
+
+
+def test_work_that_a_stop_cuts_short_is_no_internal_error(engine):
+    async def script(verifier):
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
+        verifier.submit([job("verify hangs")], errors.append)
+        verifier.vet(Request("parts hangs", 0, 9), lambda *answer: errors.append(answer))
+        verifier.close()
+        await asyncio.sleep(0.1)
+        gc.collect()
+
+    errors = []
+    engine.run(script)
+    assert not errors

@@ -9,6 +9,7 @@ from contextlib import ExitStack, closing
 from functools import lru_cache, partial
 from hashlib import blake2b
 from threading import Event, Lock
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -29,6 +30,8 @@ LOOK_EVERY_S = 1.0
 GRAMMAR_WITHIN_S = 10.0
 BLAMED = "the engine keeps failing on this request, and answers others"
 UNREADABLE = "the engine cannot read this request"
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
@@ -104,8 +107,7 @@ class PluginVerifier:
             began = time.monotonic()
             return self._read(request, objection), time.monotonic() - began
 
-        work = self._loop.run_in_executor(thread, read)
-        work.add_done_callback(lambda work: self._closed.is_set() or done(*work.result()))
+        self._run_on(thread, read, lambda answer: done(*answer))
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """A session that another server admitted may fail here. It is then held as one token until its turn ends it."""
@@ -121,14 +123,22 @@ class PluginVerifier:
         """If the engine cannot answer anything, a callback on the server's thread raises."""
         apart = jobs if self.cache_tokens else _with_own_keys(jobs)
         batch = [self._prepare(job) for job in apart]
-        work = self._loop.run_in_executor(self._thread, self._verify, batch)
-        work.add_done_callback(partial(self._finish, batch, done))
+        self._run_on(self._thread, partial(self._verify, batch), lambda result: self._finish(batch, done, *result))
         for lent in {job.session for job in apart} - {job.session for job in jobs}:
             self.forget(lent)
 
     def forget(self, session: bytes) -> None:
         if not self._closed.is_set():
             self._thread.submit(lambda: self._supervisor.process.forget(session))
+
+    def _run_on(self, thread: ThreadPoolExecutor, work: Callable[[], T], then: Callable[[T], object]) -> None:
+        def ended(future: asyncio.Future[T]) -> None:
+            if self._closed.is_set():
+                future.exception()  # or asyncio would report, as an internal error, the work that the stop cut short
+            else:
+                then(future.result())
+
+        self._loop.run_in_executor(thread, work).add_done_callback(ended)
 
     def _ask_parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         return self._reader.call(reading.parts, session, request)
@@ -181,14 +191,8 @@ class PluginVerifier:
         return answers, Verified([], start, self._clock.time(), typical, cached)
 
     def _finish(
-        self,
-        batch: list[Work],
-        done: Callable[[Verified], object],
-        work: asyncio.Future[tuple[list[list[int]], Verified]],
+        self, batch: list[Work], done: Callable[[Verified], object], answers: list[list[int]], verified: Verified
     ) -> None:
-        if self._closed.is_set():
-            return
-        answers, verified = work.result()
         verified.verdicts = [self._verdict(*each, tokens) for each, tokens in zip(batch, answers, strict=True)]
         done(verified)
 
