@@ -157,6 +157,8 @@ class Fleet(Table, frozen=True, kw_only=True):
         for cell in self.cells:
             if cell.home not in names:
                 raise ValueError(f"cells: the home of cell {cell.id} must be one of {', '.join(names)}")
+        # A browser drops a leading byte-order mark, and would then name the prefix for a text that lacks it.
+        self.prefixes.update({name: text.lstrip("\ufeff") for name, text in self.prefixes.items()})
         for name, text in self.prefixes.items():
             if not 0 < len(text.encode()) <= MAX_PROMPT_BYTES:
                 raise ValueError(f"prefixes.{name}: must have from 1 to {MAX_PROMPT_BYTES} bytes")
