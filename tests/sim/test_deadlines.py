@@ -12,12 +12,8 @@ from draftcell.lab.sim.run import simulate
 from draftcell.lab.sim.trial import Trial
 from draftcell.settings import ControlSettings
 
-LOW_PROBE = pytest.mark.xfail(strict=True, reason="one quick trial batch seats a third too many, and starves prefill")
 
-
-@pytest.mark.parametrize(
-    ("name", "seats", "seconds"), [("train-arrives", 600, 20), pytest.param("slow-verifier", 100, 60, marks=LOW_PROBE)]
-)
+@pytest.mark.parametrize(("name", "seats", "seconds"), [("train-arrives", 600, 20), ("slow-verifier", 100, 60)])
 def test_newcomers_cannot_lengthen_the_waits_of_those_who_are_seated(name, seats, seconds):
     report = simulate(replace(load_scenario(name), duration_s=seconds), ControlSettings())
     assert report.held and report.longest_wait_s < 1.5

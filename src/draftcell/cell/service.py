@@ -185,10 +185,11 @@ class Service:
         runner, stalls = self._resources.loop.runner, self._resources.stalls
         wait_s, awake_s = self.scheduler.longest_wait_s(now), now - stalls.woke_at
         disk_s, held_s = self._context.copy.stalled_s(now), self.primary.unconfirmed_s(now)
+        probe_s = now - runner.ends_at - self._resources.verifier.patience_s  # trial batches are slow, but they end
         delays_s = {
             "its process keeps stalling": stalls.repeated_s,
             "its verifier has hung": min(now - runner.ends_at, awake_s) * runner.hung(now, stalls.woke_at),
-            "its verifier has not started": min(now - self._began_at, awake_s) * (not runner.measured),
+            "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
             "its verifier has become slow": wait_s / 2 * runner.slow,
             "its disk has stalled": min(disk_s, awake_s),
             "its standbys confirm its writes late": min(held_s, awake_s) * (held_s > 2 * disk_s),
