@@ -1,14 +1,22 @@
 """A session lasts the retention from when it was last served, by the clock of the primaries that served it."""
 
+from itertools import product
+
+import pytest
+from msgspec.structs import replace
 from simulated import Probe, running
 
+from draftcell.cell.erasure import Erasing
 from draftcell.protocol import phone as wire
+from draftcell.protocol.admin import Erasure
 
 SHORT = wire.Request("Which platform?", seed=5, max_tokens=8)
+QUIET = {"count": 1, "reply_tokens": 2, "think_s": 300}
+RETENTION_S = 90
 
 
-def ask_and_leave(sim, request=SHORT, name="probe", machine=None):
-    probe = Probe(sim, machine, name)
+def ask_and_leave(sim, request=SHORT, name="probe"):
+    probe = Probe(sim, name=name)
     probe.ask(request)
     probe.finish()
     probe.send(wire.Leave())
@@ -16,8 +24,8 @@ def ask_and_leave(sim, request=SHORT, name="probe", machine=None):
     probe.link.close()
 
 
-def resumable(sim, request=SHORT, name="probe"):
-    probe = Probe(sim, name=name)
+def resumable(sim, request=SHORT, name="probe", machine=None):
+    probe = Probe(sim, machine, name)
     probe.resume(request, request.max_tokens)
     sim.run_until(lambda: probe.all(wire.Admit | wire.Error), 5, "an answer to the resume")
     probe.link.close()
@@ -38,3 +46,124 @@ def test_a_resume_that_an_ask_follows_at_once_renews_an_archived_session():
     sim.run_for(30)
     assert [ack for ack in again.all(wire.Ack) if ack.ticket == 2 and len(ack.tokens) == 8]
     assert resumable(sim)
+
+
+def holders(sim, request=SHORT):
+    return [name for name, each in sim.machines.items() if request.prompt.encode() in each.folder.dump()]
+
+
+def from_old_disks(servers=3):
+    """The cell goes on from disks that are 200 s old, without the last server. Returns what starts that again."""
+    sim = running(QUIET, servers=servers, retention_s=RETENTION_S)
+    ask_and_leave(sim, name="long ago")
+    sim.run_for(3)
+    *old, newer = sim.machines.values()
+    backups = [machine.folder.copy() for machine in old]
+    sim.run_for(190)
+    ask_and_leave(sim, name="lately")
+    sim.run_for(10)
+    start_newer = sim.faults.kill(newer)
+    for machine, backup in zip(old, backups, strict=True):
+        sim.faults.restore(machine, backup)()
+    sim.run_for(1)
+    sim.watch.give_up()
+    sim.faults.go_on_without(newer.name)
+    sim.run_until(sim.serving, 5, "the old disks to serve")
+    sim.run_for(6)
+    return sim, start_newer
+
+
+@pytest.mark.parametrize("restarted", ["", "s0", "s0 s1"])
+def test_a_returning_copys_mark_leaves_each_session_its_age(restarted):
+    sim, start_newer = from_old_disks()
+    for name in ("kept", "left to expire"):
+        ask_and_leave(sim, name=name)
+    sim.run_for(65)
+    for start in [start_newer, *(sim.faults.kill(sim.machines[name]) for name in restarted.split())]:
+        start()
+    sim.run_for(8)
+    assert [resumable(sim, name=name) for name in ("kept", "lately", "long ago")] == [True, True, False]
+    sim.run_for(30)
+    assert not resumable(sim, name="left to expire")
+    sim.run_for(RETENTION_S)
+    assert holders(sim) == []
+
+
+@pytest.mark.parametrize("stale", ["s0", "s2"])
+def test_the_rest_of_a_line_follows_when_a_stale_copy_of_it_has_met_the_newer_one(stale):
+    sim, start_newer = from_old_disks(servers=4)
+    start_stale = sim.faults.kill(sim.machines[stale])
+    sim.run_for(20)
+    ask_and_leave(sim)
+    starts = [sim.faults.kill(each) for each in sim.machines.values() if each.process.alive]
+    start_stale()
+    start_newer()
+    sim.run_for(1)
+    sim.watch.give_up()
+    for name in (stale, "s3"):
+        sim.machines[name].node.recover(0, {"s0", "s1", "s2"} - {stale})
+    sim.run_until(sim.serving, 5, "the two to serve")
+    sim.run_for(10)
+    for start in starts:
+        start()
+    sim.run_for(10)
+    assert resumable(sim)
+
+
+def test_an_erasure_moves_with_its_line():
+    sim, start_newer = from_old_disks(servers=4)
+    ask_and_leave(sim)
+    start_stale = sim.faults.kill(sim.machines["s2"])
+    sim.run_for(3)
+    sim.watch.excuse(wire.session_id("probe", SHORT))
+    Erasing(sim.primary().node, Erasure("probe"))
+    for start in (start_newer, start_stale):
+        sim.run_for(8)
+        start()
+    sim.run_for(8)
+    assert not resumable(sim)
+
+
+@pytest.mark.parametrize("apart", ["split", "suspended"])
+def test_a_copy_that_is_merely_behind_brings_nothing_back(apart):
+    sim = running(1, servers=4, retention_s=30)
+    ask_and_leave(sim)
+    sim.run_for(5)
+    process, began_s = sim.machines["s2"].process, sim.now_s
+    if apart == "split":
+        repairs = [sim.faults.cut([*product(["s0", "s1"], ["s2", "s3"]), *product(["s2", "s3"], ["s0", "s1"])])]
+        repairs += [sim.faults.cut_from_records(sim.machines[name]) for name in ("s0", "s1")]
+    else:
+        process.pause()
+        repairs = [lambda: process.jump(began_s - sim.now_s), process.resume]
+    sim.run_for(60)
+    assert not resumable(sim, machine=sim.machines["s2" if apart == "split" else "s0"])
+    for repair in repairs:
+        repair()
+    sim.run_for(10)
+    assert not resumable(sim)
+
+
+def test_a_drained_server_that_keeps_running_drops_its_text():
+    sim = running(1, servers=5, retention_s=15)
+    ask_and_leave(sim)
+    drained = sim.machines["s1"]
+    sim.call(drained, drained.node.drain)
+    sim.run_until(drained.node.drained, 10, "the drain")
+    assert "s1" in holders(sim)
+    sim.run_for(25)
+    assert holders(sim) == []
+
+
+def test_a_server_that_slept_while_its_cell_was_removed_brings_nothing_back():
+    sim = running(1, 1, retention_s=15)
+    fleet = sim.fleet
+    ask_and_leave(sim)
+    wake = sim.faults.inject("pause", sim.machines["s2"])
+    sim.run_for(3)
+    sim.reload(replace(fleet, cells=fleet.cells[1:]))
+    sim.run_for(20)
+    sim.reload(fleet)
+    wake()
+    sim.run_until(sim.serving, 8, "the cell to be served")
+    assert not resumable(sim)

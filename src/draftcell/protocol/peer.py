@@ -12,6 +12,8 @@ VERSION = 1
 STALLED_S = 1.0  # of a disk, after which its server gives its copy without syncing
 NO_PROCESS = 0  # a start that names a disk and no running process
 
+Lines = dict[str, Count]  # by the name of a line of primaries: the second at which it began (`sessions.lines`)
+
 
 class Member(Struct, array_like=True, frozen=True, gc=False):
     """One process start of one server."""
@@ -164,6 +166,7 @@ class Compare(Step):
     clock: Count
     erasures: dict[bytes, Count]  # all that the primary knows of
     text_sums: dict[int, int] = {}
+    lines: Lines | None = None  # the last release gives none
 
 
 class Holdings(Step):
@@ -176,6 +179,7 @@ class Holdings(Step):
     erasures: dict[bytes, Count]
     hashes: dict[bytes, int] = {}  # of those sessions' replies
     in_step_epoch: Count = 0  # the last in which this copy held all that its primary did
+    lines: Lines | None = None
 
 
 class Fill(Step):
@@ -200,6 +204,7 @@ class Write(Step):
     mark: Count
     pieces: list[Piece]
     erasures: dict[bytes, Count]  # new ones
+    lines: Lines | None = None  # if they have changed
 
 
 class Confirm(Step):

@@ -45,7 +45,8 @@ def holdings(table: Table, whole: bool, in_step_epoch: int, compare: Compare) ->
     listed = table.touched_in(seconds)
     hashes = {session.id: session.hash_at(len(session.tokens)) for session in listed}
     step, standing = (compare.cell, compare.epoch, compare.sync), (whole, table.clock, table.mark)
-    return Holdings(*step, *standing, seconds, sessions, seconds != differing, table.erasures, hashes, in_step_epoch)
+    more = seconds != differing
+    return Holdings(*step, *standing, seconds, sessions, more, table.erasures, hashes, in_step_epoch, table.lines)
 
 
 def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
@@ -92,7 +93,9 @@ class CatchUp:
         self._live = {session.id: session.touched for session in table.touched_since(table.clock - LIVE_S)}
         first = max(self._first, table.mark)
         sums, text_sums = ({s: each[s] for s in each if s >= first} for each in (table.sums(), table.text_sums()))
-        return Compare(*self._step, seq, sums, first, PAGE_SESSIONS, table.clock, table.erasures, text_sums)
+        return Compare(
+            *self._step, seq, sums, first, PAGE_SESSIONS, table.clock, table.erasures, text_sums, table.lines
+        )
 
     def adopted(self, pieces: list[Piece]) -> None:
         """Another copy's pieces can move a session to any past second, even to one on which both sums agreed."""

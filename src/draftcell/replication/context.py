@@ -7,7 +7,6 @@ from math import inf
 
 from draftcell.ports import Clock, Records
 from draftcell.protocol.peer import Condition, Member, PeerMessage
-from draftcell.replication.service_time import ServiceTime
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.silence import Silence
 from draftcell.replication.stored_record import StoredRecord
@@ -30,7 +29,6 @@ class Context:
     send: Callable[[str, PeerMessage], object]
     condition: Callable[[], Condition]
     round_trip_s: Callable[[str], float]  # to another server, as measured; 0 until it has answered
-    service_time: ServiceTime = field(default_factory=ServiceTime)
     silence: Silence = field(default_factory=Silence)
     differences: int = 0  # times that this process, as the primary, found two texts for one session
     stored: StoredRecord = field(init=False)

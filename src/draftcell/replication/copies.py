@@ -3,6 +3,7 @@
 from collections.abc import Container
 
 from draftcell.ports import Clock, Disk, Stored
+from draftcell.replication.marks import AHEAD_S
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.timing import AUDIT_S
 
@@ -29,6 +30,9 @@ class Copies(dict[int, SessionLog]):
         for cell, copy in self.items():
             copy.retention_s = retention_s
             if self._unheld_s.get(cell, 0.0) > retention_s and copy.table:
+                # With a mark, so that a server which was away cannot bring them back if the cell returns.
+                copy.table.clock += AHEAD_S
+                copy.table.expire(copy.table.clock)
                 copy.discard()
         if self._sweeping:
             return

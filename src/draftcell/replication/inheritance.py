@@ -8,6 +8,9 @@ skip, and otherwise once it has merged one more such process. Any other primary 
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.context import Context
 from draftcell.replication.timing import LATE_S
+from draftcell.sessions import lines
+
+FOUNDING = 1  # the version of a new cell's record
 
 
 class Inheritance:
@@ -44,4 +47,7 @@ class Inheritance:
             self.complete, copy.whole, self.written = True, True, copy.written
             if census_at >= self.began_at:
                 self._context.log("merged the copy of every server that may hold the cell")
+            if census_at >= self.began_at or self._record.version == FOUNDING:
+                name = f"{self._record.epoch}.{self._context.me.start}"
+                lines.join(copy.table, {name: copy.table.clock})
         return self.complete

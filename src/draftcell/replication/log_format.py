@@ -3,7 +3,7 @@
 import msgspec
 from msgspec import Struct
 
-from draftcell.protocol.peer import Piece, Record
+from draftcell.protocol.peer import Lines, Piece, Record
 from draftcell.sessions.archive import Sums, Totals
 from draftcell.sessions.table import Erasures
 
@@ -27,6 +27,7 @@ class Entry(Struct, array_like=True, omit_defaults=True, gc=False):
     texts: dict[str, str] = {}  # by digest: those that this log does not hold yet
     checkpoint: Checkpoint | None = None
     in_step_epoch: int = 0
+    lines: Lines | None = None  # with a checkpoint, and when they have changed
 
 
 entries = msgspec.msgpack.Decoder(Entry)

@@ -17,6 +17,7 @@ from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.membership import Membership
 from draftcell.replication.streams import Streams
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
+from draftcell.sessions import lines
 from draftcell.sessions.archive import span_s
 from draftcell.sessions.table import Erasures
 
@@ -218,6 +219,14 @@ class Primary:
         self.write(pieces)
         self._occupant.adopted(pieces, self._context.clock.time())
 
+    def carry(self, shift: lines.Shift) -> None:
+        """The new clock and the sessions that move with it are saved in one write."""
+        self._occupant.flush()
+        pieces, erasures = lines.carry(self.table, shift)
+        self.write(pieces)
+        self.erase(erasures)
+        self._context.log(f"met a copy whose clock is {shift.seconds} s ahead; {len(pieces)} sessions keep their age")
+
     def merged(self, member: Member, holdings: peer.Holdings) -> None:
         self._inheritance.merged(member, holdings.whole)
         self.census.merged(member)
@@ -237,7 +246,6 @@ class Primary:
         confirmed = quorum.confirmed(followers, membership.binding, self.in_sync.joining, self.in_sync.late)
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
             self._released, self.fresh_at, _, release = held.popleft()
-            self._context.service_time.note(self.table, self.fresh_at)
             if release is not None:
                 release()
 

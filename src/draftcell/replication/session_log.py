@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from draftcell.ports import Clock, Compaction, Disk, Stored
 from draftcell.protocol.limits import SEAT_KEPT_S
-from draftcell.protocol.peer import Piece, Record, encode
+from draftcell.protocol.peer import Lines, Piece, Record, encode
 from draftcell.replication.log_format import Checkpoint, Entry, entries
 from draftcell.replication.timing import LIVE_S
 from draftcell.sessions import texts
@@ -101,7 +101,8 @@ class SessionLog:
         table = self.table
         pieces = [session.piece(0) for session in table.in_memory()]
         checkpoint = Checkpoint([], {}, table.erasures, False)
-        return encode(Entry(self.record, False, table.clock, table.mark, pieces, {}, checkpoint, self.in_step_epoch))
+        standing = self.record, False, table.clock, table.mark
+        return encode(Entry(*standing, pieces, {}, checkpoint, self.in_step_epoch, table.lines))
 
     def stalled_s(self, now: float) -> float:
         """How long the oldest write has been waiting for the disk."""
@@ -115,7 +116,7 @@ class SessionLog:
         erasures: Erasures = {}
         for entry in map(entries.decode, stored):
             self.record, self.whole, table.clock, mark = entry.record, entry.whole, entry.clock, entry.mark
-            self.in_step_epoch = entry.in_step_epoch
+            self.in_step_epoch, table.lines = entry.in_step_epoch, entry.lines or table.lines
             known_texts |= entry.texts
             if (checkpoint := entry.checkpoint) is not None:
                 totals |= checkpoint.totals
@@ -139,8 +140,8 @@ class SessionLog:
                 if (older := reader.find(session.id)) is not None:
                     session.archived = older.touched, len(older.tokens) // TOKEN_BYTES, hash_of(older.tokens)
 
-    def _standing_now(self) -> tuple[Record | None, bool, int, int, int]:
-        return self.record, self.whole, self.table.clock, self.table.mark, self.in_step_epoch
+    def _standing_now(self) -> tuple[Record | None, bool, int, int, int, Lines]:
+        return self.record, self.whole, self.table.clock, self.table.mark, self.in_step_epoch, self.table.lines
 
     def _encode(self, pieces: list[Piece], checkpoint: Checkpoint | None) -> bytes:
         logged = self._logged
@@ -150,8 +151,9 @@ class SessionLog:
             for piece in pieces
             if (each := piece if not piece.head and piece.session in logged else self._for_log(piece, new_texts))
         ]
+        lines = self.table.lines if checkpoint or self.table.lines is not self._standing[-1] else None
         self._standing = self._standing_now()
-        entry = encode(Entry(*self._standing[:4], kept, new_texts, checkpoint, self.in_step_epoch))
+        entry = encode(Entry(*self._standing[:4], kept, new_texts, checkpoint, self.in_step_epoch, lines))
         self._log_bytes += len(entry)
         return entry
 

@@ -4,10 +4,11 @@ from collections import deque
 from math import inf
 
 from draftcell.protocol import peer
-from draftcell.protocol.peer import Member, Piece
+from draftcell.protocol.peer import Lines, Member, Piece
 from draftcell.replication import catch_up
 from draftcell.replication.context import Context
 from draftcell.replication.timing import GIVE_UP_S, LATE_S
+from draftcell.sessions import lines
 
 Attempt = tuple[int, int]  # epoch and sync
 Step = peer.Lead | peer.Compare | peer.Fill | peer.Write
@@ -23,8 +24,7 @@ class Standby:
         self._context = context
         self._copy = context.copy
         self._following: Attempt = (0, 0)
-        self._lag_s = inf  # of the last write, on two clocks
-        self._backlog_until = -inf
+        self._lines: Lines | None = None  # the primary's
         self._seq: int | None = None  # the last write taken; None outside a stream
         self._needed = False  # the primary cannot go on without this copy
         self._replies: deque[tuple[int, str, peer.FromStandby]] = deque()
@@ -73,7 +73,6 @@ class Standby:
         if isinstance(message, peer.Lead):
             if attempt > self._following:
                 self._following, self._seq, self.in_step = attempt, None, False
-                self._lag_s = inf
             self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition()))
         elif attempt != self._following or not self._take(sender, message):
             self._seq, self.in_step = None, False
@@ -92,6 +91,7 @@ class Standby:
             return
         self._seq, self.in_step = None, False
         if isinstance(message, peer.Compare):
+            self._carry(message.clock, message.lines)
             context.send(sender.name, catch_up.holdings(table, self._copy.whole, self._copy.in_step_epoch, message))
         elif isinstance(message, peer.Fill) and not message.pieces:
             context.send(sender.name, peer.Filled(message.cell, *attempt, catch_up.wanted_pieces(table, message)))
@@ -116,8 +116,8 @@ class Standby:
         table = self._copy.table
         self._seq = message.seq
         self._copy.erase(message.erasures)
-        carried = self._context.service_time.carry_forward(table, message.clock, self._context.clock.time())
-        self._reply(sender, carried, catch_up.holdings(table, self._copy.whole, self._copy.in_step_epoch, message))
+        self._meet(message.clock, message.lines)
+        self._reply(sender, [], catch_up.holdings(table, self._copy.whole, self._copy.in_step_epoch, message))
         return True
 
     def _write(self, sender: Member, write: peer.Write) -> bool:
@@ -125,9 +125,11 @@ class Standby:
             return False
         self._seq = write.seq
         table = self._copy.table
-        table.clock = max(table.clock, write.clock)
         if write.erasures:
             self._copy.erase(write.erasures)
+        if write.lines or write.clock > table.clock or not self.in_step:
+            self._meet(write.clock, write.lines or self._lines)
+        table.clock = max(table.clock, write.clock)
         merged = [piece for piece in write.pieces if table.merge(piece)]
         if write.in_step:
             if len(merged) < len(write.pieces):
@@ -138,19 +140,24 @@ class Standby:
             self.in_step = self._copy.whole = True
             self._needed = False
             self._copy.in_step_epoch = write.epoch
-            if not write.deaf and not self._held_up(write, now := self._context.clock.time()):
-                self._context.service_time.note(table, now)
         standing = self._context.condition(), self._context.stored.doubted_version
         confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, *standing)
         self._reply(sender, merged, confirm)
         return True
 
-    def _held_up(self, write: peer.Write, now: float) -> bool:
-        """Writes that waited out a pause or a cut do not show that the cell is served now."""
-        if now - write.sent_at > self._lag_s + GIVE_UP_S:
-            self._backlog_until = now + GIVE_UP_S
-        self._lag_s = now - write.sent_at
-        return now < self._backlog_until
+    def _meet(self, clock: int, theirs: Lines | None) -> None:
+        """Call before this copy takes the primary's clock."""
+        table, self._lines = self._copy.table, theirs
+        self._carry(clock, theirs)
+        if theirs and clock >= table.clock - lines.SLACK_S:  # or else the primary may have yet to carry them
+            lines.join(table, theirs)
+
+    def _carry(self, clock: int, theirs: Lines | None) -> None:
+        copy = self._copy
+        if shift := lines.behind(copy.table.lines, copy.table.clock, theirs, clock):
+            pieces, erasures = lines.carry(copy.table, shift)
+            copy.erase(erasures)
+            copy.save(pieces)
 
     def _fill(self, sender: Member, fill: peer.Fill) -> bool:
         table = self._copy.table

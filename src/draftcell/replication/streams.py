@@ -15,6 +15,7 @@ from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S
+from draftcell.sessions import lines
 from draftcell.sessions.disputes import Disputes
 from draftcell.sessions.table import Erasures
 
@@ -33,19 +34,21 @@ class Streams:
         self._in_sync = primary.in_sync
         self._primary = primary
         self._table = primary.table
+        self._told_lines = primary.table.lines
         self._syncs = 0
         self._disputes = Disputes(context.copy.in_step_epoch, context.differed)
 
     def write(self, pieces: list[Piece], record: Record, deaf: bool, now: float) -> None:
         context, table = self._context, self._table
         self.seq += 1
-        erasures, self.erasures = self.erasures, {}
+        news = self.erasures, None if table.lines is self._told_lines else table.lines
+        self.erasures, self._told_lines = {}, table.lines
         for follower in self._in_sync.followers.values():
             follower.owe(self.seq, now)
             if follower.catch_up is not None:
                 step = (context.cell, self._primary.epoch, follower.sync, self.seq, now)
                 standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock, table.mark)
-                context.send(follower.name, peer.Write(*step, *standing, pieces if follower.fed else [], erasures))
+                context.send(follower.name, peer.Write(*step, *standing, pieces if follower.fed else [], *news))
 
     def tick(self, now: float, record: Record, deaf: bool) -> None:
         context, to_merge = self._context, self._in_sync.to_merge
@@ -91,10 +94,10 @@ class Streams:
                 self._confirmed(follower, catch_up, message, now)
             elif isinstance(message, peer.Holdings):
                 self._primary.erase(message.erasures)
-                self._adopt(self._context.service_time.carry_forward(self._table, message.clock, now))
-                catch_up.compared(message, self._table)
-                self._table.clock = max(self._table.clock, message.clock)
-                self._go_on(follower, sender, catch_up, now)
+                if self._meet(follower, message, now):
+                    catch_up.compared(message, self._table)
+                    self._table.clock = max(self._table.clock, message.clock)
+                    self._go_on(follower, sender, catch_up, now)
             elif self._take(catch_up, message, now, self._context.round_trip_s(sender.name)):
                 self._go_on(follower, sender, catch_up, now)
             else:
@@ -118,6 +121,21 @@ class Streams:
             step = self._context.cell, self._primary.epoch, follower.sync
             follower.catch_up = CatchUp(step, fed, follower.name, self._disputes)
             self._context.send(follower.name, follower.catch_up.compare(self.seq, self._table))
+
+    def _meet(self, follower: Follower, theirs: peer.Holdings, now: float) -> bool:
+        """False if either copy's seconds had to move, so that the two must be compared again."""
+        table = self._table
+        if lines.behind(theirs.lines, theirs.clock, table.lines, table.clock):  # this clock jumped after the Compare
+            follower.restart(now)
+            return False
+        if shift := lines.behind(table.lines, table.clock, theirs.lines, theirs.clock):
+            self._primary.carry(shift)
+            for each in self._in_sync.followers.values():
+                if each.catch_up is not None and each.stage != Stage.IN_STEP:
+                    each.restart(now)
+            return False
+        lines.join(table, theirs.lines or {})
+        return True
 
     def _take(self, catch_up: CatchUp, filled: peer.Filled, now: float, round_trip_s: float) -> bool:
         yielded = self._disputes.yielded

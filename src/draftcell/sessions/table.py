@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from draftcell.ports import ArchiveReader, Listing
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Head, Piece
+from draftcell.protocol.peer import Head, Lines, Piece
 from draftcell.protocol.phone import Finish
 from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, Version, checksum
 from draftcell.sessions.running_hash import EMPTY, hash_of
@@ -95,6 +95,7 @@ class Table:
         self.clock = 0
         self.mark = 0
         self.erasures: Erasures = {}
+        self.lines: Lines = {}  # replaced, and never changed in place
         self._lent: WeakValueDictionary[bytes, Session] = WeakValueDictionary()  # archived, and still referred to
 
     def __len__(self) -> int:
