@@ -8,7 +8,7 @@ Whoever changed it had first shown that no other primary can exist.
 from collections.abc import Callable
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from draftcell.ports import Clock, Reading, Records
 from draftcell.protocol.peer import Record
@@ -19,7 +19,7 @@ Failed = Callable[[str], object]
 
 
 class Count(Struct):
-    puts: int | None = None  # of the key, with the one that wrote this value. The last release writes none.
+    puts: int | UnsetType | None = UNSET  # of the key, with the one that wrote this. The last release writes none.
 
 
 class StoredRecord:
@@ -92,14 +92,16 @@ class StoredRecord:
             return
         record, puts = _decoded(reading.value)
         by_hand = None not in (puts, reading.puts) and puts != reading.puts
-        if record is None or by_hand or reading.era != self.reading.era:
+        if puts is UNSET:  # a primary of the last release, which ignores breaks and would never end this doubt
+            self.sure = True
+        elif record is None or by_hand or reading.era != self.reading.era:
             self.sure, self.doubted_at, self._first = False, self._clock.time(), record
         elif record.newer_than(self._first):
             self.sure = True
         self.reading, self.record = reading, record
 
 
-def _decoded(value: bytes | None) -> tuple[Record | None, int | None]:
+def _decoded(value: bytes | None) -> tuple[Record | None, int | UnsetType | None]:
     try:
         return msgspec.json.decode(value or b"", type=Record), msgspec.json.decode(value or b"", type=Count).puts
     except msgspec.DecodeError:
