@@ -11,7 +11,7 @@ from folders import RECORD, opened, piece, reopened, synced, take
 from draftcell.storage import folder as data_folder
 from draftcell.storage.entries import FILE_NAME, CorruptError
 
-RUNNING = [piece(number, stop=5) for number in range(3)]
+RUNNING = [piece(1, 0, 5), piece(2, 0, 5, prefix=("<block>",)), piece(3, 0, 5, prompt="?" * 500, prefix=("<block>",))]
 ARCHIVED = piece(9, prompt="x" * 600_000)
 
 

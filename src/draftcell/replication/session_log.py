@@ -99,10 +99,15 @@ class SessionLog:
     def remnant(self) -> bytes:
         """One entry with all that memory holds, to begin again from when the files are damaged. It is not whole."""
         table = self.table
-        pieces = [session.piece(0) for session in table.in_memory()]
+        blocks: dict[str, str] = {}
+        pieces = []
+        for session in table.in_memory():
+            head, used = texts.split(session.head)
+            pieces.append(replace(session.piece(0), head=head))
+            blocks |= used
         checkpoint = Checkpoint([], {}, table.erasures, False)
         standing = self.record, False, table.clock, table.mark
-        return encode(Entry(*standing, pieces, {}, checkpoint, self.in_step_epoch, table.lines))
+        return encode(Entry(*standing, pieces, blocks, checkpoint, self.in_step_epoch, table.lines))
 
     def stalled_s(self, now: float) -> float:
         """How long the oldest write has been waiting for the disk."""

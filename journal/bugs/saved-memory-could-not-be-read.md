@@ -1,0 +1,25 @@
+# A server that had saved its memory after damage could not start again
+
+State: fixed
+
+Found by: the tester of the core
+
+## How it showed
+
+A file was overwritten under a server that held a session with a prefix. Every later start exited with a `KeyError`, whose message put the block's text in the log.
+
+## What caused it
+
+A log names blocks by digest. The entry that saves memory had them whole, and the start took each for a digest. Its tests had no session with a prefix.
+
+## The fix
+
+That entry names its blocks as any other does.
+
+## The test
+
+`tests/storage/test_overwritten_files.py` now saves sessions with a prefix, and with a prompt that is stored as a block.
+
+## What it cost
+
+Nothing.
