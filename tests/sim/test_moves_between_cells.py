@@ -212,3 +212,17 @@ def test_a_move_from_a_removed_cell_fails_only_once_its_copies_have_been_deleted
         sim.run_for(2)
     assert 15 < sim.now_s - since_s < 20
     assert moved.all(wire.Error)[0].code == "unknown_session"
+
+
+def test_a_rider_can_leave_a_cell_whose_primary_is_no_longer_one_of_its_candidates():
+    cells = [{"cell": cell, "count": 1} for cell in (0, 4)]
+    sim = WaveringTrial(scenario(*cells, servers=10), ControlSettings(), Hardware(), seed=1)
+    sim.run_for(6)
+    shown = leave(sim, begin(sim))
+    sim.faults.inject("kill", sim.machines["s1"])
+    moved_home = replace(sim.fleet.cells[0], home="s1")
+    sim.reload(replace(sim.fleet, cells=[moved_home, *sim.fleet.cells[1:]]))
+    sim.run_for(2)
+    assert sim.primary(0).name not in sim.fleet.candidates(moved_home)
+    resume(Probe(sim, cell=4), shown, from_cell=0).wait_for(wire.Ack, within_s=1)
+    assert held(sim, 4)[: len(shown)] == shown

@@ -2,15 +2,19 @@
 
 Only a serving primary answers. It first stops the reply, so that two cells never commit the same position. It then
 waits until its standbys have confirmed a later write, which a deposed primary never sees. The other servers keep the
-question for a moment, so that the winner of a failover answers as soon as it serves.
+question for a moment, so that the winner of a failover answers as soon as it serves. Only the fleet file's
+candidates are asked, so they pass the question on to members that an edit of the file has left out.
 """
 
 from collections import deque
 from functools import partial
 
+from msgspec.structs import replace
+
 from draftcell.cell.service import Resources, Service
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Fetch, Fetched
+from draftcell.replication.claims import newest_of
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 
@@ -24,7 +28,12 @@ class Departures:
         self._kept: deque[tuple[float, str, Fetch]] = deque(maxlen=MAX_SEATS)
 
     def asked(self, asker: str, fetch: Fetch, service: Service | None, now: float) -> None:
-        self._kept.append((now + ABSENT_S, asker, fetch))
+        context = self._context
+        if not fetch.asker and (record := newest_of(context.copy.record, context.stored.record)) is not None:
+            for name in record.names:
+                if name not in context.candidates and name != context.me.name:
+                    context.send(name, replace(fetch, asker=asker))
+        self._kept.append((now + ABSENT_S, fetch.asker or asker, fetch))
         if service is not None:
             self.answer(service, now)
 

@@ -274,6 +274,7 @@ class Fetch(Message):
     phone: str
     migration: int = 0  # repeated in each answer, so that a late one cannot settle a later migration
     position: Count = 0  # that the rider has reached
+    asker: str = ""  # if another server passed it on
 
 
 class Fetched(Message):
