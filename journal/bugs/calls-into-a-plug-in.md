@@ -37,7 +37,7 @@ it. It is now read and dropped (`test_work_that_a_stop_cuts_short_is_no_internal
 
 ## What is left
 
-A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for them: up to 4.5 s with an engine that loads in 2 s.
+A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for them: 4.5 s and, on a busy machine, 6.2 s in two runs with an engine that loads in 2 s.
 
 The first cannot be avoided, since only running a request shows that it crashes the engine, and an accelerator has room for one copy of the model. It says only that some job of the batch
 is to blame, or none, as when the kernel killed the process. Each of those jobs must get tokens or a final error. To give an error unproven would end innocent replies, so each runs alone, and
