@@ -21,8 +21,14 @@ A spare that holds sessions runs its election even while it is called. Dropping 
 
 ## The tests
 
-The last two in `tests/sim/test_expiry_by_line.py`.
+The tests of a drained server and of one that slept, in `tests/sim/test_expiry_by_line.py`.
 
 ## What it cost
 
-A drained server reads the record every 5 s until its copy has gone. A cell that is missing from one server's fleet file for the whole retention loses its sessions when that server rejoins, even if it was stopped meanwhile.
+A drained server reads the record every 5 s until its copy has gone.
+
+## What the fix broke
+
+A cell that was stopped, and missing from one server's fleet file for the whole retention, lost its sessions to that server's mark. Reading the change found this. The time now starts again whenever another
+server asks about the cell, as one that waits for it does several times a second. The test is `test_one_servers_wrong_fleet_file_expires_nothing_in_a_cell_that_waits_for_it`. A server that is also cut off for all that time
+cannot know, so its mark still applies.

@@ -167,3 +167,17 @@ def test_a_server_that_slept_while_its_cell_was_removed_brings_nothing_back():
     wake()
     sim.run_until(sim.serving, 8, "the cell to be served")
     assert not resumable(sim)
+
+
+def test_one_servers_wrong_fleet_file_expires_nothing_in_a_cell_that_waits_for_it():
+    sim = running(1, 1, retention_s=15)
+    ask_and_leave(sim)
+    odd = sim.machines["s2"]
+    sim.faults.inject("power_cut")()
+    sim.run_until(lambda: odd.process.alive, 2, "its start", step_s=0.0001)
+    odd.node.reload(replace(sim.fleet, cells=sim.fleet.cells[1:]))
+    sim.run_for(25)
+    assert not sim.serving()
+    odd.node.reload(sim.fleet)
+    sim.run_until(sim.serving, 5, "the cell to be served")
+    assert resumable(sim)

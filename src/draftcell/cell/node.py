@@ -244,6 +244,7 @@ class Node:
                 resources.loop.catch_up()
             cell.receive(sender, message)
         elif isinstance(message, peer.PreVote | peer.Lead):
+            self.copies.asked_for(message.cell)
             # A record may list this server from before the fleet file changed.
             for settings in resources.fleet.cells:
                 if settings.id == message.cell:

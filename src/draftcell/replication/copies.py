@@ -42,6 +42,10 @@ class Copies(dict[int, SessionLog]):
             self._sweep_at = now + AUDIT_S
             self._sweep(retention_s, self.purges_done)
 
+    def asked_for(self, cell: int) -> None:
+        """Another server still has the cell in its fleet file, and may be waiting for this copy."""
+        self._unheld_s.pop(cell, None)
+
     def purge(self) -> int:
         """No file has a trace of what was erased or discarded so far, once `purges_done` reaches the result."""
         self._purges_asked += 1
