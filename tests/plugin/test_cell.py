@@ -53,7 +53,8 @@ def test_an_engine_whose_tokenizer_cannot_encode_gains_from_a_corpus_of_text(tmp
     from announcer import ANNOUNCEMENTS
 
     corpus = write_lines(tmp_path / "corpus.jsonl", [{"reply": ANNOUNCEMENTS}])
-    with real_fleet(tmp_path, "ab", model=ModelSettings(name="plugin:announcer", fixed_ms=5), corpus=corpus) as fleet:
+    model = ModelSettings(name="plugin:announcer", fixed_ms=100)  # long, or a busy machine's jitter prices the guesses
+    with real_fleet(tmp_path, "ab", model=model, corpus=corpus) as fleet:
         until(lambda: "guessing from" in fleet.log("a"), 120)
         asyncio.run(ride(fleet, 1, None))
         (row,) = [row for row in fleet.http("a", "/metrics")[1].splitlines() if row.startswith("draftcell_guessed")]
