@@ -99,6 +99,9 @@ class ArchiveReader(Protocol):
 
     def touched_in(self, seconds: Collection[int]) -> list[Piece]: ...
 
+    def miscounted(self, counts: dict[int, int], since: int) -> list[int]:
+        """The seconds, from that one on, in which another number of sessions were last touched."""
+
     def owned_by(self, owner: bytes, /) -> list[Piece]:
         """All the sessions of the phone that has this `sessions.table.owner`, and perhaps a few others."""
 

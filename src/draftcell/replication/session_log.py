@@ -5,6 +5,7 @@ written into it again, and the old one is deleted. That is also how expired and 
 done in small compactions, one at a time, so that no ack waits long behind one.
 """
 
+import logging
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -20,6 +21,8 @@ from draftcell.sessions import texts
 from draftcell.sessions.archive import EVERYTHING, Sums, Totals, Version
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.table import TOKEN_BYTES, Erasures, Session, Table
+
+logger = logging.getLogger("draftcell")
 
 COMPACT_EVERY_ENTRIES = 250
 COMPACT_AT_BYTES = 500_000  # and about as much is moved by one compaction
@@ -139,6 +142,9 @@ class SessionLog:
         table.archive.restore(totals, text_sums)
         table.erasures = erasures
         table.expire(mark)
+        if table.archive.recount(mark):
+            self.whole = False
+            logger.error("cell %d: this disk's index and log disagree, so its copy is not whole", self._cell)
         self._logged = dict.fromkeys(table.sessions)
         if reader := table.archive.reader:
             for session in table.sessions.values():

@@ -52,6 +52,19 @@ class Archive:
         self.count = sum(count for count, _ in self.totals.values())
         self._restored_until = max(self.totals, default=-1) + 1
 
+    def recount(self, mark: int) -> bool:
+        """Make the totals tell the truth, so that a catch-up fetches what the disk lacks. True if they did not."""
+        counts = {second: count for second, (count, _) in self.totals.items()}
+        if self._reader is None or not (seconds := self._reader.miscounted(counts, mark)):
+            return False
+        wrong = set(seconds)
+        totals = {second: total for second, total in self.totals.items() if second not in wrong}
+        for session_id, (length, second) in self._reader.listing(seconds).items():
+            count, total = totals.get(second, (0, 0))
+            totals[second] = count + 1, (total + checksum(session_id, length)) % SUM_MODULUS
+        self.restore(totals, {second: total for second, total in self.text_sums.items() if second not in wrong})
+        return True
+
     def find(self, session_id: bytes, mark: int) -> Piece | None:
         if self._restored_until <= mark and self._slots_until[hash(session_id) % FILTER_SLOTS] <= mark:
             return None

@@ -67,6 +67,16 @@ class SegmentReader:
     def touched_in(self, seconds: Collection[int]) -> list[Piece]:
         return self._pieces(f"SELECT sessions.* {ROWS} {IN_SECONDS}", json.dumps(list(seconds)))
 
+    def miscounted(self, counts: dict[int, int], since: int) -> list[int]:
+        """Two sums show that all is well, in much less time than counting by second takes."""
+        rows, values = f"{ROWS} AND touched >= ?", (self._cell, since)
+        sums = sum(counts.values()), sum(second * count for second, count in counts.items())
+        with self._reporting():
+            if self._db().execute(f"SELECT count(*), total(touched) {rows}", values).fetchone() == sums:
+                return []
+            found = self._db().execute(f"SELECT touched, count(*) {rows} GROUP BY touched", values)
+            return list(dict(counts.items() ^ set(found)))
+
     def owned_by(self, owner: bytes) -> list[Piece]:
         return self._pieces(f"SELECT sessions.* {ROWS} AND owner = ?", owner_key(owner))
 

@@ -69,7 +69,8 @@ def transaction(statements: list[str]) -> str:
 
 
 def check_structure(db: sqlite3.Connection) -> None:
-    (verdict,) = db.execute("PRAGMA quick_check(1)").fetchone()
+    """`quick_check` would pass rows that are out of order, as where old pages lie among new ones."""
+    (verdict,) = db.execute("PRAGMA integrity_check(1)").fetchone()
     if verdict != "ok":
         raise CorruptError(" ".join(verdict.split()))
 

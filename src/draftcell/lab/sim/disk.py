@@ -1,5 +1,6 @@
 """A data folder that keeps only what was synced."""
 
+from collections import Counter
 from collections.abc import Callable, Collection
 from functools import partial
 from typing import NamedTuple, Self
@@ -45,6 +46,10 @@ class CellContents:
     def touched_in(self, seconds: Collection[int]) -> list[Piece]:
         wanted = set(seconds)
         return [piece for piece in self.archived.values() if piece.touched in wanted]
+
+    def miscounted(self, counts: dict[int, int], since: int) -> list[int]:
+        found = Counter(piece.touched for piece in self.archived.values() if piece.touched >= since)
+        return list(dict(counts.items() ^ found.items()))
 
     def owned_by(self, name: bytes, /) -> list[Piece]:
         return [piece for piece in self.archived.values() if piece.head and owner(piece.head.phone) == name]
