@@ -19,7 +19,8 @@ Found by: the review of 0.3.0
 ## The fix
 
 1. A resume of a reply that has tokens clears the mark (`CellScheduler.expect`).
-2. The seats' clock stands still once no phone of a crowd has been heard for 3.2 s, for two minutes at most (`Seats.tick`). Any message starts it again, and nearly 7 s are then left.
+2. The seats' clock stands still once no phone of a crowd has been heard for 3.2 s, for two minutes or half the retention at most (`Seats.tick`). Any message starts it again, and nearly 7 s are then left.
+   At first those seats went on renewing their sessions, which `chaos` found as text that stayed two minutes too long. A silent cell's seats now renew only a session that would expire under them.
 3. A request on one link frees no seat whose reply is owed on another, or whose phone is expected back (`Seat.owed_elsewhere`).
 
 ## The tests

@@ -66,3 +66,11 @@ def test_a_phone_that_lies_about_its_wait_gets_no_more_turns():
             liar.send(wire.Leave())
             liar.send(wire.Resume(1, session, held, waited_ms=5000))
     assert 0 < held < 1.5 * sum(len(row["tokens"]) for row in events(sim, "ack", since_s)) / 60
+
+
+def test_a_silent_crowds_seats_do_not_keep_its_text_beyond_the_retention():
+    sim = running({"count": 12, "reply_tokens": 3000}, retention_s=30)
+    for rider in sim.riders.values():
+        rider.leave()
+    sim.run_for(30 + SEAT_KEPT_S)
+    assert sim.primary().node.stored(0) == []

@@ -42,7 +42,7 @@ class Occupant(Protocol):
     def flush(self) -> None:
         """Write whatever is waiting."""
 
-    def touch_seated(self) -> None:
+    def touch_seated(self, mark: int) -> None:
         """The mark is about to rise, so touch every session that must stay."""
 
     def erasing(self, erasures: Erasures, now: float) -> None:
@@ -94,6 +94,10 @@ class Primary:
         self.membership.close()
         self._held.clear()
         self._copy.save([session.piece(0) for session in self.table.touched_since(self.table.clock - 1)])
+
+    @property
+    def retention_s(self) -> int:
+        return self._copy.retention_s
 
     def serving(self, now: float) -> bool:
         return now - self.fresh_at < FRESH_S + self.round_trip_s
@@ -300,5 +304,5 @@ class Primary:
 
     def _expire(self, mark: int) -> None:
         if mark > self.table.mark:
-            self._occupant.touch_seated()
+            self._occupant.touch_seated(mark)
             self.table.expire(mark)

@@ -25,6 +25,7 @@ class Seats:
         self.by_number: dict[int, Seat] = {}
         self.served_s = 0.0  # the serving clock: it stands still while the primary cannot serve, or the radio is down
         self.heard_at = -inf  # from any phone
+        self.silent = False  # that was long ago
         self.ended = 0  # as of the last review, the seats whose replies need no more turns
         self.table = table
         self.controller = controller
@@ -40,9 +41,13 @@ class Seats:
     def __len__(self) -> int:
         return len(self.by_phone)
 
-    def tick(self, now: float, elapsed_s: float) -> None:
-        """When a whole crowd is silent, the radio is down. Nobody is asking for their seats, so they keep them."""
-        if SILENT_S < now - self.heard_at < LONGEST_EXCUSE_S:
+    def tick(self, now: float, elapsed_s: float, retention_s: float) -> None:
+        """When a whole crowd is silent, the radio is down. Nobody is asking for their seats, so they keep them.
+
+        They go before their sessions are due to expire, since a seat would keep the text for longer.
+        """
+        self.silent = now - self.heard_at > SILENT_S
+        if self.silent and now - self.heard_at < min(LONGEST_EXCUSE_S, retention_s / 2):
             seats = self.by_phone.values()
             if sum(seat.connection is not None or seat.lost_at is not None for seat in seats) > CROWD:
                 return

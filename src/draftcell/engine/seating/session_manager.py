@@ -116,7 +116,7 @@ class SessionManager:
         seats = self._seats
         if not self.inherited:
             self._inherit(now)
-        seats.tick(now, elapsed_s)
+        seats.tick(now, elapsed_s, self._scheduler.primary.retention_s)
         seats.table.tick(now)
         self._seat_vetted(now)
         deferred, self._deferred = self._deferred, {}
@@ -148,9 +148,11 @@ class SessionManager:
         for seat in self._seats.by_phone.values():
             self._scheduler.forget(seat, now)
 
-    def touch_seated(self) -> None:
+    def touch_seated(self, mark: int) -> None:
+        """While no phone is heard, nothing is being served, so only a session that would expire is touched."""
+        since = mark if self._seats.silent else self._table.clock - LIVE_S
         for seat in self._seats.by_phone.values():
-            if seat.session is not None and seat.session.touched < self._table.clock - LIVE_S:
+            if seat.session is not None and seat.session.touched < since:
                 self._scheduler.touch(seat.session)
         self.flush()
 
