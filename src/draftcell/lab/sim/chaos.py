@@ -178,6 +178,8 @@ class Storm:
             trial.run_to(waits_from_s)
             self._count(trial, trial.conclude(waits_from_s))
             if scenario.retention_s == SHORT_RETENTION_S and not run.crowded:
+                if scenario.servers > 2 and rng.random() < 0.3:  # it keeps running, with no cell to expire its text
+                    rng.choice(list(trial.machines.values())).node.drain()
                 custody.await_expiry()
         outcome.waits_judged |= orderly and control.policy not in BASELINES
 

@@ -80,8 +80,6 @@ class Custody:
 
     def _shown(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
         cell, service = hello.cell, machine.node.cells[hello.cell].service
-        if hello.credential in self._trial.erased:
-            self._trial.watch.excuse(session)
         if isinstance(message, Admit):
             self._gone_s.pop((cell, session), None)
         elif service is not None and self._owed(cell, session, service.primary.epoch):

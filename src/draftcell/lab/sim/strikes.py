@@ -29,6 +29,7 @@ SLOWNESS = ("stutter", "pause_shaper", "slow_verifier")
 OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records", "late_and_listed", "late_and_listed")
 BY_HAND = ("move", "edit_fleet", "remove_cell", "retire", "erase")
 KINDS = (*FORGETFUL, *CRASHES, *SILENCES, *LATE, *AILMENTS, *SLOWNESS, *OF_RECORDS, *BY_HAND)
+CAST_DOUBT = (*OF_RECORDS, "etcd_leader", "isolate", "remove_cell")  # a process stops following the store
 HIDES = ("pause", "partition", "isolate", "kill")  # a good copy, while the bad ones come back
 OUTLASTS_RETENTION = ("pause", "partition", "split", "kill", "etcd_down", "remove_cell", "retire")
 LONGEST_FAULT_S = 25.0
@@ -98,9 +99,8 @@ class Strikes:
         self._raging = False
         for number in list(self._repairs):
             self._repair(number)
-        store_troubled = any(kind in (*OF_RECORDS, "etcd_leader", "isolate") for kind in self._counts - struck)
         if lasting is not None:
-            return self._outlast(lasting, store_troubled, prefill_s)
+            return self._outlast(lasting, any(kind in CAST_DOUBT for kind in self._counts - struck), prefill_s)
         return trial.now_s + RESUME_WITHIN_S + prefill_s
 
     def _outlast(self, lasting: Lasting, store_troubled: bool, prefill_s: float) -> float:
@@ -163,7 +163,7 @@ class Strikes:
         if kind == "remove_cell":
             return operations.remove_cell(trial, cell)
         if kind == "retire":
-            return operations.retire(trial, machine)
+            return operations.retire(trial, machine, self._custody)
         return faults.inject(kind, machine, cell)
 
     def _spoil(self, machine: Machine, kind: str) -> None:

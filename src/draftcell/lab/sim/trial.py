@@ -24,7 +24,7 @@ class Trial(Cluster):
         self.watch = Watch(self)
         self.ledger = Ledger(self)
         self.watch.on_shown.append(self.ledger.note)
-        self.erased: set[str] = set()  # phones whose sessions an operator may have erased
+        self.erased = self.watch.erased
         self.faults = Faults(self)
         self.begin()
         self.faults.keep_backups()

@@ -32,6 +32,7 @@ _greeted = lru_cache(4096)(from_phone.decode)
 class Watch:
     def __init__(self, cluster: Cluster) -> None:
         self.checks = 0
+        self.erased: set[str] = set()  # phones whose sessions an operator may have erased, so no disk need hold them
         self.listeners: list[Callable[[Machine, ToPhone], object]] = []
         self.on_shown: list[Callable[[Machine, Hello, bytes, Admit | Ack], object]] = []  # with the session
         self._cluster = cluster
@@ -85,19 +86,22 @@ class Watch:
                 self._fail(f"{leader.name} and {speaker.name} both served cell {hello.cell} in epoch {message.epoch}")
         elif isinstance(message, Admit):
             self._sessions[hello.credential, message.ticket] = message.session
-            self._showing(machine, hello.cell, message.session, 0)
+            self._showing(machine, hello, message.session, 0)
             self._tell(machine, hello, message.session, message)
         elif isinstance(message, Ack) and message.tokens:
             session = self._sessions[hello.credential, message.ticket]
-            self._showing(machine, hello.cell, session, message.position + len(message.tokens))
+            self._showing(machine, hello, session, message.position + len(message.tokens))
             self._tell(machine, hello, session, message)
 
     def _tell(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
         for listener in self.on_shown:
             listener(machine, hello, session, message)
 
-    def _showing(self, machine: Machine, cell: int, session: bytes, length: int) -> None:
+    def _showing(self, machine: Machine, hello: Hello, session: bytes, length: int) -> None:
+        if hello.credential in self.erased:
+            return
         self.checks += 1
+        cell = hello.cell
         copies = [name for name, ever in self._ever_synced[cell].items() if ever.get(session, -1) >= length]
         if length > self._shown[cell].get(session, (-1, 0))[0]:
             self._shown[cell][session] = length, self._cluster.world.now
@@ -115,6 +119,8 @@ class Watch:
         record, before = msgspec.json.decode(value, type=Record), self._records.get(cell)
         if before is not None and record.epoch < before.epoch and not self._cluster.store.tampered:
             self._fail(f"the record of cell {cell} went from epoch {before.epoch} to {record.epoch}")
+        if self._cluster.store.tampered and self._forgotten(cell, record):
+            del self._leaders[cell, record.epoch]
         if before is not None and before.newer_than(record) and self._cluster.store.tampered:
             return  # it landed on a rolled-back record, and vouches for no more than that one did
         self._records[cell] = record
@@ -123,6 +129,15 @@ class Watch:
         for session, (length, shown_at) in self._shown[cell].items():
             if shown_at > kept_since and (short := self._short(cell, session, length, disks)):
                 self._fail(f"cell {cell} listed {short}, which lacks tokens of {session.hex()} that were shown")
+
+    def _forgotten(self, cell: int, record: Record) -> bool:
+        """Its epoch was served by a process that has died, and no disk has any trace of that. So it may come again."""
+        leader, machines = self._leaders.get((cell, record.epoch)), self._cluster.machines
+        if leader in (None, record.primary) or any(m.process.alive and m.member == leader for m in machines.values()):
+            return False
+        logs = (held.entries for each in machines.values() if (held := each.folder.contents.get(cell)))
+        known = (entries.decode(body).record for log in logs for body in log)
+        return not any(each is not None and each.epoch >= record.epoch for each in known)
 
     def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine, int], Lengths]) -> str:
         """The members that lack these tokens, if that is more than the record allows."""
