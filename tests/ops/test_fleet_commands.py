@@ -89,7 +89,7 @@ def test_a_cell_goes_on_without_a_server_that_is_gone(tmp_path):
             fleet.start(name)
         until(lambda: fleet.cell("b").get("awaited") == fleet.cell("c").get("awaited") == ["a"])
         assert "recover --without a" in " ".join(fleet.run("status").stdout.split())
-        done = fleet.run("recover", "--without", "a")
+        done = fleet.run("recover", "--without", "a", "left-the-fleet")
         assert (done.returncode, "cell 0: recovered" in done.stdout) == (0, True)
         assert saved in [fleet.http(name, "/cells/0/sessions") for name in "bc"]
 

@@ -224,3 +224,20 @@ def test_a_cell_that_is_put_back_after_its_copies_were_dropped_serves_again():
     sim.reload(fleet)
     sim.run_until(sim.serving, 5, "the cell to be served")
     assert stored(sim, LONG) is None
+
+
+def test_a_stop_that_was_not_the_primarys_fault_gives_it_no_reason_to_hand_over():
+    sim = running(servers=4, station_round_trip_ms=30)
+    sim.store.swap_late = lambda *swap: None
+    mend, primary, delays_s = sim.store.cut_off(None), sim.primary().node.cells[0].replica.role, []
+    for standby in sim.members()[1:]:
+        sim.faults.inject("kill", standby)
+    assert not flowing(sim, 4)
+    mend()
+    sim.run_until(lambda: "s3" in primary.membership.record.names, 3, "the reserve to be listed", step_s=0.001)
+    for _ in range(200):
+        delays_s.append(primary.unconfirmed_s(sim.primary().process.time()))
+        sim.run_for(0.001)
+    assert max(delays_s) < 0.3
+    assert flowing(sim, 4) == EVERYONE
+    assert sim.record(0).epoch == 1

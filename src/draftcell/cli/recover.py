@@ -46,7 +46,7 @@ def recover(
     if unknown := [cell for cell in cells if cell not in known]:
         raise UserError(f"{fleet}: cells: there is no cell {unknown[0]}")
     chosen = [known[cell] for cell in dict.fromkeys(cells or known)]
-    gone = [named_server(settings, name) for name in without or ()]
+    gone = [server for server in settings.servers if server.name in (without or ())]
     sys.exit(0 if asyncio.run(_recover_all(settings, chosen, gone, timeout_s)) else 1)
 
 

@@ -76,7 +76,7 @@ class Primary:
         self._wrote_at = self._reviewed_at = -inf
         self._released = self._second_seq = self._relisted_seq = 0
         self._held: deque[Held] = deque()
-        self._listed = record.standbys
+        self._listed = dict.fromkeys(record.standbys, now)  # each with when it was listed
         self._skipped: list[str] = []
         self._unadmitted_at: float | None = None  # when a restarted server that has no stand-in caught up
         self.in_sync.muster(now, [record], [])
@@ -123,8 +123,9 @@ class Primary:
         return max(0.0, now - self._held[0].sent_at - self.round_trip_s) if self._held else 0.0
 
     def unconfirmed_s(self, now: float) -> float:
-        """The part of that since a standby was in step. A successor would have to wait for catch-ups too."""
-        since = min((each.in_step_at for each in self.in_sync.followers.values() if each.confirming), default=now)
+        """The part of that since a standby was listed and in step. A successor would have waited for those too."""
+        listed = ((self.in_sync.followers.get(member.name), at) for member, at in self._listed.items())
+        since = min((max(each.in_step_at, at) for each, at in listed if each and each.confirming), default=now)
         return min(self.held_s(now), max(now - since - self.round_trip_s, 0.0))
 
     def write(self, pieces: list[Piece], release: Callable[[], object] | None = None) -> None:
@@ -280,7 +281,8 @@ class Primary:
 
     def _relisted(self) -> None:
         now = self._context.clock.time()
-        before, self._listed = self._listed, self.membership.record.standbys
+        before = self._listed
+        self._listed = {member: before.get(member, now) for member in self.membership.record.standbys}
         self.write([])  # those who are dropped hear of it too, in case the store is later rolled back to list them
         self._relisted_seq = self._streams.seq
         for member in before:
