@@ -5,6 +5,8 @@ from msgspec.structs import replace
 from simulated import epochs, flowing, longest_gap_s, running
 from warm import shared
 
+from draftcell.settings import ControlSettings
+
 RIDERS = {"count": 40, "reply_tokens": 3000}
 
 
@@ -146,3 +148,12 @@ def test_a_cell_that_is_served_in_time_does_not_return_to_a_home_with_no_room():
     sim.run_for(20)
     assert sim.primary(0) is sim.primary(1) is not home
     assert longest_gap_s(sim, sim.now_s - 20) < 2
+
+
+def test_a_verifier_that_was_slow_from_its_start_holds_up_no_drain_once_it_is_quick():
+    sim = running(6, control=ControlSettings(policy="naive"), max_batch=64, fixed_ms=600, for_s=40)
+    old = sim.primary()
+    for machine in sim.machines.values():
+        machine.verifier.slow_to(120)
+    old.node.drain()
+    sim.run_until(lambda: sim.primary() is not old, 10, "a handover")

@@ -13,6 +13,7 @@ LEAST_PREFILL_S = 1e-7
 DELAY_SMOOTHING = 0.05
 DOUBT = 4  # standard errors
 FIRST_CHUNK = 256  # tokens
+QUICK_BATCHES = 5  # in a row that take under half their predicted time, after which the past is forgotten
 
 RESERVE_S = 0.7  # of the promised wait, kept for a fault, such as a standby that falls silent
 LONGEST_WAIT_S = PROMISED_WAIT_S - RESERVE_S  # that anything is planned for
@@ -41,6 +42,7 @@ class VerifierCost:
         self.largest = 0  # batch so far
         self._delay_s = 0.0  # for which the verifier usually waits for this process, before a full batch
         self._fresh: list[tuple[int, int, int, int, float]] = []
+        self._quick = 0  # the latest of those, in a row
         self._moments = np.zeros((5, 5))
 
     def observe(self, sequences: int, drafted: int, seconds: float, prefilled: int = 0) -> None:
@@ -48,13 +50,17 @@ class VerifierCost:
         self._batches += 1
         self.busy_s += seconds
         self.prefill_s += prefilled * self._fitted_prefill_s
+        ratio = seconds / self.predict(sequences, drafted, prefilled)
         if self._batches > REFIT_EVERY:
-            error = abs(seconds / self.predict(sequences, drafted, prefilled) - 1)
-            self._error += DELAY_SMOOTHING * (min(error, 1 - TURNS_PART) - self._error)
+            self._error += DELAY_SMOOTHING * (min(abs(ratio - 1), 1 - TURNS_PART) - self._error)
         self._proven_tokens_s = max(self._proven_tokens_s, prefilled / max(seconds, LEAST_PREFILL_S))
         unlike_any = sequences > self.largest or prefilled > 2 * self._largest_prefill
         self.largest, self._largest_prefill = max(self.largest, sequences), max(self._largest_prefill, prefilled)
-        if len(self._fresh) >= REFIT_EVERY or self._batches < 4 * REFIT_EVERY or unlike_any:
+        self._quick = self._quick + 1 if ratio < 1 / 2 else 0
+        if self._quick == QUICK_BATCHES:  # a quiet cell would otherwise take minutes to forget a slow spell
+            self._moments[:], self._fresh = 0, self._fresh[-QUICK_BATCHES:]
+            self._refit()
+        elif unlike_any or (not self._quick and (len(self._fresh) >= REFIT_EVERY or self._batches < 4 * REFIT_EVERY)):
             self._refit()
 
     @property
@@ -76,7 +82,7 @@ class VerifierCost:
 
     def _refit(self) -> None:
         rows = np.array(self._fresh)
-        self._fresh.clear()
+        self._fresh, self._quick = [], 0
         self._moments = self._moments * (1 - 1 / MEMORY_BATCHES) ** len(rows) + rows.T @ rows
         # Full batches cannot tell the fixed cost from the cost of a sequence, so the slopes are held gently in place.
         hold = np.array([0.0, 0.05, 0.05, 0.05])
