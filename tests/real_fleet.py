@@ -40,6 +40,7 @@ class RealFleet:
         self.folder, self.children, self.ports = folder, children, ports
         self.file = folder / "fleet.toml"
         self.servers = {}
+        self._logged = {}  # by each server, before its last start
 
     def new_server(self, name):
         ports = self.ports
@@ -52,6 +53,7 @@ class RealFleet:
 
     def start(self, name):
         options = "--fleet", self.file, "--name", name, "--data", self.folder / name
+        self._logged[name] = len(self.log(name)) if name in self.servers else 0
         self.servers[name] = self.children.start(name, *DRAFTCELL, "serve", *options)
 
     def kill(self, name):
@@ -91,6 +93,7 @@ class RealFleet:
     def settled(self, name, cell=0):
         wanted = min(self.settings.standbys, len(self.settings.servers) - 1)
         until(lambda: (seen := self.cell(name, cell)).get("serving") and len(seen["standbys"]) == wanted)
+        until(lambda: "listening for phones" in self.log(name)[self._logged.get(name, 0) :])  # that port opens last
 
     def log(self, name):
         return (self.folder / "logs" / f"{name}.log").read_text()
@@ -109,7 +112,7 @@ def real_fleet(folder, names="abc", secure=False, **changes):
         for name in names:
             fleet.start(name)
         fleet.settled(names[0])
-        until(lambda: all("listening for phones" in fleet.log(name) for name in names))  # the phone port opens last
+        until(lambda: all("listening for phones" in fleet.log(name) for name in names))
         yield fleet
 
 
