@@ -16,7 +16,7 @@ A resume, which writes its session again, paid only for the prompt and the token
 
 ## The fix
 
-A verdict says what its grammar took beyond 1 ms a token, and the primary charges that by the phone's name, so hanging up first does not help. That debt holds back only sessions that the verifier
+A verdict says what its grammar took beyond 1 ms a token, also on a helper, and the primary charges that by the phone's name, so hanging up first does not help. That debt holds back only sessions that the verifier
 must take in. Were it part of the debt for requests, a long reply with a slightly dear grammar could not resume after a change of link.
 
 Quoted text is free only if it is the operator's, or will be stored by digest in the minute that already has it. A resume pays for its whole request.

@@ -104,3 +104,17 @@ def test_hanging_up_before_the_verdict_does_not_escape_the_charge():
     accounts.followed("ada", 1.0, now=100)
     accounts.tick(now=101)
     assert accounts.link("ada").quote(1e-6, 0, resumed=False, now=101) == pytest.approx(14)
+
+
+def test_a_grammar_that_a_helper_follows_is_charged_by_the_primary(monkeypatch):
+    sim = running(60, lend=True)
+    home, check = sim.primary(), Accelerator._check
+
+    def billed(verifier, job):
+        verdict = check(verifier, job)
+        verdict.spent_s = 0.01 * (verifier is not home.verifier)
+        return verdict
+
+    monkeypatch.setattr(Accelerator, "_check", billed)
+    sim.run_for(2)
+    assert any(link.account.grammar_paid_at for link in home.node.cells[0].links())

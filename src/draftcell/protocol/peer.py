@@ -358,6 +358,7 @@ class Lent(Message):
     verdicts: list[tuple[list[Count], Finish]]  # for the first loans; the lender had no room for any others
     hashes: list[int] = []  # for each verdict, the running hash of the reply that it was computed from
     objections: dict[bytes, str] = {}  # by session: why its verifier will never give a token
+    spent_s: dict[bytes, Seconds] = {}  # by session: on its grammar, for its phone to pay
 
 
 FromPrimary = Lead | Compare | Fill | Write | Handover

@@ -148,6 +148,8 @@ class Lender:
                 self.sequences += 1
                 lent.verdicts.append((verdict.tokens, verdict.finish))
                 lent.hashes.append(hash_at(text.tokens, job.position))
+                if verdict.spent_s:
+                    lent.spent_s[job.session] = verdict.spent_s
                 if not verdict.tokens and (reason := self._prefill.objection(job.request)):
                     lent.objections[job.session] = reason
                 self.texts.checked(group.cell, text, job.position, verdict, now)
