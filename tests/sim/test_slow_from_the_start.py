@@ -1,0 +1,17 @@
+"""A verifier that is slow from its start has no quicker past to be compared with."""
+
+import pytest
+from simulated import longest_gap_s, running
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/recovery-on-a-slow-verifier.md")
+def test_a_cell_that_recovers_on_a_verifier_with_no_room_moves_to_one_that_has():
+    sim = running({"count": 6, "reply_tokens": 3000}, max_batch=1, fixed_ms=10)
+    home = sim.primary()
+    sim.faults.inject("power_cut")()
+    sim.run_until(lambda: home.process.alive, 1, "a restart", step_s=0.001)
+    sim.faults.inject("slow_verifier", home)
+    sim.run_for(10)
+    since_s = sim.now_s
+    sim.run_for(10)
+    assert longest_gap_s(sim, since_s) < 2
