@@ -56,7 +56,7 @@ def test_a_reply_outlasts_the_same_accident_to_every_folder_and_then_a_power_cut
         seen = asyncio.run(first_tokens())
         for name in "abc":
             if accident == "deleted":
-                shutil.rmtree(tmp_path / name)
+                shutil.rmtree(tmp_path / name, ignore_errors=True)  # the server may refill it before it is gone
             else:
                 os.truncate(tmp_path / name / "entries.sqlite-wal", 0)
         until(lambda: all(map(mended, "abc")))
