@@ -15,7 +15,7 @@ Writing to an open file and syncing it succeed whether or not the file still has
 
 ## The fix
 
-A write is done only once a restart would read it (`storage/watch.py`). After each write, every name must lead to the file that is open, and no file may have shrunk. Before each, SQLite's two
+A write is done only once a restart would read it (`storage/watch.py`). After each write, every name must lead to the file that is open, and the write is [read back](damage-during-a-write.md). Before each, the
 files must have the size and time that the last write left, which catches a file that is overwritten in place. A cell that writes nothing is looked at every 5 s.
 
 If the check fails, writes wait while the server writes its files again (`Contents.write_again`). A deleted file is still whole behind its descriptor, so segments are copied from theirs, and SQLite's

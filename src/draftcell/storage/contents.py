@@ -58,6 +58,7 @@ class Contents:
         self._logs = Logs()
         self._dropped: list[Segment] = []
         self._connections: list[sqlite3.Connection] = []
+        self._watching = ExitStack()
         self._checks: Iterator[int] = iter(())
         self._checking = threading.Lock()
 
@@ -132,22 +133,20 @@ class Contents:
     def commit(self, changes: list[Change]) -> None:
         """Only the last may be a compaction. After an error nothing has changed, and the call can be made again."""
         statements, (_, place, compaction) = [change.statement for change in changes], changes[-1]
-        try:
+        with checking():
             if compaction is None:
-                self._file.write(statements)
+                self._write(statements)
             else:
                 write = ArchiveWrite(self._file.db, self._segments, place.cell, compaction.archive)
-                self._file.write([*statements, *write.statements, *[DROP_UNUSED_TEXTS] * compaction.scrub])
+                self._write([*statements, *write.statements, *[DROP_UNUSED_TEXTS] * compaction.scrub])
                 self._dropped += write.committed()
-            self._last_write.note(place)
-            self._last = place
-        finally:
-            self.watch.written()
+        self._last_write.note(place)
+        self._last = place
 
     def committed_elsewhere(self, last: Place | None) -> bool:
         """The writer process has committed as far as that, or has failed. True if a restart would read it."""
         self._last = last or self._last
-        return self.watch.written()
+        return self.watch.written(commits=0 if last is None else 1)
 
     def write_again(self) -> None:
         """Put what the open files hold back under their names, and go on with those. It can be repeated after errors.
@@ -196,12 +195,13 @@ class Contents:
         bring back an index that refers to what is gone.
         """
         try:
-            if not self._file.checkpoint():
-                return False
-            if zero_holes(self._file.db, self._segments):
-                self._file.write(["DELETE FROM holes"])
+            emptied = self._file.checkpoint()
         finally:
-            self.watch.written(log_emptied=True)
+            sound = self.watch.written(commits=0)
+        if not (emptied and sound):
+            return False
+        if zero_holes(self._file.db, self._segments):
+            self._write(["DELETE FROM holes"])
         while self._dropped:
             self.deletable.append(self._dropped.pop())
         return True
@@ -217,7 +217,16 @@ class Contents:
         self._connections += self.replaced
         while self._connections:
             self._connections.pop().close()
+        self._watching.close()
         self._segments.close()
+
+    def _write(self, statements: list[str]) -> None:
+        commits = 0
+        try:
+            self._file.write(statements)
+            commits = 1
+        finally:
+            self.watch.written(commits)
 
     def _for_reading(self) -> sqlite3.Connection:
         self.watch.regrow_index()
@@ -226,14 +235,17 @@ class Contents:
     def _connect(self, file: EntryFile) -> None:
         """Go on with the files that the names lead to now."""
         written = LastWrite(self._folder)
-        watch = Watch(self._folder, self._segments)  # first, since a connection makes any file that is missing
         with ExitStack() as undo:
+            # First, since a connection makes any file that is missing.
+            watch = undo.enter_context(closing(Watch(self._folder, self._segments)))
             reading, checker = (undo.enter_context(closing(connect(self._path))) for _ in range(2))
             for db in (reading, checker):
                 db.executescript(OPEN_LOG)
             os.fsync(self._folder_file)
             undo.pop_all()
         self._file, self._reading, self._last_write, self.watch = file, reading, written, watch
+        self._watching.close()
+        self._watching.callback(watch.close)
         with self._checking:
             self._checks = self._check_all(checker)
         self.replaced += [db for db in self._connections if db is not file.db]

@@ -36,6 +36,10 @@ def look(path: Path | str) -> os.stat_result | None:
         return None
 
 
+def version(found: os.stat_result) -> tuple[int, ...]:
+    return found.st_dev, found.st_ino, found.st_size, found.st_mtime_ns
+
+
 def leads_to(path: Path, file: int) -> bool:
     """Whether opening that name would give this open file."""
     return (found := look(path)) is not None and os.path.samestat(found, os.fstat(file))

@@ -193,7 +193,7 @@ class DataFolder:
 
     def _writer_died(self) -> None:
         """Files that are cut short kill it, and memory may then be all that is left."""
-        if self._contents.watch.written():
+        if self._contents.watch.written(commits=None):
             raise BrokenPromiseError("the writer process ended during a write, which may or may not be saved")
         self._damaged(CorruptError("its files were disturbed during a write"))
 
@@ -207,12 +207,9 @@ class DataFolder:
 
     def _look(self) -> None:
         """A cell that waits writes nothing, and its files matter most. The thread looks, if it may be scrubbing."""
-        if not self._writing and not (self._scrubbed.is_set() and self._in_place()):
+        if not self._writing and not (self._scrubbed.is_set() and self._contents.watch.in_place()):
             self._writing = True
             self._queue.put(Task([], committed=True))
-
-    def _in_place(self) -> bool:
-        return self._contents.watch.untouched() and self._contents.watch.written()
 
     def _submit(self, change: Change, size_bytes: int, done: Callable[[], object]) -> None:
         size_bytes += WRITE_OVERHEAD_BYTES
@@ -312,7 +309,7 @@ class DataFolder:
                 break
             except (OSError, sqlite3.Error, CorruptError, UserError) as error:
                 code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-                if isinstance(error, CorruptError) or code == sqlite3.SQLITE_CORRUPT:
+                if isinstance(error, CorruptError) or code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB):
                     self._call_back(self._damaged, CorruptError(str(error)))
                 elif not self.problem:
                     log.error("cannot write to %s (%s): nothing more is saved here until it works", self.path, error)
@@ -328,7 +325,7 @@ class DataFolder:
         return True
 
     def _mend(self) -> None:
-        if self._in_place():
+        if self._contents.watch.in_place():
             return
         if not leads_to(self.path, self._lock):
             reopen(self._lock, lock(self.path))
@@ -336,7 +333,7 @@ class DataFolder:
         self._contents.write_again()
         self.written_again_at = time.monotonic()
         log.error("%s: something deleted, moved or changed its files, so the server wrote them again", self.path)
-        if not self._in_place():
+        if not self._contents.watch.in_place():
             raise OSError("its files keep being disturbed")
 
     # The checking thread, and the sweeping one.

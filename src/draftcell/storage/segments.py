@@ -4,7 +4,8 @@ import os
 import struct
 import weakref
 import zlib
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ from draftcell.protocol.peer import Head, encode
 from draftcell.protocol.phone import Finish, Request
 from draftcell.sessions.table import TOKEN_BYTES, owner
 from draftcell.storage.entries import CorruptError
-from draftcell.storage.files import look, reopen
+from draftcell.storage.files import look, reopen, version
 
 PATTERN = "sessions-*"
 CRC = struct.Struct("<I")
@@ -74,13 +75,13 @@ class Segment:
         self.file = os.open(path, os.O_RDWR | flags, 0o600)
         self.size = size  # of the part that the index has been told of
         weakref.finalize(self, os.close, self.file)
-        self._opened = os.fstat(self.file)
+        self._seen = os.fstat(self.file)  # as this process left it
 
     def owns(self, found: os.stat_result) -> bool:
-        return os.path.samestat(found, self._opened)
+        return os.path.samestat(found, self._seen)
 
     def in_place(self) -> bool:
-        return (found := look(self.path)) is not None and self.owns(found) and found.st_size >= self.size
+        return (found := look(self.path)) is not None and version(found) == version(self._seen)
 
     def write_again(self, scratch: Path) -> None:
         """Give its name to a copy of the open file, and go on with that."""
@@ -90,7 +91,7 @@ class Segment:
         os.fsync(copy.file)
         copy.path.replace(self.path)
         reopen(self.file, os.dup(copy.file))
-        self._opened = os.fstat(self.file)
+        self._seen = os.fstat(self.file)
 
     def read(self, place: int, size: int) -> bytes:
         if not 0 <= place <= place + size <= os.fstat(self.file).st_size:
@@ -106,8 +107,23 @@ class Segment:
 
     def write(self, place: int, data: bytes) -> None:
         written = 0
-        while written < len(data):
-            written += os.pwrite(self.file, memoryview(data)[written:], place + written)
+        with self._changing():
+            while written < len(data):
+                written += os.pwrite(self.file, memoryview(data)[written:], place + written)
+
+    def trim(self) -> None:
+        with self._changing():
+            os.ftruncate(self.file, self.size)
+
+    @contextmanager
+    def _changing(self) -> Iterator[None]:
+        """Our own change must not hide another's."""
+        untouched = version(os.fstat(self.file)) == version(self._seen)
+        try:
+            yield
+        finally:
+            if untouched:
+                self._seen = os.fstat(self.file)
 
 
 class Segments:
@@ -130,7 +146,7 @@ class Segments:
         segment.read(size, 0)
 
     def astray(self) -> list[Segment]:
-        """Those that a restart would not find whole."""
+        """Those that a restart may not find whole."""
         return [segment for segment in self.open.values() if not segment.in_place()]
 
     def untidy(self) -> list[Path]:
@@ -140,10 +156,10 @@ class Segments:
 
     def tidy(self) -> None:
         """Delete what a crash left behind."""
-        sizes = {segment.path: segment.size for segment in self.open.values()}
+        known = {segment.path: segment for segment in self.open.values()}
         for path in self.untidy():
-            if path in sizes:
-                os.truncate(path, sizes[path])
+            if path in known:
+                known[path].trim()
             else:
                 path.unlink()
 

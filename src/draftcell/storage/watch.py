@@ -1,7 +1,7 @@
 """Whether a restart would read what this process has written.
 
-Writes and syncs go on succeeding after a file has been deleted, moved, replaced or cut short. So around every write,
-each name must still lead to the file that is open, and SQLite's files must be as the write before left them.
+Writes and syncs go on succeeding after a file has been deleted, moved, replaced, cut or overwritten. So each name
+must still lead to the file that is open, no file may change between writes, and each write is read back.
 """
 
 import os
@@ -9,8 +9,9 @@ from contextlib import suppress
 from pathlib import Path
 
 from draftcell.storage import last_write
-from draftcell.storage.entries import FILE_NAME, WAL_KEPT_BYTES
-from draftcell.storage.files import look
+from draftcell.storage.entries import FILE_NAME
+from draftcell.storage.files import look, version
+from draftcell.storage.readback import Readback
 from draftcell.storage.segments import Segments
 
 WAL, SHM = f"{FILE_NAME}-wal", f"{FILE_NAME}-shm"
@@ -24,6 +25,7 @@ class Watch:
         self._segments = segments
         self._paths = [str(folder / name) for name in (FILE_NAME, WAL, SHM, last_write.FILE_NAME)]
         self._seen = [os.stat(path) for path in self._paths]  # noqa: PTH116
+        self._readback = Readback(*self._paths[:2])
 
     def owns(self, found: os.stat_result) -> bool:
         return any(os.path.samestat(found, seen) for seen in self._seen)
@@ -45,24 +47,34 @@ class Watch:
         self.regrow_index()
         for path, seen in zip(self._paths[:2], self._seen, strict=False):
             found = look(path)
-            if found is None or _version(found) != _version(seen):
+            if found is None or version(found) != version(seen):
                 self.disturbed = True
         return not self.disturbed
 
-    def written(self, log_emptied: bool = False) -> bool:
-        """Call after a write, even if it failed. True if a restart would read it."""
-        self.regrow_index()
-        least_bytes = (self._seen[0].st_size, 0 if log_emptied else min(self._seen[1].st_size, WAL_KEPT_BYTES), 0, 0)
-        for number, path in enumerate(self._paths):
-            found = look(path)
-            if found is None or not os.path.samestat(found, self._seen[number]) or found.st_size < least_bytes[number]:
-                self.disturbed = True
-            else:
-                self._seen[number] = found
-        if self._segments.astray():
+    def in_place(self) -> bool:
+        """Call between writes."""
+        if not self.untouched() or self._named() is None:
             self.disturbed = True
         return not self.disturbed
 
+    def written(self, commits: int | None) -> bool:
+        """Call after a write or a checkpoint, even if it failed. True if a restart would read all that is committed."""
+        self.regrow_index()
+        found = self._named()  # first, so that a change which the reading misses is left for `untouched` to find
+        main, sound = self._seen[0], False
+        if found is not None and found[0].st_size >= main.st_size:
+            self._seen = found
+            with suppress(OSError):
+                sound = self._readback.holds(commits, version(found[0]) != version(main))
+        if not sound:
+            self.disturbed = True
+        return not self.disturbed
 
-def _version(found: os.stat_result) -> tuple[int, ...]:
-    return found.st_dev, found.st_ino, found.st_size, found.st_mtime_ns
+    def close(self) -> None:
+        self._readback.close()
+
+    def _named(self) -> list[os.stat_result] | None:
+        """None unless every name leads to the file that is open."""
+        pairs = zip(map(look, self._paths), self._seen, strict=True)
+        found = [now for now, seen in pairs if now is not None and os.path.samestat(now, seen)]
+        return found if len(found) == len(self._paths) and not self._segments.astray() else None
