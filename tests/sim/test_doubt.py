@@ -241,3 +241,48 @@ def test_a_stop_that_was_not_the_primarys_fault_gives_it_no_reason_to_hand_over(
     assert max(delays_s) < 0.3
     assert flowing(sim, 4) == EVERYONE
     assert sim.record(0).epoch == 1
+
+
+def test_a_deposed_primary_goes_on_without_its_successor_only_in_a_later_epoch():
+    sim = wavering(LONG_REPLIES)
+    sim.store.swap_late = lambda *swap: None
+    old, heal = sim.primary(), sim.faults.inject("partition")
+    reconnect = sim.faults.cut_from_records(old)
+    sim.run_until(lambda: sim.primary().name == "s1" and sim.serving(), 4, "a takeover")
+    sim.run_for(1)
+    epoch, start_gone = sim.record(0).epoch, sim.faults.inject("kill")
+    sim.faults.inject("wipe", sim.machines["s2"])()
+    reconnect_blank = sim.faults.cut_from_records(sim.machines["s2"])
+    sim.watch.give_up()
+    for end in list(old.host.ends):  # or it would still hear what its successor had sent
+        end.broken()
+    heal()
+    sim.run_until(lambda: old.status(0).awaited == ["s1"], 5, "it to miss its successor")
+    sim.faults.go_on_without("s1")
+    assert not flowing(sim, 5)
+    reconnect()
+    reconnect_blank()
+    waits_for(sim, "s1")
+    sim.faults.go_on_without("s1")
+    sim.run_until(sim.serving, 5, "a recovery")
+    assert sim.record(0).epoch > epoch
+    probe = rider(sim)
+    sim.run_for(1)
+    start_gone()
+    sim.settle()
+    reaches_the_mark(sim, probe)
+
+
+def test_a_serving_primary_that_cannot_replace_a_dead_standby_goes_on_without_it():
+    sim = wavering(LONG_REPLIES, servers=4)
+    sim.store.swap_late = lambda *swap: None
+    mend = sim.faults.inject("etcd_down")
+    sim.faults.inject("kill", sim.machines["s1"])
+    sim.run_for(3)
+    mend()
+    assert flowing(sim, 4) == EVERYONE
+    assert sim.primary().status(0).awaited == ["s1"]
+    sim.faults.go_on_without("s1")
+    sim.run_until(lambda: sim.whole() and "s1" not in sim.record(0).names, 3, "new standbys")
+    sim.faults.inject("kill")
+    assert flowing(sim) == EVERYONE

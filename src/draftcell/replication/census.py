@@ -7,7 +7,8 @@ the moment of that roll call the primary had every token that is left, and no ot
 
 from math import inf
 
-from draftcell.protocol.peer import Member, PreVote, Record
+from draftcell.protocol.peer import Member, PreVote
+from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S
 
@@ -15,10 +16,11 @@ from draftcell.replication.timing import HEARTBEAT_S
 class Census:
     """Owns the list of processes that this epoch has merged, and the roll call."""
 
-    def __init__(self, context: Context, record: Record) -> None:
+    def __init__(self, context: Context, claim: Claim) -> None:
+        self.without = claim.without  # left out of the first census, since this epoch is past any of theirs
         self.taken_at = -inf  # when the last roll call that everyone answered began
         self._context = context
-        self._named = record.holders
+        self._named = claim.record.holders
         self._merged: dict[str, Member] = {}
         self._after: float | None = None
         self._poll = 0  # negative, unlike an election's
@@ -47,7 +49,7 @@ class Census:
         if self._called_at is None or self._called_at <= self._after:
             self._poll, self._called_at, self._repeat_at, self._present = self._poll - 1, now, now, set()
         if not self.awaited:
-            self.taken_at, self._after = self._called_at, None
+            self.taken_at, self._after, self.without = self._called_at, None, frozenset()
         elif now >= self._repeat_at:
             self._repeat_at = now + HEARTBEAT_S
             for name in self.awaited:
@@ -70,5 +72,5 @@ class Census:
         if self._after is None:
             return []
         context = self._context
-        names, gone = dict.fromkeys([*self._named, *context.candidates]), context.gone or ()
-        return [name for name in names if name != context.me.name and name not in gone]
+        names = dict.fromkeys([*self._named, *context.candidates])
+        return [name for name in names if name != context.me.name and name not in self.without]

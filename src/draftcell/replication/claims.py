@@ -86,7 +86,7 @@ def decide(poll: Poll) -> Claim | str:
         return _found(poll)
     if poll.stored is None and poll.gone is None:
         return "the cell record is missing; run `draftcell recover`"
-    if poll.listed and not set(poll.unheard) & (poll.gone or set()):
+    if poll.listed and not set(poll.silent(record.holders)) & (poll.gone or set()):
         return _take_over(poll, record)
     return _recover(poll, record)
 

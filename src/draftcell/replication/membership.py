@@ -101,7 +101,8 @@ class Membership:
     def _read(self) -> None:
         record, self._seen = self._stored.record, self._stored.reading
         self._busy = self._stale = False
-        if len(self.possible) == 1:  # or the last swap failed, as it does on a store that is over its quota
+        # After a swap that failed only another shows that the store takes them, and none is tried while in doubt.
+        if len(self.possible) == 1 or self.doubted_at is not None:
             self.trouble = ""
         if record is not None and record.epoch >= self.record.epoch:
             if (record.epoch, record.primary) != (self.record.epoch, self.record.primary):

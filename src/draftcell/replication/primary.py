@@ -62,8 +62,7 @@ class Primary:
         self.request = claim.request  # the last primary's, if it handed over
         self.membership = Membership(context, claim, self._relisted, deposed)
         self.in_sync = InSyncSet(context)
-        self.census = Census(context, record)
-        self.without = claim.without
+        self.census = Census(context, claim)
         self.fresh_at = -inf  # when the newest released write was sent
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
         self._streams = Streams(context, self)

@@ -57,7 +57,7 @@ class Replica:
         role, now = self.role, self.context.clock.time()
         given_up = without.intersection(self.awaited)
         self.context.go_on_without(without)
-        if isinstance(role, Primary) and given_up - role.without and not (role.serving(now) or role.membership.trouble):
+        if isinstance(role, Primary) and given_up and not (role.serving(now) and role.membership.trouble):
             self.deposed("an operator asked for a recovery")  # whose epoch is past any that those servers know
         elif self.election is not None:
             self.election.poll_by(now)
