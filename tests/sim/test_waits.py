@@ -87,3 +87,13 @@ def test_only_the_stand_in_runs_without_deadlines():
     bench = fleet_for(scenario(), ControlSettings(policy="fifo"))
     with pytest.raises(ValueError, match="as_published"):
         convert(to_builtins(bench) | {"model": {"name": "distilgpt2"}}, Fleet)
+
+
+def test_a_turn_is_lent_only_if_there_would_be_time_to_do_it_again():
+    verifier = {"max_batch": 8, "fixed_ms": 250, "prefill_token_ms": 1}
+    sim = fleet(verifier, {"count": 26, "reply_tokens": [5, 40]}, lend=True, policy="lockstep")
+    sim.run_for(7)
+    for name in ("s1", "s2"):
+        assert sim.machines[name].node.lender.sequences
+        sim.faults.hang_verifier(sim.machines[name])
+    sim.conclude()

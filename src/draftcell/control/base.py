@@ -38,6 +38,7 @@ class Room(Struct, gc=False):
     seats: Flags | None = None  # the only ones that this verifier can check, if it cannot check all
     due: bool = False  # leave the policy no choice: take `first`, or else the longest waits among those seats
     first: Ints | None = None  # seats that are due, which take the first slots
+    most_waited_s: float = np.inf  # a seat that has waited longer could not bear the loss of this turn
 
 
 class Outcome(Struct, gc=False):
@@ -166,6 +167,8 @@ class Controller:
         waiting = self.waiting
         if room.seats is not None:
             self.waiting = waiting & room.seats
+        if room.most_waited_s < np.inf:
+            self.waiting = self.waiting & (self.served_at >= now - room.most_waited_s)
         seats, lengths = self._call(now, room) if room.due else self._fill(now, room)
         self.waiting = waiting
         self.waiting[seats] = False

@@ -27,7 +27,7 @@ STEADY_PLAN_EVERY_S, STILL_PLAN_EVERY_S = 0.7, 1.5
 STEADY = 0.04  # the most that the slot price moves between plans, and the most new phones, as fractions
 SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
-LEND_WITHIN_S = LONGEST_WAIT_S - RESERVE_S  # a longer wait could not absorb a failed loan
+LEND_WITHIN_S = LONGEST_WAIT_S - RESERVE_S  # so that even a failed loan seldom eats into the reserve
 MOVE_PRICE = 0.5  # tokens for moving a session to another verifier that has a cache, which must catch up
 NO_VERIFIER = -1
 SPARE_GUESSES = 0.8  # the server guesses down to this part of the going price, which varies
@@ -102,7 +102,7 @@ class Flow(Controller):
         if room.first is not None:
             bids[room.first] = np.inf
         if not home:
-            bids[self.served_at < now - LEND_WITHIN_S] = -np.inf
+            bids[self.served_at < now - min(LEND_WITHIN_S, room.most_waited_s)] = -np.inf
         if room.seats is not None and (market.lending or not home):
             rank = bids - MOVE_PRICE * ((self._verifier != room.verifier) & (self._verifier != NO_VERIFIER))
         slots = min(room.slots, MAX_SEATS)

@@ -53,7 +53,7 @@ class Fifo(Controller):
         return [(seat, self._ask(seat, now)) for seat in seats]
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
-        first = list(islice(self._queue if room.seats is None else filter(room.seats.item, self._queue), room.slots))
+        first = list(islice(filter(self.waiting.item, self._queue), room.slots))
         for seat in first:
             del self._queue[seat]
         seats = np.array(first, dtype=np.int64)

@@ -12,6 +12,7 @@ from math import inf
 import numpy as np
 
 from draftcell.control.base import Room
+from draftcell.control.estimates.budget import most_waited_s
 from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.lending.overflow import ROUND_S, Overflow
@@ -24,7 +25,7 @@ from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.peer import Borrow, Lent, Need, Offer
 from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
-from draftcell.replication.timing import HEARTBEAT_S
+from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 
 MOST_ASKED = 2  # hosts besides the neighbours, since offers cost the primary as much as a verifier of its own
 LACKING = Verdict([], Finish.NOT_YET)
@@ -36,6 +37,10 @@ def believed(hashes: list[int | None], lent: Lent) -> list[Verdict]:
         Verdict(*verdict) if theirs == ours else LACKING
         for ours, verdict, theirs in zip(hashes, lent.verdicts, lent.hashes, strict=False)
     ]
+
+
+def _patience_s(offer: Offer | None) -> float:
+    return min(2 * offer.within_s + RESERVE_S / 4, RESERVE_S) if offer else 2 * RESERVE_S
 
 
 @dataclass
@@ -96,7 +101,10 @@ class Borrower:
         helper.offered_at, helper.offered_slots = now, offer.slots
         placement = self._scheduler.placement
         cached = helper.lendable | placement.hosted_on(helper) if placement.prefill.needed else None
-        self._lend(helper, Room(offer.slots, helper.number, offer.drafted_tokens, cached), now, offer)
+        room, prefill = Room(offer.slots, helper.number, offer.drafted_tokens, cached), placement.prefill
+        noticing_s = _patience_s(offer) + TICK_S
+        room.most_waited_s = most_waited_s(noticing_s, prefill.pace.batch_s, prefill.pace.chunk_s * prefill.needed)
+        self._lend(helper, room, now, offer)
 
     def lent(self, lent: Lent) -> None:
         if (out := self._out.get(lent.serial)) is not None:
@@ -131,8 +139,7 @@ class Borrower:
             hosted = (self._scheduler.placement.host == helper.number).item
             loans = [helper.loan(seat.number, job, hosted(seat.number)) for seat, job in turns]
             hashes = [loan.excerpt.whole for loan in loans]
-            within_s = min(2 * offer.within_s + RESERVE_S / 4, RESERVE_S) if offer else 2 * RESERVE_S
-            self._out[self._serial] = Out(helper, turns, hashes, now, now + within_s, room.due)
+            self._out[self._serial] = Out(helper, turns, hashes, now, now + _patience_s(offer), room.due)
             offered_at = offer.sent_at if offer else None
             self._context.send(helper.name, Borrow(self._context.cell, self._serial, offered_at, loans, waited_s))
 
