@@ -60,9 +60,10 @@ No replayed failure was traced to a reserve that deleted the last copy, to a mov
 [a slow spell that was remembered](slow-spell-was-remembered.md). Under the new rules for recovery it also found sessions that expired under a primary that could not serve, and a
 recovery that stood still when only its winner was cut from the store.
 
-Four alarms were false, and the checks were made exact for them:
+Five alarms were false, and the checks were made exact for them:
 
 - An ack of a session that is being erased needs no second disk.
+- A folder that is put back after its server has answered `erase` may hold the text again. It must still never be served.
 - An epoch may be used again once its process is dead, and the store and every disk have lost it.
 - `drain --erase` may not be given the last copy if the record does not count on that server. That is the storm destroying it.
 - A cell that was removed and put back awaits every candidate, as after a power cut.

@@ -8,6 +8,7 @@
 
 from array import array
 from collections import defaultdict
+from collections.abc import Iterable
 
 from draftcell.lab.sim.disk import CellContents, Contents
 from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
@@ -57,10 +58,10 @@ class Custody:
                 needed.add(cell)
         return needed
 
-    def erased(self, phone: str, sessions: set[bytes]) -> None:
-        """The command has said that these are gone from every file."""
+    def erased(self, phone: str, sessions: set[bytes], machines: Iterable[Machine]) -> None:
+        """The command has said that these are gone from the folders of those servers."""
         self._erased |= dict.fromkeys(sessions, phone)
-        for holder, held in self._holdings().items():
+        for holder, held in self._holdings(machines).items():
             if left := held & sessions:
                 self._fail(f"phone {phone} was said to be erased, but {holder} has its session {min(left).hex()}")
 
@@ -68,13 +69,12 @@ class Custody:
         """Call this once the riders have left."""
         trial = self._trial
         until = trial.now_s + trial.fleet.retention_s + LEAVES_FILES_WITHIN_S
-        while holders := [holder for holder, held in self._holdings().items() if held]:
+        while holders := [holder for holder, held in self._holdings(trial.machines.values()).items() if held]:
             if trial.now_s > until:
                 self._fail(f"every session had expired a minute before, but {holders[0]} still has some")
             trial.run_for(3)
 
-    def _holdings(self) -> dict[str, set[bytes]]:
-        machines = self._trial.machines.values()
+    def _holdings(self, machines: Iterable[Machine]) -> dict[str, set[bytes]]:
         copies = ((machine, *copy) for machine in machines for copy in machine.folder.contents.items())
         return {f"the copy of cell {cell} on {machine}": set(texts_in(held)) for machine, cell, held in copies}
 

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from draftcell.cell.erasure import Erasing
 from draftcell.cell.erasure_rounds import ErasureRounds
 from draftcell.lab.sim.custody import Custody
+from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol.admin import ERASE_WITHIN_S, Erasure
@@ -24,6 +25,7 @@ class EraseCommand:
         self._custody = custody
         self._say = say
         self._phone = str(phone)
+        self._folders: dict[Machine, Contents] = {}  # as each answered; a storm may put an old one back afterwards
         admitted = (row for row in trial.rows if row["event"] == "admit" and row["phone"] == phone)
         self._sessions = {bytes.fromhex(row["session"]) for row in admitted}
         names, cells = [server.name for server in trial.fleet.servers], [cell.id for cell in trial.fleet.cells]
@@ -48,7 +50,8 @@ class EraseCommand:
                 yield
             if not (rounds.has_news or rounds.problems):
                 self._say(f"* phone {self._phone} is erased")
-                self._custody.erased(self._phone, self._sessions)
+                same = (each for each, held in self._folders.items() if each.folder.contents is held)
+                self._custody.erased(self._phone, self._sessions, same)
                 return
             if not rounds.has_news:
                 yield from [None] * int(RETRY_S / STEP_S)
@@ -69,4 +72,5 @@ class EraseCommand:
         purge = copies.purge()
         while copies.purges_done < purge:
             yield
+        self._folders[machine] = machine.folder.contents
         self._rounds.answered(machine.name, erasing.answer)
