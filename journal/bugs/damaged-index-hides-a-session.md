@@ -1,6 +1,6 @@
 # Damage to a running server's index hid a session
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the operator's procedures
 
@@ -16,23 +16,30 @@ Writing the files again checked the logs and SQLite's structure, but not the ind
 ## The fix
 
 - Every archived session is checked before files that were disturbed are written again, so no write is confirmed on top of the damage.
-- A disk can flip a bit and change no file's time. A search that such an id misleads ends next to it. So before a server says that a session is unknown, or that a rider who has moved has none,
-  it checks the rows on both sides in each segment.
-
-## What is still open
-
-A disk that silently drops a whole row or page of the index, or changes a row's segment, leaves sound neighbours. A running primary then answers `unknown_session` for those sessions.
-A repeated `Ask` for a hidden session also makes its reply again. Asking a standby before every such answer would close the first, and was not built.
+- A disk can flip a bit, or drop a row, and change no file's time. So memory holds a sum of the ids in each of 16,384 buckets of each segment (`storage/id_sums.py`). Every search reads its whole bucket,
+  and reports damage if the sum differs. That covers a repeated `Ask` as well as a `Resume`.
+- The sums are first taken from the index, at the start. A row that was gone by then is found by [the totals](slow-backup-lacks-sessions.md). An id that was damaged by then is found by the check that follows a start.
+  Until that reaches a segment, the rows on both sides of an id are checked before a session is called unknown.
 
 ## The test
 
-`tests/storage/test_damaged_index.py`. The dropped row is its expected failure.
+`tests/storage/test_damaged_index.py`. The dropped row was its expected failure. The test of flipped bits asked that `find` miss the session and `confirm_absent` raise. It now asks that both raise.
 
 ## What it cost
 
-A resume of an unknown session takes 0.35 ms more with 15 segments, within the 2 ms that each request is charged. After a disturbance, writes also wait while the archive is read.
+64 kB of memory for each segment. With 15 segments:
+
+| Archived sessions | A search that misses | Opening the files |
+| --- | --- | --- |
+| 90,000 | 77 µs, from 44 | 0.05 s more |
+| 1,500,000 | 147 µs, from 60 | 0.4 s more |
+
+After a disturbance, writes also wait while the archive is read.
 
 ## What failed
 
-Checking the neighbours after every search that misses was built first, and dropped, since new sessions would pay for it too: 350 µs against 14. Finding the neighbours' ids and then looking those up
+The first fix only read the sessions on both sides of an unknown id, whole. It missed a dropped row, and the tester of the edge cases stopped a cell with it: next to long chats,
+each unknown `Resume` took 55 ms. Once the start's check is done, such a request now reads nothing but the index.
+
+Checking the neighbours after every search that misses was dropped, since new sessions would pay for it too: 350 µs against 14. Finding the neighbours' ids and then looking those up
 missed rows that were out of order, and so did the test of whether the writer had deleted a row.

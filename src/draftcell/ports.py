@@ -92,7 +92,7 @@ class ArchiveReader(Protocol):
     def find(self, session: bytes) -> Piece | None: ...
 
     def confirm_absent(self, session: bytes) -> None:
-        """Raise if damage may have hidden it from `find`. This costs some twenty searches."""
+        """Raise if damage may have hidden it from `find`. Soon after a start this costs some twenty searches."""
 
     def listing(self, seconds: Collection[int]) -> Listing:
         """The sessions that were last touched in those seconds. A call may scan each span that has one of them."""

@@ -9,6 +9,7 @@ from contextlib import closing
 import pytest
 from folders import fill, opened, piece, swept, take
 from fuzz.rogues import Wire
+from msgspec.structs import replace
 from simulated import running
 
 from draftcell.protocol.phone import VERSION, Hello, Resume, encode
@@ -16,6 +17,7 @@ from draftcell.sessions.archive import Archive
 from draftcell.storage.contents import Contents
 from draftcell.storage.entries import FILE_NAME, CorruptError
 from draftcell.storage.files import lock
+from draftcell.storage.segments import Segment
 
 PIECES = [piece(number, touched=number // 100 * 60, prompt=f"<{number}>".ljust(3000)) for number in range(300)]
 
@@ -78,25 +80,59 @@ def test_a_search_that_silent_damage_misleads_reports_it(path, bit):
             contents.start()
             flip(path, hidden, bit)
             reader = contents.reader(0, lambda error: None)
-            lost = [each for each in sessions if not found(reader, each)]
-            assert hidden in lost
-            for session in lost:
+            assert all(found(reader, each) for each in sessions)
+            for search in (reader.find, reader.confirm_absent):
                 with pytest.raises(CorruptError):
-                    reader.confirm_absent(session)
+                    search(hidden)
         os.close(held)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a row that is gone leaves sound neighbours")
-def test_a_row_that_the_disk_silently_drops_is_missed(path):
+@pytest.mark.parametrize("search", ["confirm_absent", "find"])
+@pytest.mark.parametrize("change", ["DELETE FROM sessions", "UPDATE sessions SET segment = 77"])
+def test_a_row_that_the_disk_silently_drops_is_missed(path, change, search):
     session = archived(path)[50]
     with closing(Contents(path, held := lock(path))) as contents, closing(sqlite3.connect(path / FILE_NAME)) as db:
         contents.open()
         contents.start()
         os.close(held)
         with db:
-            db.execute("DELETE FROM sessions WHERE id = ?", (session,))
+            db.execute(f"{change} WHERE id = ?", (session,))
+        with pytest.raises(CorruptError):
+            getattr(contents.reader(0, lambda error: None), search)(session)
+
+
+def test_an_id_that_was_damaged_before_the_start_is_found_before_the_check_reaches_it(path, monkeypatch):
+    monkeypatch.setattr("draftcell.storage.contents.CHECKED_AT_START_BYTES", 0)
+    flip(path, session := archived(path)[50], 88)
+    with closing(Contents(path, held := lock(path))) as contents:
+        contents.open()
+        contents.start()
+        os.close(held)
         with pytest.raises(CorruptError):
             contents.reader(0, lambda error: None).confirm_absent(session)
+
+
+def test_calling_a_session_unknown_reads_no_other_sessions_text(path, monkeypatch):
+    async def run():
+        async with opened(path) as (folder, _):
+            monkeypatch.setattr(Segment, "read", lambda *_: pytest.fail("any phone can ask for this at will"))
+            folder.archive(0).confirm_absent(bytes(12))
+
+    asyncio.run(run())
+
+
+def test_searches_during_writes_show_no_damage(path):
+    async def run():
+        async with opened(path) as (folder, copy):
+            for number, each in enumerate(PIECES):  # each moves to a newer segment, and the old ones expire
+                take(copy, replace(each, touched=180 + number))
+                copy.table.expire(number // 2)
+                while copy.synced < copy.written:
+                    for other in PIECES[max(number - 5, 0) : number + 1]:
+                        folder.archive(0).confirm_absent(other.session)
+                    await asyncio.sleep(0)
+
+    asyncio.run(run())
 
 
 def test_a_sound_index_shows_no_damage(path):

@@ -5,12 +5,16 @@ import sqlite3
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from functools import cache
+from typing import TypeVar
 
 from draftcell.ports import Listing
 from draftcell.protocol.peer import Piece
 from draftcell.sessions import texts
+from draftcell.storage import id_sums
 from draftcell.storage.entries import CorruptError, checking
 from draftcell.storage.segments import Row, Segment, Segments, owner_key
+
+T = TypeVar("T")
 
 ROWS = "FROM segments CROSS JOIN sessions ON segment = segments.id WHERE cell = ?"
 # Rows are in the order of their ids, so finding a second scans its whole segment. One scan serves all the seconds.
@@ -48,15 +52,18 @@ class SegmentReader:
         self._damaged = damaged
 
     def find(self, session: bytes) -> Piece | None:
-        found = self._pieces(f"SELECT sessions.* {ROWS} AND sessions.id = ?", session)
+        with self._reporting():
+            rows = self._search(session)
+            found = read_rows(self._db(), self._segments, rows) if rows else []
         return max(found, key=lambda piece: piece.touched, default=None)
 
     def confirm_absent(self, session: bytes) -> None:
-        """A search that a damaged id has misled ends next to that row, whose checksum then fails."""
+        """An id that was damaged before the start is in the sums. A search for it ends next to it, though."""
         with self._reporting():
-            db, segments = self._db(), self._segments.open.copy()
-            ours = (number for number, segment in segments.items() if segment.span.cell == self._cell)
-            read_rows(db, self._segments, [row for number in ours for row in db.execute(BESIDE, (number, session))])
+            self._search(session)
+            db, unchecked = self._db(), [segment.span.segment for segment in self._ours() if not segment.checked]
+            rows = [row for number in unchecked for row in db.execute(BESIDE, (number, session))]
+            _read_each(db, self._segments, rows, Segment.unpacked)
 
     def listing(self, seconds: Collection[int]) -> Listing:
         query = f"SELECT sessions.id, length, touched {ROWS} {IN_SECONDS}"
@@ -84,6 +91,23 @@ class SegmentReader:
         columns = "segment, sessions.id, max(touched), length, owner, place, sessions.size"
         recent = "AND until > ?2 AND touched >= ?2 GROUP BY owner ORDER BY 3 DESC LIMIT ?3"
         return self._pieces(f"SELECT {columns} {ROWS} {recent}", since, most)
+
+    def _ours(self) -> list[Segment]:
+        return [segment for segment in self._segments.open.copy().values() if segment.span.cell == self._cell]
+
+    def _search(self, session: bytes) -> list[Row]:
+        """The session's rows. A write may be committed meanwhile, so the sums from before and after it both do."""
+        before, (bucket, *bounds) = {each: each.id_sums for each in self._ours()}, id_sums.bucket(session)
+        query = f"SELECT sessions.* {ROWS} AND sessions.id BETWEEN ? AND ?"
+        rows = self._db().execute(query, (self._cell, *bounds)).fetchall()
+        ids: dict[int, list[bytes]] = {}
+        for row in rows:
+            ids.setdefault(row[0], []).append(row[1])
+        for segment, earlier in before.items():
+            total = id_sums.sum_of(ids.get(segment.span.segment, []))
+            if total != earlier[0].item(bucket) and total not in [sums[bucket] for sums in earlier + segment.id_sums]:
+                raise CorruptError(f"the index of {segment.span.file_name} has lost or changed a row")
+        return [row for row in rows if row[1] == session]
 
     def _pieces(self, query: str, *values: object) -> list[Piece]:
         with self._reporting():
@@ -115,6 +139,7 @@ def check_sessions(db: sqlite3.Connection, segments: Segments) -> Iterator[int]:
             read_rows(db, segments, rows)
             after = rows[-1][1]
             yield len(rows) * SESSION_COST_BYTES
+        segment.checked = True
 
 
 def read_rows(db: sqlite3.Connection, segments: Segments, rows: list[Row]) -> list[Piece]:
@@ -126,17 +151,23 @@ def read_rows(db: sqlite3.Connection, segments: Segments, rows: list[Row]) -> li
             raise CorruptError(f"a prefix in {segment.span.file_name} fails its checksum")
         return found
 
-    def piece(row: Row, segment: Segment) -> Piece:
+    def piece(segment: Segment, row: Row) -> Piece:
         head, finish, tokens = segment.unpacked(row)
         return Piece(row.id, row.touched, 0, tokens, finish, texts.joined(head, lambda name: text(segment, name)))
 
-    pieces = []
+    return _read_each(db, segments, rows, piece)
+
+
+def _read_each(
+    db: sqlite3.Connection, segments: Segments, rows: list[Row], read: Callable[[Segment, Row], T]
+) -> list[T]:
+    found = []
     for row in map(Row._make, rows):
         try:
             if (segment := segments.open.get(row.segment)) is not None:
-                pieces.append(piece(row, segment))
+                found.append(read(segment, row))
         except (CorruptError, OSError) as error:
             # The writer may have deleted it since the query. The plus forces a scan, which no damage misleads.
             if row in db.execute("SELECT * FROM sessions WHERE segment = ? AND +id = ?", row[:2]).fetchall():
                 raise CorruptError(str(error)) from error
-    return pieces
+    return found

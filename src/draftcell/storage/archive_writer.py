@@ -9,12 +9,15 @@ import sqlite3
 from collections import Counter
 from itertools import groupby
 
+import numpy as np
+
 from draftcell.ports import ArchiveChange
 from draftcell.protocol.peer import Head, Piece
 from draftcell.sessions import texts
 from draftcell.sessions.table import TOKEN_BYTES
 from draftcell.storage.archive_reader import read_rows
 from draftcell.storage.entries import checking
+from draftcell.storage.id_sums import by_bucket, indexed
 from draftcell.storage.segments import Segment, Segments, packed
 
 _HOLE = (
@@ -42,6 +45,8 @@ class ArchiveWrite:
         self._db = db
         self._segments = segments
         self._sizes: dict[Segment, int] = {}
+        self._removed: dict[Segment, list[bytes]] = {}
+        self._added: dict[Segment, list[bytes]] = {}
         ours = [segment for segment in segments.open.values() if segment.span.cell == cell]
         self._expired = [segment for segment in ours if segment.span.until <= change.mark]
         self._drop(_ids(self._expired))
@@ -49,16 +54,31 @@ class ArchiveWrite:
             if segment.span.since < change.mark < segment.span.until:
                 self._expire_part(segment, change.mark)
         for session, head in change.removed:
-            self._remove(_ids(ours), session, head)
+            self._remove(ours, session, head)
         in_order = sorted(change.added, key=lambda piece: piece.touched)
         for since, pieces in groupby(in_order, lambda piece: piece.touched - piece.touched % change.span_s):
             self._add(segments.covering(cell, since, change.span_s), list(pieces))
+        self._touched = {*ours, *self._added}
+        with checking():
+            for segment in self._touched:
+                segment.id_sums = [segment.id_sums[0], self._id_sums_after(segment)]
 
     def committed(self) -> list[Segment]:
         """Returns the segments whose files are no longer needed."""
         for segment, size in self._sizes.items():
             segment.size = size
+        for segment in self._touched:
+            segment.id_sums = segment.id_sums[1:]
         return [self._segments.open.pop(segment.span.segment) for segment in self._expired]
+
+    def _id_sums_after(self, segment: Segment) -> np.ndarray:
+        """A row that the disk has lost stays in them."""
+        if segment in self._expired:
+            return by_bucket(b"")
+        added, sums = self._added.get(segment, []), segment.id_sums[0]
+        if named := self._removed.get(segment, []) + added:
+            sums = sums - by_bucket(indexed(self._db, segment.span.segment, named)) + by_bucket(b"".join({*added}))
+        return sums
 
     def _drop(self, ids: str) -> None:
         if ids:
@@ -72,10 +92,12 @@ class ArchiveWrite:
             rows = self._db.execute(query, (segment.span.segment, mark)).fetchall()
             for piece in read_rows(self._db, self._segments, rows):
                 if piece.head is not None:
-                    self._remove(_ids([segment]), piece.session, piece.head)
+                    self._remove([segment], piece.session, piece.head)
 
-    def _remove(self, ids: str, session: bytes, head: Head) -> None:
-        row = f"FROM sessions WHERE segment IN ({ids}) AND id = x'{session.hex()}'"
+    def _remove(self, segments: list[Segment], session: bytes, head: Head) -> None:
+        for segment in segments:
+            self._removed.setdefault(segment, []).append(session)
+        row = f"FROM sessions WHERE segment IN ({_ids(segments)}) AND id = x'{session.hex()}'"
         if digests := ",".join(f"x'{digest}'" for digest in texts.split(head)[1]):
             used = f"segment IN (SELECT segment {row}) AND digest IN ({digests})"
             self.statements.append(f"UPDATE texts SET uses = uses - 1 WHERE {used}")
@@ -96,6 +118,7 @@ class ArchiveWrite:
             facts = f"{piece.touched:d},{len(piece.tokens) // TOKEN_BYTES},{key}"
             rows.append(f"({number},x'{piece.session.hex()}',{facts},{segment.size + len(data)},{len(body)})")
             data += body
+        self._added[segment] = [piece.session for piece in pieces]
         self.statements.append(f"INSERT OR REPLACE INTO sessions VALUES {','.join(rows)}")
         if blocks:
             self._add_texts(segment, blocks, uses, data)

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from draftcell.ports import Compaction, Stored
-from draftcell.storage import last_write, segments, wal
+from draftcell.storage import id_sums, last_write, segments, wal
 from draftcell.storage.archive_reader import SegmentReader, check_sessions
 from draftcell.storage.archive_writer import DROP_UNUSED_TEXTS, SCHEMA, ArchiveWrite, zero_holes
 from draftcell.storage.damaged import copy_aside, scratch, set_aside
@@ -78,7 +78,7 @@ class Contents:
             db = self._file.db
             logs = self._logs.read(db)
             for *span, size in db.execute("SELECT * FROM segments").fetchall():
-                self._segments.load(Span(*span), size)
+                self._segments.load(Span(*span), size, id_sums.indexed(db, span[0]))
             self._connect(self._file)
             self._last = self._last_write.read()
             if self._path.stat().st_size < CHECKED_AT_START_BYTES:

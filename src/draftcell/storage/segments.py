@@ -17,6 +17,7 @@ from draftcell.protocol.phone import Finish, Request
 from draftcell.sessions.table import TOKEN_BYTES, owner
 from draftcell.storage.entries import CorruptError
 from draftcell.storage.files import look, reopen, version
+from draftcell.storage.id_sums import by_bucket
 
 PATTERN = "sessions-*"
 CRC = struct.Struct("<I")
@@ -74,6 +75,8 @@ class Segment:
         self.path = path
         self.file = os.open(path, os.O_RDWR | flags, 0o600)
         self.size = size  # of the part that the index has been told of
+        self.id_sums = [by_bucket(b"")]  # and second, while a write is under way, what they will be after it
+        self.checked = not size  # every row that an earlier process wrote
         weakref.finalize(self, os.close, self.file)
         self._seen = os.fstat(self.file)  # as this process left it
 
@@ -137,13 +140,14 @@ class Segments:
         self._last = 0
         self._keep_spares()
 
-    def load(self, span: Span, size: int) -> None:
+    def load(self, span: Span, size: int, ids: bytes) -> None:
         try:
             segment = Segment(span, self._folder / span.file_name, size)
         except FileNotFoundError:
             raise CorruptError(f"{span.file_name} is missing") from None
         self.open[span.segment], self._last = segment, max(self._last, span.segment)
         segment.read(size, 0)
+        segment.id_sums = [by_bucket(ids)]
 
     def astray(self) -> list[Segment]:
         """Those that a restart may not find whole."""
