@@ -2,6 +2,9 @@
 
 import asyncio
 import json
+import os
+import sqlite3
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
@@ -96,3 +99,18 @@ def test_a_cell_goes_on_without_a_server_that_is_gone(tmp_path):
         fleet.start("a")
         fleet.settled("a")
         assert fleet.http("a", "/cells/0/sessions") == saved
+
+
+def test_a_dead_standby_that_has_left_the_fleet_file_is_given_up_by_a_cell_that_serves(tmp_path):
+    with real_fleet(tmp_path, "abcd") as fleet:
+        assert ask(fleet)
+        with closing(sqlite3.connect(tmp_path / "records.sqlite", isolation_level=None)) as db:
+            db.execute("BEGIN EXCLUSIVE")
+            os.utime(tmp_path / "records.sqlite")  # a change that no server made, and so a break
+            fleet.kill("b")
+        fleet.write(replace(fleet.settings, servers=tuple(s for s in fleet.settings.servers if s.name != "b")))
+        assert fleet.run("reload").returncode == 0
+        until(lambda: any(fleet.cell(name).get("awaited") == ["b"] for name in "acd"))
+        assert "cell 0: recovered" in fleet.run("recover").stdout
+        fleet.settled("a")
+        assert sorted(fleet.cell("a")["standbys"]) == ["c", "d"]

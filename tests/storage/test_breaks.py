@@ -3,11 +3,13 @@
 import asyncio
 import shutil
 import signal
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 import uvloop
 from storage.test_records import FailedError, store
+
+from draftcell.ports import Reading
 
 
 async def look(client):
@@ -78,5 +80,33 @@ def test_the_loss_of_etcds_leader_is_no_break(tmp_path):
             etcd.kill(await etcd.leader())
             await etcd.ready()
             assert await look(client) == before
+
+    uvloop.run(run())
+
+
+def test_every_call_is_answered_when_a_break_ends_a_connection_with_questions_queued(tmp_path):
+    async def run():
+        async with store("etcd", tmp_path) as (connect, etcd):
+            port, old, links = int(etcd.settings.etcd[0].rsplit(":", 1)[1]), set(), set()
+
+            async def pump(reader, writer, link):
+                with closing(writer), suppress(OSError):
+                    while data := await reader.read(65536):
+                        if link not in old:
+                            writer.write(data)
+
+            async def relay(reader, writer):
+                links.add(writer)
+                far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
+                await asyncio.gather(pump(reader, far_writer, writer), pump(far_reader, writer, writer))
+
+            async with await asyncio.start_server(relay, "127.0.0.1", 0) as server:
+                client = connect(etcd=(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}",))
+                before = await look(client)
+                old |= links  # they fall silent, and new ones work
+                answers = await asyncio.gather(*(client.look(0) for _ in range(6)), return_exceptions=True)
+                assert {type(answer) for answer in answers} <= {Reading, FailedError}
+                assert (await look(client)).era != before.era
+                await client.aclose()
 
     uvloop.run(run())

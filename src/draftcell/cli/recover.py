@@ -78,7 +78,8 @@ async def _recover(admin: AdminClient, fleet: Fleet, cell: CellSettings, gone: l
         seen = overview(fleet, answers)
         view = next(view for view in seen.cells if view.cell == cell.id)
         reports = (report for answer in answers.values() if isinstance(answer, ServerStatus) for report in answer.cells)
-        if view.serving and not any(report.cell == cell.id and set(report.awaited) & set(gone) for report in reports):
+        awaited = [name for report in reports if report.cell == cell.id for name in report.awaited]
+        if view.serving and not any(name in gone or fleet.server(name) is None for name in awaited):
             outcome = "recovered" if asked else "nothing to recover"
             return f"{outcome}; {view.primary} leads epoch {view.epoch}, with {view.sessions:,} sessions"
         if time.monotonic() > deadline:

@@ -50,6 +50,7 @@ class Connection:
         self.era = 0
         self._tls = tls or True
         self._made = False
+        self._turn = asyncio.Lock()  # aiohttp's own queue would cancel its waiters when the connection is closed
         trace = aiohttp.TraceConfig()
         trace.on_connection_create_start.append(self._connecting)
         connector = aiohttp.TCPConnector(keepalive_timeout=KEEP_CONNECTIONS_S, limit=1, resolver=Resolver())
@@ -58,13 +59,14 @@ class Connection:
         )
 
     async def ask(self, path: str, body: str | None = None, headers: dict[str, str] | None = None) -> tuple[int, bytes]:
-        if self._http.closed:
-            raise EndedError
         method, url = "GET" if body is None else "POST", self.url + path
-        async with self._http.request(
-            method, url, data=body, headers=headers, ssl=self._tls, allow_redirects=False
-        ) as response:
-            return response.status, await response.read()
+        async with self._turn:
+            if self._http.closed:
+                raise EndedError("the connection was closed")
+            async with self._http.request(
+                method, url, data=body, headers=headers, ssl=self._tls, allow_redirects=False
+            ) as response:
+                return response.status, await response.read()
 
     async def close(self) -> None:
         await self._http.close()

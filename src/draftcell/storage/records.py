@@ -74,6 +74,10 @@ class CellRecords:
             except (StoreError, TimeoutError) as error:
                 reason = f"{self._store.name}: {str(error) or 'no answer in time'}"
                 self._loop.call_soon(failed, reason)
+            except asyncio.CancelledError:
+                if not self._closed:  # a library passed its own on, and a cell makes no further call until it hears
+                    self._loop.call_soon(failed, f"{self._store.name}: the call was cancelled")
+                raise
             else:
                 self._loop.call_soon(done, value)
 

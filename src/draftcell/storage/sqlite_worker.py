@@ -50,8 +50,8 @@ def transact(path: str, guards: Guards, cell: int, old: str | None, new: str | N
 
 
 @contextmanager
-def noting(path: str) -> Iterator[str]:
-    """The file's era. Whatever happens to the file inside this block is these workers' own doing."""
+def noting(path: str, writing: bool) -> Iterator[str]:
+    """The file's era. If `writing`, a change to the file inside this block is these workers' own doing."""
 
     def changed() -> str:
         found = Path(path).stat()
@@ -61,10 +61,10 @@ def noting(path: str) -> Iterator[str]:
         fcntl.flock(note, fcntl.LOCK_EX | fcntl.LOCK_NB)
         os.close(os.open(path, os.O_RDONLY | os.O_CREAT, 0o600))
         era, _, last = note.read(NOTE_BYTES).strip().partition(" ")
-        if last != changed():
+        if last != (found := changed()):
             era = secrets.token_hex(8)
         yield era
-        if last != (now := changed()):
+        if last != (now := changed() if writing else found):
             note.seek(0)
             note.write(f"{era} {now}".ljust(NOTE_BYTES))
 
@@ -81,7 +81,7 @@ def answer(
     # SQLite's own waiting backs off to 100 ms, which a takeover would feel.
     while time.monotonic() < until:
         try:
-            with noting(path) as found:
+            with noting(path, writing=new is not None) as found:
                 said = transact(path, guards, cell, old, new) if era in (None, found) else {"value": False}
                 return {"era": found, **said}
         except BlockingIOError:
