@@ -1,6 +1,6 @@
 # A cell went home to a verifier that had no room for it
 
-State: fixed
+State: partly fixed
 
 Found by: `chaos`, once it drew slow verifiers that outlast a storm
 
@@ -25,4 +25,10 @@ that even when it has no room.
 
 ## What it cost
 
-Such a cell stays away from home until the home has room, and `status` says so.
+Such a cell stays away from home until the home has room.
+
+## What is left
+
+A home that was slow from its start, and then has no work, never learns that it has become quick. It goes on reporting no room, so the cell stays where it is, and is served in time there,
+until the home is restarted. `chaos` found that in seed 900051 at 6852cd5. The second test in `tests/sim/test_slow_from_the_start.py` shows it, and is expected to fail.
+Running the trial batches again on an idle home should mend it, but was not tried.

@@ -15,3 +15,16 @@ def test_a_cell_that_recovers_on_a_verifier_with_no_room_moves_to_one_that_has()
     since_s = sim.now_s
     sim.run_for(10)
     assert longest_gap_s(sim, since_s) < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/return-to-a-slow-home.md")
+def test_a_cell_returns_to_a_home_that_started_slow_and_is_now_quick():
+    sim = running(14, max_batch=1, fixed_ms=10)
+    home = sim.primary()
+    sim.faults.inject("kill")()
+    sim.run_until(lambda: home.process.alive, 1, "a restart", step_s=0.001)
+    repair = sim.faults.inject("slow_verifier", home)
+    sim.run_for(6)
+    repair()
+    sim.run_for(20)
+    assert sim.primary() is home
