@@ -56,7 +56,7 @@ No replayed failure was traced to a reserve that deleted the last copy, to a mov
 
 ## What it found since
 
-[A move from a removed cell](move-from-a-removed-cell.md), [a removed cell's text that came back](copies-that-nobody-expired.md), [a return to a slow home](return-to-a-slow-home.md) and
+[A move from a removed cell](move-from-a-removed-cell.md), [a removed cell's text that came back](copies-that-nobody-expired.md), [an expired session that a standby kept](standby-kept-an-expired-session.md), [a return to a slow home](return-to-a-slow-home.md) and
 [a slow spell that was remembered](slow-spell-was-remembered.md). Under the new rules for recovery it also found sessions that expired under a primary that could not serve, and a
 recovery that stood still when only its winner was cut from the store.
 

@@ -97,6 +97,7 @@ class Table:
         self.erasures: Erasures = {}
         self.lines: Lines = {}  # replaced, and never changed in place
         self._lent: WeakValueDictionary[bytes, Session] = WeakValueDictionary()  # archived, and still referred to
+        self._below_mark = False  # a primary whose mark was earlier has given it a session that had expired here
 
     def __len__(self) -> int:
         return self.archive.count + sum(not self._counted(session) for session in self.sessions.values())
@@ -154,14 +155,15 @@ class Table:
             session.hashed = length, hash_of(tokens, session.hashed[1]) if follows else session.hash_at(length)
         if piece.touched > session.touched:
             session.touched = piece.touched
+        self._below_mark |= session.touched < self.mark
         return True
 
     def contradicts(self, piece: Piece) -> bool:
         return (session := self.get(piece.session)) is not None and session.contradicts(piece)
 
     def expire(self, mark: int) -> None:
-        if mark > self.mark:
-            self.mark = mark
+        if mark > self.mark or (mark == self.mark and self._below_mark):
+            self.mark, self._below_mark = mark, False
             self.archive.expire(mark)
             self.erasures = {name: before for name, before in self.erasures.items() if before > mark}
             self._drop(session for session in (*self.sessions.values(), *self._lent.values()) if session.touched < mark)
