@@ -25,6 +25,9 @@ Checking the finished reply was the other way. It would help only the gateway's 
 
 `tests/models/test_schemas.py`. Besides, random walks through the grammars of about 2,400 schemas were checked with the `jsonschema` package. What still differed was `\s` and `\W`, which it reads as Python does.
 
+The tester of the edges then found that `\P{P}`, `\p{C}` and `[\u{0}-\u{21}]` still let a quote through, since the fix had a list of the classes that can leak. The list now names those that
+cannot, and every other class or escape is treated. `test_generated_patterns_take_what_javascript_takes` compares over a thousand patterns with Node's engine, in both directions.
+
 ## What was not reproduced
 
 The review also reported that `multipleOf: 1.5` lets other numbers through. With llguidance 1.11.0 none passed: not among all texts of up to four characters, nor among thousands of longer ones, alone or in

@@ -1,11 +1,14 @@
 """Schemas that llguidance takes and would not keep to. Each is met, or refused by its field's name."""
 
 import json
+import subprocess
 from datetime import date
 from fractions import Fraction
 from functools import cache
+from itertools import combinations
 
 import pytest
+from tools import need
 
 from draftcell.client import Tool, json_grammar, tool_grammar
 from draftcell.errors import UserError
@@ -111,3 +114,23 @@ def test_just_the_days_and_times_that_exist_pass():
 )
 def test_a_pattern_means_what_it_does_in_javascript(pattern, matching):
     assert "".join(strings({"pattern": f"^{pattern}$"}, 'a"\\\r\t\x85\u2028\ufeff')) == matching
+
+
+SETS = [*(f"\\{name}" for name in "dDwWsS"), *(f"\\{p}{{{name}}}" for p in "pP" for name in ("L", "P", "C", "Cc"))]
+ESCAPES = [*SETS, r"\p{ASCII}", r"\x00", r"\u0000", r"\u{0}", r"\\", r"\n", '"']
+RANGES = ["a-z", r"\x00-\x1f", r"\x01-\x21", r"\u{0}-\u{21}", r"\u0000-!", r"\t-!", "#-~", r"\-", "\0-!"]
+JUDGE = """const [patterns, texts] = JSON.parse(require("fs").readFileSync(0, "utf8"));
+console.log(JSON.stringify(patterns.map((pattern) => texts.filter((text) => new RegExp(pattern, "u").test(text)))));"""
+
+
+def test_generated_patterns_take_what_javascript_takes():
+    need("node")
+    members = [*ESCAPES, *RANGES]
+    pairs = list(map("".join, combinations(members, 2)))
+    atoms = [*ESCAPES, ".", "\0", *(f"[{sign}{inside}]" for sign in ("", "^") for inside in members + pairs)]
+    halves = [r"[\x01-\x1f]", r"[\x01-!]", r"[#-\[]"]
+    patterns = [f"^(?:{atom}|é)$" for atom in atoms] + [f"^(?:{a}|{b})$" for a in atoms[:90] for b in halves]
+    texts = [*'aZ0_ !-"\\/\n\r\t\b\f$é\x85\xa0\u0660\u2028\ufeff🚆']
+    judged = subprocess.run(["node", "-e", JUDGE], input=json.dumps([patterns, texts]).encode(), stdout=subprocess.PIPE)
+    expected = dict(zip(patterns, json.loads(judged.stdout), strict=True))
+    assert [pattern for pattern in patterns if strings({"pattern": pattern}, texts) != expected[pattern]] == []

@@ -9,10 +9,12 @@ _REPEAT = r"(?:(?:[*+?]|\{\d{1,3}(?:,\d{0,3})?\})\??)?"
 _BODY = rf"(?:(?:{_ESCAPE}|{_CLASS}|[^\\\[(|^$*+?{{]){_REPEAT}|\((?:\?:)?+|\|)*+"
 PLAIN = re.compile(rf"\^?{_BODY}(?:\$?(?<=\$)\|\^{_BODY})*+\$?")
 
-_ITEM = re.compile(r"\\.|\[(?:\\.|[^\\\]])*+\]?|\.", re.DOTALL)  # an escape, a class or a dot
+_WHOLE_ESCAPE = r"\\(?:[pPux]\{[^}]*\}|[pP][A-Z]|x[0-9A-Fa-f]{2}|u[0-9A-Fa-f]{4}|.)"
+_ITEM = re.compile(rf"{_WHOLE_ESCAPE}|\[(?:\\.|[^\\\]])*+\]?|[.\x00]", re.DOTALL)  # an escape, a class, a dot or NUL
 _ESCAPED = re.compile(r"\\.", re.DOTALL)
 _SET_OPERATION = re.compile(r".\[|&&|--|~~|^\[\^?\]", re.DOTALL)
-_MAY_HAVE_NUL = re.compile(r"^\[\^|\x00|\\x00|\\u0000|\\[pP]\{C")
+_SET = re.compile(r"[\[\x00]|\\[DSWpPux]")  # any other item is no character, or one that is not NUL
+_FREE_OF_NUL = re.compile(r"(?!\[\^)(?:\\[dswfnrtv]|\\[^\w\x00]|\\p\{[LNPSZM][a-z]?\}|[^\\\x00])*")
 _SPACES = r"\t-\r\x20\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000\ufeff"
 _MEANINGS = {".": r"[^\n\r\u2028\u2029]", r"\s": f"[{_SPACES}]", r"\S": f"[^{_SPACES}]"}
 
@@ -38,9 +40,9 @@ def translated(pattern: str) -> str:
 def _item(item: str) -> str:
     """llguidance lets a class that has every control character take every escape, so a quote and a backslash too.
 
-    Such a class loses NUL, which no reply can spell.
+    It also joins the classes of alternatives. So each item loses NUL, which no reply can spell, unless it plainly
+    has none.
     """
-    if item[0] != "[":
-        return _MEANINGS.get(item, item)
-    spelled = _ESCAPED.sub(lambda escape: _MEANINGS.get(escape[0], escape[0]), item)
-    return rf"[{spelled}&&[^\x00]]" if _MAY_HAVE_NUL.search(item) else spelled
+    spelled = _MEANINGS[item] if item == "." else _ESCAPED.sub(lambda each: _MEANINGS.get(each[0], each[0]), item)
+    plain = item != "." and (_FREE_OF_NUL.fullmatch(item) or not _SET.match(item))
+    return spelled if plain else rf"[{spelled}&&[^\x00]]"
