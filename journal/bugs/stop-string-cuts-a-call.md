@@ -19,6 +19,9 @@ matches. The model's own stop strings still end any reply, and a call or JSON va
 
 Refusing such requests would have been simpler, but would break apps that always send both.
 
+The tester of the edges then found that a reply which reached `max_tokens` lost an end that could have begun a stop string. Only an end that could begin a marker is dropped now
+(`test_a_reply_that_reaches_its_limit_loses_only_the_start_of_a_marker`).
+
 ## The tests
 
 `test_a_stop_string_ends_free_text_and_never_a_call_or_json` and `test_a_call_or_json_that_the_models_own_stop_string_cuts_does_not_look_whole` in `tests/gateway/test_tools.py`.

@@ -50,6 +50,20 @@ def test_calls_are_read_alike_however_the_text_is_cut():
             assert "".join(piece.text for piece in pieces if piece.call == call) == text
 
 
+@pytest.mark.parametrize(
+    ("text", "stop", "shown"),
+    [
+        ("Go to bay", "to bay two", "Go to bay"),
+        ("Go to bay <tool", "bay <tools>", "Go to bay "),
+        ("Go to bay <tool", "#", "Go to bay "),
+        ("Go to bay <tool", "<t", "Go to bay "),
+    ],
+)
+def test_a_reply_that_reaches_its_limit_loses_only_the_start_of_a_marker(text, stop, shown):
+    reader = CallReader(stop=[stop])
+    assert "".join(piece.text for piece in reader.feed(text) + reader.flush(cut_short=True)) == shown
+
+
 @in_loop
 async def test_calls_come_whole_or_streamed_through_a_failover():
     async with reciting(REPLY) as (cell, sdk):

@@ -145,10 +145,12 @@ class CallReader:
                 return pieces
 
     def flush(self, cut_short: bool = False) -> list[Delta]:
-        """Text that was held back in case it began a marker, unless the reply was `cut_short` and it still may."""
-        is_text = self._step == self._read_text and self._text_may_lead and not cut_short
+        """Text that was held back. A reply that was `cut_short` loses only an end that may begin a marker."""
+        if self._step != self._read_text or not self._text_may_lead:
+            return []
         end = min((self._held.index(stop) for stop in self._stop if stop in self._held), default=None)
-        return [Delta(text)] if is_text and (text := self._held[:end]) else []
+        text = (self._take_until(*MARKERS) if cut_short else self._held)[:end]
+        return [Delta(text)] if text else []
 
     def _read_text(self) -> Delta:
         if not (self._text_may_lead or OPEN.startswith(self._held[: len(OPEN)])):
