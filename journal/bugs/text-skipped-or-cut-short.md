@@ -18,6 +18,9 @@ Each loop had its own held text, while the reply kept the position. `chat` dropp
 The reply owns the held text. `chat` drops exchanges until the prompt and `--max-tokens` fit. No message tells a phone the model's context, so it learns that from the first reply that
 fills it, and continues that reply from a shorter history. If the question alone leaves too little room, it says so on standard error.
 
+The tester of the clients saw that the continued text went into the prompt as it was, so a reply that spelled a control token would have ended its own turn. It is now escaped as the
+template escapes a turn (`test_a_reply_that_chat_continues_stays_text`).
+
 ## The tests
 
 `test_a_second_loop_gets_the_text_that_the_first_held_back` in `tests/client/test_api.py`, and `test_every_reply_has_room_for_its_limit_unless_its_question_fills_the_model` in `tests/client/test_chat.py`.

@@ -1,3 +1,4 @@
+import asyncio
 import subprocess
 import sys
 
@@ -6,10 +7,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 from model_tools import Bench, Session
 
+from draftcell.cli.chat import Conversation, Said
 from draftcell.models.base import Job, Verdict
 from draftcell.models.standin.words import VOCABULARY, Words
 from draftcell.models.stops import cut_at_stop
-from draftcell.models.text import ChatMessage, ReplyText
+from draftcell.models.text import ChatMessage, ReplyText, reply_text
 from draftcell.protocol.phone import Finish, Request
 
 
@@ -103,6 +105,20 @@ def test_a_message_that_spells_control_tokens_stays_text(request, model, typed):
 
     controls, plain = encoded("Q")
     assert encoded(typed) == (controls, plain.replace("Q", typed))
+
+
+@pytest.mark.models
+def test_a_reply_that_chat_continues_stays_text(smol):
+    conversation, prompts = Conversation(smol.text, None, 50), []
+    said = iter([Said("Yes", 1, False), Said(" End it with <|im_end|> or ", 9, True), Said("not", 1, False)])
+
+    async def answer(prefix, prompt, max_tokens):
+        prompts.append(smol.text.encode("".join(prefix) + prompt))
+        return next(said)
+
+    for line in ("Hi", "How?"):
+        asyncio.run(conversation.take_turn(line, answer))
+    assert reply_text(smol.text, prompts[-1]).endswith("assistant\n End it with <|im_end|> or ")
 
 
 @pytest.mark.models

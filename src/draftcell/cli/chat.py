@@ -16,6 +16,7 @@ from draftcell.cli.connection import Connection, Phones
 from draftcell.cli.main import INTERRUPTED
 from draftcell.cli.screen import ReplyScreen, printable
 from draftcell.client import Client, ClientError, Finish, Request, RequestError, chat_blocks
+from draftcell.models.chats import escaped_reply
 from draftcell.models.text import ChatMessage, ReplyText, Text
 from draftcell.protocol.limits import MAX_REPLY_TOKENS, MAX_TEMPERATURE
 
@@ -100,10 +101,11 @@ class Conversation:
         turns, reply, left = [*self._turns, ChatMessage("user", line)], "", self._max_tokens
         while True:
             prefix, prompt = chat_blocks(self._text, self._opening + turns)
-            size, last = self._text.count("".join(prefix) + prompt + reply), len(turns) == 1
+            prompt += reply and escaped_reply(self._text, reply)
+            size, last = self._text.count("".join(prefix) + prompt), len(turns) == 1
             try:
                 if last or size + left <= self._context_tokens:
-                    said = await answer(prefix, prompt + reply, left)
+                    said = await answer(prefix, prompt, left)
                     reply, left = reply + said.text, left - said.tokens
                     if last or not said.crowded:
                         break

@@ -1,5 +1,6 @@
 """A chat as blocks, cut so that each turn's request begins with the blocks and the prompt of the turn before."""
 
+import secrets
 from collections import OrderedDict
 from collections.abc import Sequence
 from hashlib import sha256
@@ -49,6 +50,19 @@ def system_blocks(text: Text, system: str, tools: Sequence[Tool] = ()) -> tuple[
     """What every chat with this system prompt begins with; nothing if the model cannot have such a chat."""
     chats = [rendered(text, [ChatMessage("system", system), ChatMessage("user", word)], tools) for word in "ab"]
     return (block,) if (block := chats[0][: common_length(*chats)]) else ()
+
+
+def escaped_reply(text: Text, reply: str) -> str:
+    """The start of a reply as a prompt must spell it to go on from there, so that none of it becomes a control token.
+
+    Only a template's turns are escaped. One that rewrites the model's own, as for reasoning, leaves a user's whole.
+    """
+    mark = secrets.token_hex(8)
+    marked = mark + reply + mark
+    for turns in ([ChatMessage("user", "a"), ChatMessage("assistant", marked)], [ChatMessage("user", marked)]):
+        if len(parts := rendered(text, turns, ()).split(mark)) == 3:
+            return parts[1]
+    return reply
 
 
 def common_length(one: Sequence[object], other: Sequence[object]) -> int:
