@@ -32,7 +32,6 @@ SLOW = {
     "patternProperties": json_grammar({"patternProperties": PATTERNS}),
     "regex": "start: /(?i)" + r"[\s\S]" * 500 + "/",
 }
-ENDLESS = Request("Count to fifty.", 1, 2000, decoding=Decoding(ignore_eos=True))
 
 
 def asking(grammar, temperature=0.0):
@@ -73,12 +72,13 @@ def test_a_grammar_that_is_slow_to_compile_is_refused_and_holds_up_no_other_requ
     assert seconds >= 0.2
 
 
-def test_a_grammar_that_is_slow_to_follow_yields_no_more_tokens_and_is_then_objected_to(smol):
-    costly, plain = Session(asking("start: a\na: a a | /./", 10.0)), Session(ENDLESS)
+def test_a_grammar_that_is_slow_to_follow_yields_no_more_tokens_and_is_then_objected_to(smol, monkeypatch):
+    """No mask is late here, so only the grammar's own limits on CPU can leave a verdict empty."""
+    monkeypatch.setattr("draftcell.models.real.batches.GRAMMARS_WAIT_S", 60.0)
+    costly, plain = Session(asking("start: a\na: a a | /./", 10.0)), Session(Request("Count to fifty.", 1, 400))
     assert not smol.vet(costly.request)
-    while not smol.verifier.objection(costly.request):
-        tokens = smol.batch({costly: (), plain: ()})
-        assert tokens[1] and not costly.finish
+    while all(tokens := smol.batch({costly: (), plain: ()})):
+        assert not costly.finish
     assert [bool(each) for each in tokens] == [False, True]
     assert "too long to follow" in smol.verifier.objection(costly.request)
     assert not smol.verifier.objection(asking("start: a\na: a a | /./"))
