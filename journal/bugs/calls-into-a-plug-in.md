@@ -35,6 +35,9 @@ The tester of the clients found three things:
 The tester of the core found that SIGTERM during a batch ended a server with status 70 and a traceback. Nobody read the error of the batch that the stop had cut short, so asyncio reported
 it. It is now read and dropped (`test_work_that_a_stop_cuts_short_is_no_internal_error`).
 
+The tester of expiry suspected, and a test showed, that a process which was killed or stopped twice in a row ended a good request, for good. Such an end now counts a quarter, and a server
+forgets its blame after a minute. It cannot count for nothing, since a request can draw the kernel's killer every time. Such a request now costs five restarts.
+
 ## What is left
 
 A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for them: 4.5 s and, on a busy machine, 6.2 s in two runs with an engine that loads in 2 s.

@@ -220,6 +220,9 @@ def misbehave(call, text):
         os._exit(1)
     if f"{call} hangs" in text:
         re.match("(a+)+$", "a" * 99 + "b")  # which holds the interpreter's lock, so no thread could give up on it
+    if text.startswith(f"{call} meets the signals in ") and (signals := list(Path(text.split(" in ", 1)[1]).iterdir())):
+        signals[0].unlink()
+        os.kill(os.getpid(), int(signals[0].stem))
 
 
 class UnrulyText(Bytes):

@@ -182,6 +182,39 @@ def test_a_request_that_needs_a_new_process_costs_two_whatever_the_batch(engine,
     engine.run(script)
 
 
+def signalled(folder, call, numbers):
+    """A prompt on which that call's process gets one of the signals, as if from outside, until none is left."""
+    (folder := folder / "signals").mkdir()
+    for place, number in enumerate(numbers):
+        (folder / f"{number:d}.{place}").touch()
+    return f"{call} meets the signals in {folder}"
+
+
+@pytest.mark.parametrize("call", ["verify", "objection"])
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_process_that_is_killed_or_stopped_three_times_in_a_row_costs_no_request(engine, tmp_path, call, number):
+    async def script(verifier):
+        for _ in range(2):
+            await verify(verifier, [job("Hi")])
+        good = job(signalled(tmp_path, call, [number] * 3), 1)
+        assert await vet(verifier, good.request) == ""
+        assert (await verify(verifier, [good]))[0].tokens
+
+    engine.run(script)
+
+
+def test_a_request_on_which_the_engine_is_killed_every_time_is_blamed_but_not_for_good(engine, tmp_path, monkeypatch):
+    async def script(verifier):
+        unlucky = job(signalled(tmp_path, "verify", [signal.SIGKILL] * 5))
+        assert await verify(verifier, [unlucky]) == [NOTHING]
+        assert verifier.objection(unlucky.request) == BLAMED
+        monkeypatch.setattr("draftcell.models.plugin.verifier.BLAMED_FOR_S", 0, raising=False)
+        await asyncio.to_thread(until, lambda: not verifier.objection(unlucky.request))
+        assert (await verify(verifier, [unlucky]))[0].tokens
+
+    engine.run(script)
+
+
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a request that crashes the engine makes others wait")
 def test_a_request_that_crashes_the_engine_keeps_no_other_waiting_for_its_restart(engine):
     async def script(verifier):

@@ -26,6 +26,7 @@ RESTART_S = 60.0  # besides twice the first start
 STEP_S = 0.05
 TRANSFER_S = 2  # with no progress in the middle of a message
 END_WITHIN_S = 10.0
+SIGNAL_WEIGHT = 1 / 4  # not nothing, since a request may itself draw the kernel's killer by the memory that it takes
 # It leads the group, and ends it when the server's end of its input closes. No plug-in's code runs in it, so it acts
 # even if the engine has hung or died, and it keeps the group's number from being used again.
 KEEPER = ("/bin/sh", "-c", "trap '' INT TERM HUP; read _; \"$@\"; kill -s KILL 0", "keeper")
@@ -34,6 +35,15 @@ SWEEP = (sys.executable, "-P", "-m", workers.__name__)  # which it runs first, f
 
 class HungError(EngineError):
     """The process did not answer in time, and has been killed."""
+
+
+class SignalledError(EngineError):
+    """Something other than the server killed or stopped the process."""
+
+
+def weight(error: EngineError) -> float:
+    """How far one failure counts against the request that met it."""
+    return SIGNAL_WEIGHT if isinstance(error, SignalledError) else 1.0
 
 
 class ClosedError(Exception):
@@ -91,10 +101,18 @@ class Child:
                 self._pipe.send_bytes(message)
             return self._receive(within_s)
         except BlockingIOError:
+            stopped = self.running and psutil.Process(self._process.pid).status() == psutil.STATUS_STOPPED
             self.close()
+            if stopped:
+                raise SignalledError("its process was stopped") from None
             raise HungError(f"it did not answer in {within_s:.1f} s") from None
         except (EOFError, OSError):
+            with suppress(subprocess.TimeoutExpired):
+                self._process.wait(10 * STEP_S)
+            killed = self._process.returncode == -signal.SIGKILL
             self.close()
+            if killed:
+                raise SignalledError("its process was killed") from None
             raise EngineError("its process has ended") from None
         except BaseException:
             self.close()

@@ -8,12 +8,12 @@ from typing import TypeVar, TypeVarTuple, cast
 
 from draftcell.errors import UserError
 from draftcell.models.plugin import reading
-from draftcell.models.plugin.child import Child, Program
+from draftcell.models.plugin.child import Child, Program, weight
 from draftcell.models.plugin.interfaces import Engine, EngineError
 from draftcell.models.text import ChatMessage, Tool
 
 QUICK_S = 2.5
-TRIES = 2  # so that a process which was killed or stopped is no request's fault
+TRIES = 2  # one failure may be no request's fault
 PAGE_TOKENS = 256
 
 T = TypeVar("T")
@@ -45,15 +45,16 @@ class Reader:
             return self._ready()
 
     def call(self, function: Callable[[Engine, *Arguments], T], *arguments: *Arguments, within_s: float = 0.0) -> T:
-        message = pickle.dumps((function, arguments))
+        message, failures = pickle.dumps((function, arguments)), 0.0
         with self._lock:
-            for _ in range(TRIES):
+            while failures < TRIES:
                 self._ready()
                 try:
                     value, problem = pickle.loads(self._child.call(message, within_s or QUICK_S))
                     break
                 except EngineError as error:
                     log.warning("the engine failed in %s: %s", function.__name__, problem := str(error))
+                    failures += weight(error)
         if problem is not None:
             raise ReadError(problem)
         return cast("T", value)

@@ -8,7 +8,7 @@ from threading import Event
 from msgspec.structs import replace
 
 from draftcell.models.base import Job, Part
-from draftcell.models.plugin.child import Program
+from draftcell.models.plugin.child import Program, weight
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.models.plugin.process import WORKER, Deadlines, VerifierProcess
 from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
@@ -52,7 +52,7 @@ class Supervisor:
         """
         self.revive()
         for _ in range(TRIES_ALONE if len(batch) == 1 else 1):
-            if (answers := self._try(batch)) is not None:
+            if not isinstance(answers := self._try(batch), EngineError):
                 return answers
             if self._mend():
                 return [self._alone(work) for work in batch]
@@ -72,21 +72,24 @@ class Supervisor:
         if not self.process.running:
             self._mend()
 
-    def _try(self, batch: list[Work]) -> list[list[int]] | None:
+    def _try(self, batch: list[Work]) -> list[list[int]] | EngineError:
         try:
             return self.attempt(batch)
         except EngineError as error:
             log.warning("the engine failed a batch of %d: %s", len(batch), error)
             self.detours += 1
-            return None
+            return error
 
     def _alone(self, work: Work) -> list[int]:
-        """Its batch cost a restart, and halves would cost one each. A second restart, for it alone, is proof enough."""
-        for _ in range(TRIES_ALONE):
-            if (answers := self._try([work])) is not None:
+        """Its batch cost a restart, and halves would cost one each. A crash or a hang on it alone is proof enough."""
+        errors, restarts = 0, 0.0
+        while errors < TRIES_ALONE and restarts < 1:
+            if not isinstance(answers := self._try([work]), EngineError):
                 return answers[0]
             if self._mend():
-                break
+                restarts += weight(answers)
+            else:
+                errors += 1
         self._blame(work[0].request)
         return []
 

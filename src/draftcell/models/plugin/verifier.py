@@ -26,6 +26,7 @@ from draftcell.protocol.phone import SESSION_ID_BYTES, Finish, Request
 from draftcell.settings import ModelSettings
 
 MOST_BLAMED = 256
+BLAMED_FOR_S = 60.0  # the fault may have been the machine's, and the session can be resumed
 LOOK_EVERY_S = 1.0
 GRAMMAR_WITHIN_S = 10.0
 BLAMED = "the engine keeps failing on this request, and answers others"
@@ -44,7 +45,7 @@ class PluginVerifier:
 
     def __init__(self, settings: ModelSettings, clock: Clock, forgiving: bool = True) -> None:
         self._closed = Event()
-        self._blamed: dict[Request, None] = {}
+        self._blamed: dict[Request, float] = {}  # and since when
         self._blaming = Lock()
         with ExitStack() as stack, loading(settings.name):
             self._new_reader = partial(Reader, settings.name, self._closed)
@@ -165,6 +166,7 @@ class PluginVerifier:
         try:
             while True:
                 await asyncio.sleep(LOOK_EVERY_S)
+                self._forgive()
                 await self._loop.run_in_executor(self._thread, self._supervisor.revive)
                 await self._loop.run_in_executor(self._vetter(grammars=False)[1], self._reader.ready)
         except Exception as error:
@@ -213,9 +215,14 @@ class PluginVerifier:
                 return Verdict([], Finish.NOT_YET)
         return verdict
 
+    def _forgive(self) -> None:
+        with self._blaming:
+            since = time.monotonic() - BLAMED_FOR_S
+            self._blamed = {request: at for request, at in self._blamed.items() if at > since}
+
     def _blame(self, request: Request) -> None:
         with self._blaming:
-            self._blamed[request] = None
+            self._blamed[request] = time.monotonic()
             if len(self._blamed) > MOST_BLAMED:
                 del self._blamed[next(iter(self._blamed))]
 
