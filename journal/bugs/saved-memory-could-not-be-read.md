@@ -16,9 +16,12 @@ A log names blocks by digest. The entry that saves memory had them whole, and th
 
 That entry names its blocks as any other does.
 
+A start also leaves out any entry or piece that passes its checksum but cannot be read, logs only how many there were, and does not count its copy as whole. Setting the whole folder aside
+would give up the other sessions and cells too.
+
 ## The test
 
-`tests/storage/test_overwritten_files.py` now saves sessions with a prefix, and with a prompt that is stored as a block.
+`tests/storage/test_overwritten_files.py` now saves sessions with a prefix, and with a prompt that is stored as a block. `tests/storage/test_unreadable_entry.py` starts from such a log.
 
 ## What it cost
 

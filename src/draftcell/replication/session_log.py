@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
+from msgspec import DecodeError
 from msgspec.structs import replace
 
 from draftcell.ports import Clock, Compaction, Disk, Stored
@@ -122,7 +123,13 @@ class SessionLog:
         totals: Totals = {}
         text_sums: Sums = {}
         erasures: Erasures = {}
-        for entry in map(entries.decode, stored):
+        unreadable = 0  # their errors can quote a rider's text, so they are only counted
+        for body in stored:
+            try:
+                entry = entries.decode(body)
+            except (DecodeError, UnicodeError):
+                unreadable += 1
+                continue
             self.record, self.whole, table.clock, mark = entry.record, entry.whole, entry.clock, entry.mark
             self.in_step_epoch, table.lines = entry.in_step_epoch, entry.lines or table.lines
             known_texts |= entry.texts
@@ -135,10 +142,16 @@ class SessionLog:
                 for session_id in checkpoint.gone:
                     table.sessions.pop(session_id, None)
             for piece in entry.pieces:
-                if piece.head is not None:
-                    piece.head = texts.joined(piece.head, known_texts.__getitem__)
                 piece.overrules = True  # the log is in the order in which the table changed
-                table.merge(piece)
+                try:
+                    if piece.head is not None:
+                        piece.head = texts.joined(piece.head, known_texts.__getitem__)
+                    table.merge(piece)
+                except (LookupError, ValueError):
+                    unreadable += 1
+        if unreadable:
+            self.whole = False
+            logger.error("cell %d: its copy is not whole, as %d log items cannot be read", self._cell, unreadable)
         table.archive.restore(totals, text_sums)
         table.erasures = erasures
         table.expire(mark)
