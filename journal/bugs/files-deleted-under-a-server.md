@@ -40,5 +40,7 @@ Nearly all of that is one `stat` for each segment. Watching the folder's own tim
 - Comparing inodes and restarting was the first idea. It throws away a whole copy, and a job that runs on every server at once would throw away all of them.
 - SQLite opens its log by name at a connection's first read, and makes one if none is there. So every connection now reads once as it opens.
 - A second deletion between the rename and the reopening would have made an empty database look like the copy. The reopening checks for that.
+- A deletion of the copy itself, just before its checks, made it look empty, so sound files were set aside as damaged. The test that deletes the folder 150 times showed it once, on a busy machine.
+  The checks now count only if the copy is still in place, and a test deletes it at that moment.
 - The engine's trial record is not written again. The next start repeats the trial.
 - Finished sessions that are in no memory are set aside with a file whose contents are damaged, even those in other files. They come back from the other servers, unless those were damaged too.

@@ -127,6 +127,29 @@ def test_files_that_are_deleted_again_and_again_lose_no_write(tmp_path):
     assert started(tmp_path / "killed") == (by_id(FINISHED, RUNNING, LATER), True, "")
 
 
+def test_a_copy_that_is_deleted_before_it_is_checked_is_made_again(tmp_path, monkeypatch):
+    path, copy_to = tmp_path / "data", EntryFile.copy
+
+    def copy_and_lose_it(file, to, last):
+        monkeypatch.undo()
+        copy_to(file, to, last)
+        to.unlink()
+
+    async def run():
+        restarted = asyncio.Event()
+        async with opened(path, restart=restarted.set) as (folder, copy):
+            await begin(folder, copy)
+            monkeypatch.setattr(EntryFile, "copy", copy_and_lose_it)
+            shutil.rmtree(path)
+            take(copy, LATER[0])
+            while not restarted.is_set() and copy.synced < copy.written:
+                await asyncio.sleep(0.01)
+            copy.synced = copy.written
+
+    asyncio.run(run())
+    assert started(path) == (by_id(FINISHED, RUNNING, LATER[:1]), True, "")
+
+
 def test_nothing_is_confirmed_while_another_server_has_the_folders_name(tmp_path):
     path = tmp_path / "data"
 

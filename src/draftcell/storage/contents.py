@@ -25,7 +25,7 @@ from draftcell.storage.entries import (
     checking,
     connect,
 )
-from draftcell.storage.files import look, sync
+from draftcell.storage.files import leads_to, look, sync
 from draftcell.storage.last_write import LastWrite
 from draftcell.storage.segments import Segment, Segments, Span
 from draftcell.storage.watch import SHM, WAL, Watch
@@ -156,10 +156,7 @@ class Contents:
         ours: list[Watch | Segment] = [self.watch, *self._segments.open.values(), *self._dropped, *self.deletable]
         others = [p for p in session_files(self._folder) if (it := look(p)) and not any(o.owns(it) for o in ours)]
         with scratch(self._folder, "rewrite") as drafts:
-            self._file.copy(drafts / FILE_NAME, self._last)
-            with checking(), closing(connect(drafts / FILE_NAME)) as db:
-                for _ in check_sessions(db, self._segments):
-                    pass
+            self._copy_and_check(drafts / FILE_NAME)
             self._file.empty_log()
             if others:
                 set_aside(self._folder, others, "replaced")
@@ -219,6 +216,19 @@ class Contents:
             self._connections.pop().close()
         self._watching.close()
         self._segments.close()
+
+    def _copy_and_check(self, draft: Path) -> None:
+        """Whatever deleted the files may delete their copy too. Its checks then say nothing about them."""
+        draft.touch(0o600)
+        with draft.open("rb") as made:
+            try:
+                self._file.copy(draft, self._last)
+                with checking(), closing(connect(draft)) as db:
+                    for _ in check_sessions(db, self._segments):
+                        pass
+            finally:
+                if not leads_to(draft, made.fileno()):
+                    raise FileNotFoundError(f"{draft} has been deleted")
 
     def _write(self, statements: list[str]) -> None:
         commits = 0
