@@ -319,4 +319,7 @@ class Unruly(Announcer):
 
     def parts(self, session, request):
         misbehave("parts", request.prompt)
+        if request.prompt.startswith("parts is slow"):
+            while (self.folder / "orders").read_text() == "parts waits":
+                time.sleep(0.01)
         return (Part(session, -1),) if "parts lies" in request.prompt else super().parts(session, request)

@@ -8,12 +8,16 @@ import subprocess
 import sys
 import time
 from contextlib import closing, suppress
+from functools import partial
 
 import psutil
 import pytest
 from real_fleet import until
 
-from draftcell.models.base import Job, Verdict
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.lending.guests import GuestTexts
+from draftcell.engine.prefill.state import Prefill
+from draftcell.models.base import Job, Part, Verdict
 from draftcell.models.chats import rendered
 from draftcell.models.conformance import verify
 from draftcell.models.plugin import ChatMessage, EngineError
@@ -21,6 +25,7 @@ from draftcell.models.plugin.verifier import BLAMED, UNREADABLE, PluginVerifier
 from draftcell.models.text import reply_text
 from draftcell.net.clock import RealClock
 from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.peer import Excerpt
 from draftcell.protocol.phone import Decoding, Finish, Request
 from draftcell.settings import ModelSettings
 
@@ -178,6 +183,36 @@ def test_a_request_that_needs_a_new_process_costs_two_whatever_the_batch(engine,
         for _ in range(2):
             assert await verify(verifier, jobs) == [FIRST] * 11 + [NOTHING] + [FIRST] * 20
         assert len(engine.starts()) == 1 + 2
+
+    engine.run(script)
+
+
+SLOW_TO_READ = Request("parts is slow" + " and long" * 1000, 0, 9)
+
+
+@pytest.mark.parametrize(
+    "learns",
+    [
+        "by vetting",
+        "as a guest",
+        pytest.param("at a takeover", marks=pytest.mark.xfail(strict=True, reason="the loop waits for the tokenizer")),
+    ],
+)
+def test_the_loop_does_not_wait_for_a_long_prompt_to_be_counted(engine, learns):
+    """A count on the loop would wait for the orders to change, and so fail."""
+
+    async def script(verifier):
+        if learns == "by vetting":
+            assert await vet(verifier, SLOW_TO_READ) == ""
+        engine.order("parts waits")
+        if learns == "as a guest":
+            texts = GuestTexts(Prefill(verifier, VerifierCost(verifier.max_batch)))
+            extend = partial(texts.extend, 0, Excerpt(b"session", SLOW_TO_READ, 0, b"", None), 0.0)
+            assert extend() is None
+            engine.order("")
+            await asyncio.to_thread(until, extend)
+            engine.order("parts waits")
+        assert verifier.parts(b"session", SLOW_TO_READ)[-1] == Part(b"session", len(SLOW_TO_READ.prompt))
 
     engine.run(script)
 

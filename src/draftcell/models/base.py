@@ -88,6 +88,9 @@ class Verifier(Protocol):
         Work that has no small bound is done elsewhere, so `done` may come at once or later.
         """
 
+    def at_hand(self, request: Request) -> bool:
+        """Whether `parts` would answer without delay. If not, the request is read elsewhere, for a later call."""
+
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """How it would cache the request: the parts that others may share, in order, then the rest under `session`.
 

@@ -61,6 +61,8 @@ class GuestTexts:
                 self.forget(cell, next(lent, b""), now)
             if excerpt.request is None or len(texts) >= MOST_TEXTS:
                 return None
+            if not self._prefill.at_hand(excerpt.request.laid_out()):
+                return None  # the primary sees that it is not here, and sends it again
             text = texts[excerpt.session] = self._prefill.cache.open(excerpt.session, excerpt.request)
         text.swept = self._sweeps
         if (overlap := len(text.tokens) - excerpt.start) < 0:

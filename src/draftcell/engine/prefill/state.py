@@ -23,7 +23,7 @@ class Prefill:
     def __init__(self, verifier: Verifier, cost: VerifierCost) -> None:
         self.needed = verifier.cache_tokens > 0  # otherwise any session can be checked at once
         self.max_batch = cost.max_batch
-        self.objection = verifier.objection
+        self.objection, self.at_hand = verifier.objection, verifier.at_hand
         self.cache = Cache(verifier)
         self.queue = PrefillQueue(self.cache)
         self.budget = CacheBudget(self.cache)

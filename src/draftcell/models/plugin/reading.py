@@ -45,7 +45,7 @@ def _warm(engine: Engine) -> None:
         with suppress(Exception):
             chat_prompt(engine, [ChatMessage("user", "Hello")], tools)
     with suppress(Exception):
-        first_objection(engine, Request("Hello", 0, 1), NO_LIMIT)
+        first_read(engine, Request("Hello", 0, 1), NO_LIMIT)
     pieces(engine, [0])
 
 
@@ -56,20 +56,23 @@ def parts(engine: Engine, session: bytes, request: Request) -> tuple[Part, ...]:
     return tuple(Part(*pair) for pair in msgspec.convert(pairs, list[tuple[bytes, Count]], builtin_types=[bytes]))
 
 
-def objection(engine: Engine, request: Request, context_tokens: int) -> str:
+def read(engine: Engine, request: Request, context_tokens: int) -> tuple[str, tuple[Part, ...]]:
+    """The objection, and the parts of a session with no name if the engine itself has none."""
     if reason := engine.objection(request):
-        return _plain(reason)
-    tokens = sum(part.tokens for part in parts(engine, b"", request))
+        return _plain(reason), ()
+    split = parts(engine, b"", request)
+    tokens = sum(part.tokens for part in split)
     too_long = f"the prompt has {tokens} tokens, and prompt and reply must fit in {context_tokens}"
-    return too_long if tokens >= context_tokens else ""
+    return too_long if tokens >= context_tokens else "", split
 
 
-def first_objection(engine: Engine, request: Request, context_tokens: int) -> str:
+def first_read(engine: Engine, request: Request, context_tokens: int) -> tuple[str, tuple[Part, ...]]:
     """It tries all that the server's own thread will wait for, so a request that hangs any of it is never admitted."""
-    if not (reason := objection(engine, request, context_tokens)):
+    reason, split = read(engine, request, context_tokens)
+    if not reason:
         with suppress(Exception):  # which costs only guesses
             encode(engine, request.text)
-    return reason
+    return reason, split
 
 
 def slow_objection(engine: Engine, request: Request) -> str:

@@ -19,6 +19,7 @@ from draftcell.models.plugin.find import loading
 from draftcell.models.plugin.reader import Reader, ReadError, ReadText
 from draftcell.models.plugin.recovery import Supervisor
 from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
+from draftcell.models.plugin.splits import Splits
 from draftcell.models.stops import Stops
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
@@ -50,7 +51,8 @@ class PluginVerifier:
         with ExitStack() as stack, loading(settings.name):
             self._new_reader = partial(Reader, settings.name, self._closed)
             self._reader = stack.enter_context(closing(self._new_reader()))  # the server's thread waits for this one
-            self._parts = lru_cache(4 * MAX_SEATS)(self._ask_parts)
+            self._splits = Splits(self._reader)
+            self._parts = self._splits.parts
             self._objection = lru_cache(4 * MAX_SEATS)(self._ask_objection)
             self._vetters: dict[bool, tuple[Reader, ThreadPoolExecutor]] = {}
             self._stack = stack
@@ -99,7 +101,10 @@ class PluginVerifier:
         reader, thread = self._vetter(grammar)
 
         def objection() -> str:
-            if (reason := reader.call(reading.first_objection, request, self.context_tokens)) or not grammar:
+            reason, split = reader.call(reading.first_read, request, self.context_tokens)
+            if not reason:
+                self._splits.keep(request, split)
+            if reason or not grammar:
                 return reason
             return reader.call(reading.slow_objection, request, within_s=GRAMMAR_WITHIN_S)
 
@@ -109,6 +114,9 @@ class PluginVerifier:
             return self._read(request, objection), time.monotonic() - began
 
         self._run_on(thread, read, lambda answer: done(*answer))
+
+    def at_hand(self, request: Request) -> bool:
+        return self._splits.at_hand(request, *self._vetter(grammars=False))
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """A session that another server admitted may fail here. It is then held as one token until its turn ends it."""
@@ -141,11 +149,8 @@ class PluginVerifier:
 
         self._loop.run_in_executor(thread, work).add_done_callback(ended)
 
-    def _ask_parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
-        return self._reader.call(reading.parts, session, request)
-
     def _ask_objection(self, request: Request) -> str:
-        return self._reader.call(reading.objection, request, self.context_tokens)
+        return self._reader.call(reading.read, request, self.context_tokens)[0]
 
     def _vetter(self, grammars: bool) -> tuple[Reader, ThreadPoolExecutor]:
         """Apart, so that a request with no grammar never waits for another's."""

@@ -99,6 +99,9 @@ class RealVerifier:
         else:
             answer(*read())
 
+    def at_hand(self, request: Request) -> bool:
+        return True
+
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         prompt = self._prompt(request)
         return *(Part(key, len(tokens)) for key, tokens in prompt.shared.items()), Part(session, len(prompt.own))

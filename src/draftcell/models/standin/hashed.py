@@ -97,6 +97,9 @@ class HashVerifier:
     def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
         done(self.objection(request), 0.0)
 
+    def at_hand(self, request: Request) -> bool:
+        return True
+
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         return hashed_cache.parts(session, request)
 
