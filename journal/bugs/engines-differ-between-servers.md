@@ -40,3 +40,6 @@ The tester of the clients then showed that two new servers with a wrong engine c
 forgets a hash that its engine does not give, if the folder has no session (`test_the_fleets_hash_binds_a_folder_only_once_it_holds_text`).
 
 Eight replies are a sample, and can miss an engine that differs once in thousands of tokens. The running hash still keeps copies that differ from being joined.
+
+`engine-replies` had no checksum, so one changed digit read as another fleet's hash. A damaged file is now logged and counts as missing
+(`test_a_damaged_hash_of_the_fleet_counts_as_missing_and_never_as_another`).

@@ -10,6 +10,7 @@ from draftcell.models.base import Job
 from draftcell.models.conformance import verify
 from draftcell.models.plugin.verifier import PluginVerifier
 from draftcell.net.clock import RealClock
+from draftcell.protocol.peer import Replies
 from draftcell.protocol.phone import Request
 from draftcell.server.trial import FILE_NAME, TrialRecord
 from draftcell.settings import ModelSettings
@@ -118,3 +119,18 @@ def test_the_engines_own_restarts_after_a_hang_run_no_trial(server, caplog):
 
     assert server.start(hang) < 10
     assert caplog.text.count("the engine is starting again") == 2
+
+
+def test_a_damaged_hash_of_the_fleet_counts_as_missing_and_never_as_another(server, monkeypatch, caplog):
+    monkeypatch.setattr("draftcell.server.trial.has_sessions", lambda folder: True)
+
+    async def start():
+        (await (trial := TrialRecord(server.folder)).load_verifier(server.settings, RealClock(), "a")).close()
+        return trial.agreement
+
+    asyncio.run(start()).heard("b", Replies(1234567, 1234567))
+    assert asyncio.run(start()).replies.fleet == 1234567
+    path = server.folder / "engine-replies"
+    path.write_bytes(path.read_bytes().replace(b"1234567", b"1234566"))
+    assert asyncio.run(start()).replies.fleet == 0
+    assert "engine-replies is damaged" in caplog.text

@@ -4,6 +4,7 @@ At every start the engine gives its trial replies, by which it is compared with 
 """
 
 import logging
+import zlib
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import TYPE_CHECKING, cast
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from draftcell.cell.agreement import Agreement
 from draftcell.errors import UserError
@@ -37,6 +39,13 @@ class KeptReplies(Struct):
     model: str  # its fingerprint
     own: list[list[int]] = []  # at the last start. They only make the next one quicker.
     fleet: int = 0  # the hash of those that the saved text goes with
+    crc: int = 0  # since a flipped bit would otherwise set this server apart from the fleet for good
+
+    def checksum(self) -> int:
+        return zlib.crc32(msgspec.json.encode((self.model, self.fleet)))
+
+    def sealed(self) -> bytes:
+        return msgspec.json.encode(replace(self, crc=self.checksum()))
 
 
 class TrialRecord:
@@ -74,6 +83,9 @@ class TrialRecord:
 
     async def _rehearse(self, verifier: "PluginVerifier", name: str) -> None:
         kept = decoded(found := self._read(REPLIES_FILE_NAME), KeptReplies)
+        if found is not None and (kept is None or kept.crc != kept.checksum()):
+            log.warning("%s is damaged, so the fleet's hash is learnt again", self._folder / REPLIES_FILE_NAME)
+            kept = None
         if kept is None or kept.model != verifier.fingerprint:
             kept = KeptReplies(verifier.fingerprint)
         try:
@@ -83,12 +95,12 @@ class TrialRecord:
         own = int.from_bytes(sha256(msgspec.json.encode(kept.own)).digest()[:6]) + 1
         if kept.fleet not in (0, own) and not has_sessions(self._folder):
             kept.fleet = 0  # it guards no text, and two new servers with a wrong engine may have settled on it
-        if (content := msgspec.json.encode(kept)) != found:
+        if (content := kept.sealed()) != found:
             self._unsaved[REPLIES_FILE_NAME] = content
 
         def keep(fleet: int) -> None:
             kept.fleet = fleet
-            self._unsaved[REPLIES_FILE_NAME] = msgspec.json.encode(kept)
+            self._unsaved[REPLIES_FILE_NAME] = kept.sealed()
             self.save()
 
         self.agreement = Agreement(own, kept.fleet, keep)
