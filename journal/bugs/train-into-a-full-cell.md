@@ -1,23 +1,48 @@
-# Riders who move into a full cell wait for a seat
+# Riders who moved into a full cell waited for a seat
 
-State: open
+State: partly fixed
 
 Found by: the review of 0.3.0
 
-## How it shows
+## How it showed
 
-A train brings 150 riders, in mid-reply, to a station whose verifier is full. Nothing has failed. In the simulator 43 resumes are late, by up to 19 s from the move, and those phones have no share meanwhile.
+A train brought 150 riders, in mid-reply, to a station whose verifier was full. Nothing had failed. In the simulator 45 resumes were late, by up to 16 s, and those phones had no share meanwhile.
 
-## What causes it
+## What caused it
 
-A resume gets a seat only while this verifier could give everyone a turn in 1.8 s (`Capacity.for_resumes`). The old cell's verifier has just lost exactly those riders, and is not counted.
+A resume gets a seat only while this verifier could give a turn in 1.8 s to every session that it checks. The old cell's verifier had just lost exactly those riders, and two things kept it from helping.
 
-## What a fix needs
+- With no cache and no lending, it was never asked. Turns overflowed only to a lending pool.
+- With a cache, a text that lacked little always came to the new cell's verifier, however full that was. Short replies filled it to the limit, and then every further rider was refused, with or without lending.
 
-No fix was built. With a cache, the old verifier can already go on checking a rider's reply. Without one, `Overflow` lends turns to the pool, but only for sessions that have seats. So `for_resumes` should count the pool's spare turns
-when lending is on, which it learns only once it is overfull. Without lending, nothing could keep both the 5 s of those who come and the 2 s of those who are there, once one turn each takes over 2 s.
-Past 1,000 phones, not all can have 0.1% of the uplink, whatever is built.
+## The fix
 
-## The test
+- With no cache, `Overflow` also counts the verifiers that riders have left. Each is sent only its own riders, and only the turns that the new cell has no time for.
+- With a cache, a short text stays on the old verifier once the new one is full (`Placement.most_at_home`).
+- Without lending, a cell admits as many fewer as its verifier still checks for other cells.
+- A primary now remembers which sessions began with it, where a cache entry used to. So the rule that only that server may help without lending is the same with no cache.
 
-`test_a_train_resumes_in_a_full_cell` in `tests/sim/test_open_waits.py` is expected to fail.
+No message changed. An old cell on the last release offers no help without a cache, and its riders wait as they did.
+
+## The tests
+
+`tests/sim/test_trains.py`. The review's train now resumes within 1.5 s.
+
+## What it cost
+
+The old station refuses newcomers until the replies that it still checks have ended. The new cell is overfull meanwhile, so if the old verifier is lost or drained then, all of its phones share a longer round,
+which can pass 2 s. Before, only the riders who had been refused waited.
+
+## What is left
+
+Both are in `tests/sim/test_limits_of_time.py`, and are expected to fail.
+
+- **Past 1,000 phones.** 1,001 shares of 0.1% are more than the uplink. One seat in fifty is kept for riders from other cells, so the 21st to move into a full cell gets tokens, but has no share until a seat comes free.
+  Past 1,200 a rider gets no seat. Keeping room for a whole train would mean refusing that many riders all day.
+- **No verifier that may help has turns.** A verifier gives `max_batch` x 2 s / its batch time sessions a turn within 2 s, and the limit is nine tenths of that. Without lending only two verifiers may check a reply: its cell's,
+  and the one where it began. Once those are full, or the second has been lost, seating one more would make everyone late, so it waits.
+  Lending, which is the default, moves that limit to the whole pool.
+
+## What was guessed wrong
+
+The case with a cache was taken to work, since the old verifier already went on checking long replies. A test with short ones showed that it did not.

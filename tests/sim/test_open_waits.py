@@ -12,14 +12,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=ViolationError, reason=reason)
 
 
-@known("riders who move in mid-reply are refused by a full verifier, and the old cell does not go on with them")
-def test_a_train_resumes_in_a_full_cell():
-    train = {"count": 40, "reply_tokens": 1000, "move_s": 6}
-    sim = fleet({"max_batch": 4, "fixed_ms": 100}, train, {"cell": 1, "count": 50, "reply_tokens": 1000}, servers=4)
-    sim.run_for(6)
-    sim.conclude()
-
-
 @known("after a power cut the pool has more text to prefill than fits in 5 s")
 def test_replies_resume_after_a_power_cut_that_empties_every_cache():
     sim = fleet(CACHED, {"count": 40, "prompt_bytes": 1200, "reply_tokens": 1000}, lend=True)

@@ -232,8 +232,8 @@ class Node:
             if (resources.prefill.needed or (resources.fleet.lend and not resources.draining)) and self._may_help():
                 self.lender.offers.needed(sender.name, message.cell)
         elif isinstance(message, peer.Borrow):
-            led = None if resources.fleet.lend else [number for number, cell in self.cells.items() if cell.service]
-            self.lender.borrowed(sender.name, message, led)
+            began = [scheduler.placement.began for scheduler in resources.loop.schedulers]
+            self.lender.borrowed(sender.name, message, None if resources.fleet.lend else began)
             resources.loop.wake()
         elif isinstance(message, peer.Warm):
             stock = self.lender.stock(message, resources.checked(), self._may_help(), resources.draining)

@@ -111,11 +111,7 @@ class Service:
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch)
         placement = Placement(
-            context.cell,
-            resources.prefill,
-            self.helpers,
-            lambda now: self.scheduler.deadlines.left_s(now),
-            seats.running,
+            resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now), seats.running
         )
         outbox = Outbox(primary, clock, self._next_batch_at)
         self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
@@ -123,7 +119,8 @@ class Service:
         self.scheduler = CellScheduler(primary, seats, outbox, resources.verifier, placement, meter, accounts)
         migrations = Migrations(context, primary.epoch, resources.holders)
         composer = Composer(table, resources.verifier.text, lambda: resources.listener.named, resources.generation)
-        room = Capacity(controller, resources.cost, resources.loop.runner, self._seats_elsewhere, resources.shape)
+        loads = self._seats_elsewhere, lambda: resources.lender.hosted
+        room = Capacity(controller, resources.cost, resources.loop.runner, *loads, resources.shape)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room)
         self.reach = Reach(links, self._drafting_s, self._asking_s, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard.ready_for)
@@ -135,7 +132,6 @@ class Service:
         self._resources.loop.schedulers.remove(self.scheduler)
         now = self._context.clock.time()
         for text in self.scheduler.placement.texts.values():
-            text.entry.began_in = None
             self._resources.lender.texts.keep(self._context.cell, text, now)
         self.session_manager.close(now)
         self._resources.prefill.budget.refresh(now)

@@ -53,7 +53,7 @@ class CellScheduler:
     @property
     def at_home(self) -> int:
         """The sessions that this server's own verifier checks."""
-        return len(self.placement.texts) - self.placement.away if self.placement.texts else self.running
+        return self.placement.at_home if self.placement.texts else self.running
 
     def start(self, seat: Seat, now: float, waited_s: float, excused_s: float = 0.0) -> None:
         """Admit the seat's session, show the phone all that it lacks, and give it turns."""
@@ -81,6 +81,8 @@ class CellScheduler:
     def expect(self, seat: Seat, session: Session, now: float, new: bool) -> None:
         """The seat is about to hold this session, so its text should be cached."""
         placement = self.placement
+        if new and not session.finish:
+            placement.begin(session.id)
         if session.finish or not placement.prefill.needed:
             if seat.session is not session or session.finish:
                 self.forget(seat, now)
@@ -230,6 +232,7 @@ class CellScheduler:
         self.meter.finished(seat.number, now, session.finish, len(session.tokens))
         self._end_turns(seat, now)
         seat.settle(finished=True)
+        self.placement.began.pop(session.id, None)
         self.forget(seat, now)
 
     def reject_if_hopeless(self, seat: Seat, job: Job, now: float, lenders_reason: str = "") -> None:

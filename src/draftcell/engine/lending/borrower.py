@@ -89,7 +89,7 @@ class Borrower:
         placement, most = self._scheduler.placement, max(max_batch // 2, 1)
         if placement.spilled:
             for helper, turns in self._overflow.due(elapsed_s, most):
-                self._lend(helper, Room(turns, helper.number, 0, due=True), now)
+                self._lend(helper, Room(turns, helper.number, 0, self._overflow.seats.get(helper), due=True), now)
         elif placement.texts and placement.hosted.any():
             self._send_due(most, now)
 

@@ -4,7 +4,7 @@ A lender commits nothing and keeps nothing but text that the borrower also has, 
 """
 
 from collections import deque
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass
 from math import inf
 
@@ -70,6 +70,11 @@ class Lender:
     def due(self) -> int:
         return sum(len(group.loans) for group in self._due)
 
+    @property
+    def hosted(self) -> int:
+        """The sessions that other cells count on this verifier to check."""
+        return sum(guest.sessions for guest in self.texts.cells.values())
+
     def left_s(self, now: float) -> tuple[Ints, Floats]:
         """Like `Deadlines.left_s`, for the guests that are due. They want their turns at once."""
         left_s = np.repeat([group.due_at - now for group in self._due], [len(group.loans) for group in self._due])
@@ -91,7 +96,7 @@ class Lender:
         """What this verifier could do for a cell."""
         prefill, now = self._prefill, self._clock.time()
         self._leave_by = min(self._leave_by, now + LEAVE_WITHIN_S) if leaving else inf
-        every = sessions + sum(guest.sessions for guest in self.texts.cells.values())
+        every = sessions + self.hosted
         cache = prefill.queue.tokens(Rank.URGENT), prefill.budget.offered(now), prefill.budget.free
         stock = Stock(
             cell, 0, {}, prefill.pace.tokens_s(every), *cache, not sessions, leaving, prefill.cache.prefixes()
@@ -103,13 +108,13 @@ class Lender:
     def offer(self, planned_at: float, own: int) -> None:
         self.offers.offer(planned_at, own, self.due + sum(len(group.loans) for group in self._offered))
 
-    def borrowed(self, server: str, borrow: Borrow, led: Container[int | None] | None = None) -> None:
-        """Without lending, only sessions that began in a cell which this server has `led` ever since are checked."""
+    def borrowed(self, server: str, borrow: Borrow, began: Sequence[Container[bytes]] | None = None) -> None:
+        """Without lending, only sessions that `began` in a cell which this server has led ever since are checked."""
         now = self._clock.time()
         loans: list[tuple[CachedText, Job] | None] = []
         for loan in borrow.loans:
             text = self.texts.extend(borrow.cell, excerpt := loan.excerpt, now)
-            if text is None or not (led is None or text.entry.began_in in led):
+            if text is None or not (began is None or any(excerpt.session in each for each in began)):
                 loans.append(None)
                 continue
             if loan.hosted:

@@ -2,13 +2,17 @@
 
 A server that has inherited a cell may hold more sessions than it can give turns to. The pool then takes as many as
 evens out the time between turns. No session is bound to a helper: each is sent the longest waits, at a steady rate.
+
+A train can overfill a cell too. Without lending the pool is then the verifiers that its riders have left, and each is
+sent only its own.
 """
 
 import numpy as np
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART
-from draftcell.control.estimates.crowd import Floats
+from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.engine.lending.helpers import Helper, Helpers
+from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Stock
 
 ROUND_S = TURNS_PART * LONGEST_WAIT_S  # for one turn each, which is the longest that admission allows in calm
@@ -32,14 +36,21 @@ class Overflow:
         self._round_s = ROUND_S
         self._sessions: dict[Helper, float] = {}
         self._owed: dict[Helper, float] = {}
+        self.seats: dict[Helper, Flags] = {}  # for each helper that may check only these
 
-    def review(self, own: Stock, lenders: list[str], running: int, now: float) -> int:
-        """Returns how many of the cell's sessions are now counted as checked elsewhere."""
-        self._helpers.follow(lenders if running and own.sessions > ROUND_S * own.turns_s else [], now)
+    def review(self, own: Stock, lenders: list[str], origins: dict[int, str], running: int, now: float) -> int:
+        """Returns how many of the cell's sessions are now counted as checked elsewhere. `origins` goes by seat."""
+        overfull = running and own.sessions > ROUND_S * own.turns_s
+        self._helpers.follow([*(lenders if overfull else ()), *origins.values()], now)
         pool = [helper for helper in self._helpers.up() if helper.stock.hashes and not helper.stock.leaving]
         loads = np.array([(stock.sessions, stock.turns_s) for stock in (own, *(helper.stock for helper in pool))])
         taken, self._round_s = spill(loads[:, 0], loads[:, 1])
         taken *= running / max(own.sessions, 1)
+        self.seats = {}
+        for row, helper in enumerate([] if lenders else pool):
+            seats = self.seats[helper] = np.zeros(MAX_SEATS, dtype=bool)
+            seats[[seat for seat, name in origins.items() if name == helper.name]] = True
+            helper.sessions = taken[row] = min(int(taken[row]), int(seats.sum()))
         self._sessions = {helper: count for helper, count in zip(pool, taken.tolist(), strict=True) if count >= 1}
         self._owed = {helper: self._owed.get(helper, 0.0) for helper in self._sessions}
         return int(sum(self._sessions.values()))

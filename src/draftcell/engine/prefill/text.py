@@ -28,7 +28,6 @@ class Entry:
     parent: "Entry | None"
     held: int = 0  # once the batches that have been planned have prefilled
     reply: bytes = b""  # the tokens from which it holds what it does of a reply
-    began_in: int | None = None  # the cell that this server led when the session began there
     children: int = 0
     texts: "list[CachedText]" = field(default_factory=list)
     job: Job | None = None  # the check whose tokens will join those held

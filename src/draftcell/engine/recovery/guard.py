@@ -13,7 +13,7 @@ import numpy as np
 from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.lender import LEAVE_WITHIN_S
-from draftcell.engine.lending.overflow import Overflow
+from draftcell.engine.lending.overflow import ROUND_S, Overflow
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import (
@@ -85,7 +85,8 @@ class RecoveryGuard:
         due = now >= self._reviewed_at + REFRESH_EVERY_S
         if due and not placement.prefill.needed:
             around, self._reviewed_at = self._surroundings(), now
-            placement.spilled = self.overflow.review(around.own, around.lenders, around.running, now)
+            origins = placement.origins(now)
+            placement.spilled = self.overflow.review(around.own, around.lenders, origins, around.running, now)
         elif due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
             self._review(now)
         helpers.tick(now, elapsed_s, placement.texts)
@@ -160,6 +161,7 @@ class RecoveryGuard:
     def _review(self, now: float) -> None:
         placement, helpers, around = self._placement, self._helpers, self._surroundings()
         elapsed_s, self._reviewed_at = min(now - self._reviewed_at, REFRESH_EVERY_S), now
+        placement.most_at_home = ROUND_S * around.own.turns_s - (around.own.sessions - placement.at_home)
         counts = np.bincount(placement.host[placement.host > 0], minlength=len(helpers.all) + 1)
         hosts = [helper.name for helper in helpers.all.values() if counts[helper.number]]
         helpers.follow([*around.standbys, *around.lenders, *hosts], now)

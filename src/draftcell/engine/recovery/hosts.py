@@ -2,7 +2,7 @@
 
 So after a loss every helper prefills a part of the cold text, and goes on checking that part. After a handover or a
 rider's move, the verifier that checked a session goes on doing so. A copy that is nearly whole draws a session away
-from a verifier that is leaving, and any whole copy draws it home.
+from a verifier that is leaving, and any whole copy draws it home if there are turns for it.
 """
 
 import numpy as np
@@ -25,7 +25,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     little = np.minimum(pace.top_up, holdings.whole - 1)  # one that has none of a text may lack its prefix too
     copied = (host != 0) & (cold[0] <= little)
     for column in np.flatnonzero(copied & ~holdings.leaving[0]).tolist():
-        if placement.nearly_home(int(seats[column])):
+        if placement.at_home < placement.most_at_home and placement.nearly_home(int(seats[column])):
             placement.assign(int(seats[column]), None)
             host[column] = 0
     columns = np.arange(len(seats))

@@ -12,6 +12,7 @@ import numpy as np
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.engine.lending.guests import MOST_TEXTS
 from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
@@ -39,7 +40,6 @@ class Placement:
 
     def __init__(
         self,
-        cell: int,
         prefill: Prefill,
         helpers: Helpers,
         left_s: Callable[[float], tuple[Ints, Floats]],
@@ -55,10 +55,11 @@ class Placement:
         self.homeless = False  # some text has no host
         self.emptiest: list[Helper] = []  # where new sessions may start, if not only at home
         self.cached_at: dict[bytes, tuple[str, float]] = {}  # of riders who are moving in: where, and as of when
+        self.began: dict[bytes, None] = {}  # the latest sessions to begin here, less those that have ended here
+        self.most_at_home = inf  # texts that this verifier has turns for, beside those of other cells
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
         self.spilled = 0  # sessions whose turns overflow to other verifiers, if there are no caches
         self.prefill = prefill
-        self._cell = cell
         self._helpers = helpers
         self._left_s = left_s
         self._running = running
@@ -73,9 +74,19 @@ class Placement:
         return int(np.count_nonzero(self.host != HOME)) + self.spilled
 
     @property
+    def at_home(self) -> int:
+        return len(self.texts) - self.away
+
+    @property
     def with_checks(self) -> int:
         """The tokens that the next checks will prefill."""
         return sum(self._with_check.values())
+
+    def begin(self, session: bytes) -> None:
+        """Even without lending, this verifier may go on checking the session once its rider has moved away."""
+        self.began[session] = None
+        if len(self.began) > MOST_TEXTS:
+            del self.began[next(iter(self.began))]
 
     def holds(self, seat: int, session: Session) -> bool:
         return self.seats.get(session.id) == seat and self.texts[seat].tokens is session.tokens
@@ -96,7 +107,6 @@ class Placement:
             text.missing() / self.prefill.pace.tokens(1) if new else PROMISED_RESUME_S - LONGEST_WAIT_S
         )
         if new:
-            text.entry.began_in = self._cell
             helper = self.destination(text) if text.own_missing() else None
             self.assign(seat, helper)
             if helper is not None:
@@ -104,7 +114,7 @@ class Placement:
         elif (helper := self._refuges.pop(text.entry.key, None)) is not None:
             self.assign(seat, helper)
             helper.stock.room -= _needs(helper, text)
-        elif self.nearly_home(seat):
+        elif self.nearly_home(seat) and not (self.at_home > self.most_at_home and text.entry.key in self.cached_at):
             self.bring_home(seat)
         elif (cached := self.cached_at.pop(text.entry.key, None)) is not None:
             self.assign(seat, self._helpers.named(cached[0]))
@@ -184,11 +194,21 @@ class Placement:
 
     def checker(self, session: bytes, me: str, lend: bool) -> str:
         """The server that could go on checking a session whose rider has moved away, if any."""
+        if not self.prefill.needed:
+            origin, _ = (me, 0.0) if session in self.began else self.cached_at.get(session, ("", 0.0))
+            return "" if lend else origin  # with lending, any verifier of the pool may
         if (seat := self.seats.get(session)) is None or not self.cached(seat):
             return ""
         if (helper := self._helpers.numbered.get(self.host[seat])) is not None:
             return helper.name
-        return me if lend or self.texts[seat].entry.began_in == self._cell else ""
+        return me if lend or session in self.began else ""
+
+    def origins(self, now: float) -> dict[int, str]:
+        """With no caches, the server that could check each rider who has moved in, by seat."""
+        running = self._running() if self.cached_at else {}
+        kept = ((key, (name, now if key in running else at)) for key, (name, at) in self.cached_at.items())
+        self.cached_at = {key: place for key, place in kept if now < place[1] + PROMISED_RESUME_S}
+        return {running[session]: name for session, (name, _) in self.cached_at.items() if session in running}
 
     def ready_at_home(self) -> Flags | None:
         """None if all are. Of those still in the queue, a few are looked at in turn, in case they now lack little."""

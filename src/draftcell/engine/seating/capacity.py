@@ -52,19 +52,23 @@ class Capacity:
         cost: VerifierCost,
         runner: BatchRunner,
         elsewhere: Callable[[], int],
+        hosted: Callable[[], int],
         fleet: Callable[[], tuple[int, int, bool]],
     ) -> None:
-        """`elsewhere` counts the other cells' sessions on this verifier. `fleet` gives the terms of `surviving`."""
+        """`elsewhere` counts the sessions of this server's other cells, and `hosted` those that it checks for other
+        servers. `fleet` gives the terms of `surviving`."""
         self._controller = controller
         self._cost = cost
         self._runner = runner
         self._elsewhere = elsewhere
+        self._hosted = hosted
         self._fleet = fleet
 
     def for_new(self) -> int:
         servers, cells, lend = self._fleet()
         calm, after_loss, elsewhere = sessions(self._cost), sessions(self._cost, after_loss=True), self._elsewhere()
-        shared = after_loss if lend else calm  # an heir that nobody helps keeps the reserve for riders who resume
+        # Without lending, the reserve is kept for riders who resume, and those who left have no other helper.
+        shared = after_loss if lend else calm - self._hosted()
         seats = min(calm, int(after_loss * surviving(servers, cells, lend)), shared - elsewhere)
         seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats)
         return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))

@@ -1,0 +1,37 @@
+"""A train brings riders, in mid-reply, to a station whose verifier is full."""
+
+import pytest
+from simulated import events, fleet
+
+SLOW = {"max_batch": 4, "fixed_ms": 100}  # 44 seats a cell, and 68 with riders who resume
+CACHE = {"prefill_token_ms": 0.1, "cache_tokens": 100_000}
+LONG = {"reply_tokens": 1000}
+TRAIN = LONG | {"count": 40, "move_s": 6}
+FULL = LONG | {"cell": 1, "count": 50}
+
+
+@pytest.mark.parametrize("lend", [False, True])
+@pytest.mark.parametrize("cache", [{}, CACHE], ids=["no cache", "cache"])
+def test_a_train_resumes_in_a_full_cell(cache, lend):
+    sim = fleet(SLOW | cache, TRAIN, FULL, servers=4, lend=lend)
+    sim.run_for(8)
+    sim.conclude()
+
+
+@pytest.mark.parametrize("cache", [{}, CACHE], ids=["no cache", "cache"])
+def test_the_old_station_keeps_turns_for_the_riders_that_it_still_checks(cache):
+    newcomers = LONG | {"cell": 0, "count": 50, "join_s": [8, 9]}
+    sim = fleet(SLOW | cache, TRAIN, FULL, newcomers, servers=4)
+    sim.run_for(8)
+    sim.conclude()
+    assert len({row["phone"] for row in events(sim, "admit", 8)}) < 15
+
+
+@pytest.mark.parametrize("cache", [{}, CACHE], ids=["no cache", "cache"])
+def test_a_train_goes_on_to_a_second_full_cell(cache):
+    sim = fleet(SLOW | cache, LONG | {"count": 40}, FULL, FULL | {"cell": 2}, servers=4)
+    for cell in (1, 2):
+        sim.run_for(6)
+        for phone in range(40):
+            sim.move(phone, cell)
+    sim.conclude()
