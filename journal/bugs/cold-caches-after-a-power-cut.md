@@ -1,24 +1,41 @@
 # After a power cut, replies resume late on verifiers with a cache
 
-State: open
+State: partly fixed
 
 Found by: the review of 0.3.0
 
 ## How it shows
 
-Three servers lose power under 500 riders. In the simulator 177 replies resume more than 5 s after the repair, the last after 6.7 s. The review saw 12 s with 800 riders.
+Three servers lose power under 500 riders. In the simulator 183 replies resumed more than 5 s after the repair, the last after 6.8 s. The review saw 12 s with 800 riders.
 
 ## What causes it
 
-Every cache is empty, and a reply has no next token until all of its text has been prefilled again.
+Every cache is empty, and a reply has no next token until all of its text has been prefilled again. Every verifier of the pool began at once, but helpers prefilled only 7,500 tokens a second, of 10,000.
 
-A full station has about 165,000 tokens of live text, and a verifier prefills 10,000 a second at most. Three verifiers need 5.5 s for that even if they start at the repair and check nothing, and one needs 16.5 s.
-So no order of work keeps the 5 s there. Seating only what could be prefilled in time would leave about 100 of 800 riders on one verifier, all day. Saving caches to disk would need the engine's help, and about 128 kB a token.
+- A helper with no riders of its own gave every slot to prefill, since it did not count the guests that were due. They piled up until they were late, and then had batches with almost no prefill.
+- A resumed session's first turn was sent with its whole wait, outage included. So the helper took it for late, and cut that batch's prefill short.
 
-## What could still be gained
+## The fix
 
-Nothing was built. The pool already shares the prefill, but it has not been shown to run at its full rate from the first moment, and 500 riders are near what three verifiers could do in time.
+Due guests count when slots are set aside, and a loan carries only the wait that the 2 s cover. Helpers now prefill 8,700 tokens a second, as the primary does.
 
-## The test
+| Riders and verifiers | Last resume before | After | Late before | After |
+| --- | --- | --- | --- | --- |
+| 500 on three | 6.8 s | 6.2 s | 183 | 169 |
+| 500 on five | 4.8 s | 4.6 s | 0 | 0 |
+
+`tests/sim/test_power_cut_rate.py` shows the rate.
+
+## What arithmetic forbids
+
+    the servers' start + live text / (verifiers x prefill rate) + a turn  <=  5 s
+
+Those 500 riders have 135,000 tokens, and the first batch begins 0.75 s after the repair. Three verifiers need 4.5 s more even if batches had no fixed cost and nobody had a turn, so no order of work keeps the 5 s.
+Each verifier is good for about 32,000 tokens. Without lending one verifier has it all, and a full station's 165,000 tokens take it 16.5 s at best.
+
+Seating only what one verifier could prefill in time would leave about 100 of 800 riders, all day. Saving caches to disk would need the engine's help, and about 128 kB a token. A real engine must also load first.
+The same sum holds for a phone that was away until its text left the cache: one text cannot be divided, so one of over 32,000 tokens is late by itself.
+
+Longer chunks would raise the rate by 6%, and delay the last turn by as much as that saves. Prefilling the shortest texts first would make fewer riders late, but not the last one sooner. Neither was built.
 
 `test_replies_resume_after_a_power_cut_that_empties_every_cache` in `tests/sim/test_open_waits.py` is expected to fail.

@@ -57,6 +57,10 @@ class Deadlines:
         for seat in seats if self._excused_s else ():
             self._excused_s.pop(seat, None)
 
+    def counted_s(self, now: float) -> Floats:
+        """By seat, the part of its wait that the 2 s cover."""
+        return np.maximum(self._controller.waits_s(now) - self._excuses_s(), 0)
+
     def left_s(self, now: float, among: Flags | None = None, backlog_s: float = 0.0) -> tuple[Ints, Floats]:
         """The seats that wait for a turn, and three rows of the time left: until each wants its turn, until it falls
         behind the pace, and until it eats into the reserve."""
@@ -67,10 +71,15 @@ class Deadlines:
         pace_s = 0.0 if self.leaving else min(pace_s + backlog_s, longest_s)
         allowed_s = np.array([[pace_s], [pace_s], [longest_s]])
         if self._excused_s:
-            excused_s = np.bincount(list(self._excused_s), list(self._excused_s.values()), MAX_SEATS)[seats]
+            excused_s = self._excuses_s()[seats]
             allowed_s = allowed_s + excused_s
             allowed_s[0] = np.where(excused_s >= PROMISED_WAIT_S, 0.0, pace_s)
         return seats, allowed_s - waits_s[seats]
+
+    def _excuses_s(self) -> Floats:
+        excuses_s = np.zeros(MAX_SEATS)
+        excuses_s[list(self._excused_s)] = list(self._excused_s.values())
+        return excuses_s
 
 
 class Line:

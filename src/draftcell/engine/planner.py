@@ -89,7 +89,7 @@ class BatchPlanner:
         checks_s = cost.batch_s(0 if recovering else self._drafted)
         top_ups = sum(cell.placement.with_checks for cell in cells)
 
-        slots, spare_s = self._for_prefill(line, texts, wanted, checks_s)
+        slots, spare_s = self._for_prefill(line, texts, wanted + lender.due, checks_s)
         if slots and cost.max_batch == 1:
             if jobs := self._prefill_alone(line, checks_s, starts_at, space):
                 return jobs, [], [NOBODY] * len(cells)

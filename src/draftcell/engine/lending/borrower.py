@@ -131,7 +131,7 @@ class Borrower:
                 self._lend(helper, room, now)
 
     def _lend(self, helper: Helper, room: Room, now: float, offer: Offer | None = None) -> None:
-        waits_s = self._scheduler.controller.waits_s(now) if room.due else None
+        waits_s = self._scheduler.deadlines.counted_s(now) if room.due else None
         # The process may have been paused since `now`, and deposed meanwhile.
         if self._scheduler.serving(self._context.clock.time()) and (turns := self._scheduler.take(now, room)):
             waited_s = 0.0 if waits_s is None else float(waits_s[[seat.number for seat, _ in turns]].max())
