@@ -1,7 +1,7 @@
 """A phone that reaches a standby and not the primary is served through that standby."""
 
 import pytest
-from simulated import LONG, Probe, by_two_ways, epochs, events, flowing, longest_gap_s, running, target
+from simulated import LONG, Probe, by_two_ways, epochs, events, flowing, longest_gap_s, running, target, without_relays
 
 from draftcell.cell.relay import Relay
 from draftcell.protocol import phone as wire
@@ -32,6 +32,22 @@ def test_a_minority_is_relayed_for_as_long_as_it_is_cut_off_and_the_cell_stays(m
     sim.run_until(lambda: not relayed(sim), 20, "the phones to use their own links again")
     sim.conclude()
     assert epochs(sim) == 1
+
+
+@pytest.mark.parametrize("cut_off", [1, 9])
+def test_a_minority_that_asks_for_no_relay_is_given_one(monkeypatch, cut_off):
+    without_relays(monkeypatch)
+    sim, _ = cut_some(monkeypatch, cut_off)
+    sim.conclude()
+    assert epochs(sim) == 1
+
+
+def test_a_phone_with_frequent_turns_is_relayed_within_the_usual_wait(monkeypatch):
+    sim, _ = cut_some(monkeypatch, 9)
+    since_s = sim.now_s
+    sim.run_for(4)
+    assert len(relayed(sim)) == 9
+    assert longest_gap_s(sim, since_s) < 1.8
 
 
 def test_a_cell_moves_once_if_most_phones_are_relayed_although_the_rest_reach_its_home(monkeypatch):

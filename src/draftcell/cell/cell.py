@@ -23,7 +23,7 @@ from draftcell.protocol.phone import Alive, FromPhone, Status, encode
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Occupant, Primary
 from draftcell.replication.replica import Replica
-from draftcell.replication.timing import HEARTBEAT_S
+from draftcell.replication.timing import HEARTBEAT_S, LATE_S
 from draftcell.settings import CellSettings
 from draftcell.uplink.rates import Rates
 
@@ -44,11 +44,11 @@ class Cell:
         self.service: Service | None = None
         self.meter = CellMeter(context.clock)
         self.connections: dict[str, list[PhoneConnection]] = {}
-        self.relay = Relay(context)
+        self.relay = Relay(context, self.connections)
         self._relayed = RelayedPhones(context, resources.listener)
         self._departures = Departures(context, resources)
         self._syncs = Delays()
-        self._consider_at = 0.0
+        self._consider_at = self._listen_at = 0.0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool] = (None, False)
@@ -73,6 +73,10 @@ class Cell:
             if now >= self._consider_at:
                 self._consider_at = now + HEARTBEAT_S
                 service.consider_handover(now, self.condition(), bool(self._relayed))
+            if now >= self._listen_at:
+                self._listen_at = now + LATE_S
+                phones = service.reach.stranded(service.scheduler.seats.by_phone.values(), now)
+                self._relayed.missed(phones, service.primary.membership.record.standbys)
         if self.unreached and reach.answering(self.connections, (), now):
             self.unreached = False  # the links have outlasted the cut, so no phone will arrive
         standing = (self.replica.record, self.serving)

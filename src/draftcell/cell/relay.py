@@ -3,16 +3,20 @@
 Only the phone can tell a cut from its own slow upload, since it hears the primary on the downlink. So it says on a
 spare link that it has lost the primary, and the standby then passes that link's messages on, unread, both ways. The
 primary takes them for one more link of that phone. A phone that lies gains only a longer path.
+
+Some phones never ask. The primary asks for those that it has not heard, even when pinged. That may be only a slow
+upload, but a phone takes no notice of the relay for as long as it hears the primary.
 """
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from enum import IntEnum
 from functools import partial
-from itertools import count
+from itertools import count, product
 
 import msgspec
 
+from draftcell.cell.handover.reach import Links
 from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
 from draftcell.protocol import peer
 from draftcell.protocol.access import Grant
@@ -20,6 +24,7 @@ from draftcell.protocol.peer import FromRelay, Member, ToRelay
 from draftcell.replication.context import Context
 
 COUNT_BYTES = 4
+NO_LINK = 0  # a standby of the last release only says that it has no link with this number
 
 openings = msgspec.msgpack.Decoder(tuple[Grant, str])
 
@@ -31,6 +36,7 @@ class Event(IntEnum):
     PAUSE = 3
     READ = 4
     CLOSE = 5  # with the reason
+    MISSED = 6  # from the primary, with the name of a phone that asks for no relay
 
 
 class Courier:
@@ -55,10 +61,11 @@ class Courier:
 class Relay:
     """A standby's side. Owns the links that it passes on to the primary of one epoch."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, links: Links) -> None:
         self.primary: Member | None = None
         self._epoch = 0
         self._context = context
+        self._links = links
         self._courier = Courier(context, FromRelay)
         self._count = count(1)
         self._numbers: dict[PhoneConnection, int] = {}
@@ -95,7 +102,11 @@ class Relay:
 
     def receive(self, sender: Member, message: ToRelay) -> None:
         for number, event, data in message.events:
-            if sender != self.primary or (connection := self._connections.get(number)) is None:
+            if sender == self.primary and event == Event.MISSED:
+                for link in self._links.get(data.decode(errors="replace"), ())[-1:]:
+                    if not link.relays:
+                        self.open(link)
+            elif sender != self.primary or (connection := self._connections.get(number)) is None:
                 if event != Event.CLOSE:
                     self._courier.tell(sender.name, number, Event.CLOSE)
             elif event == Event.MESSAGE and int.from_bytes(data[:COUNT_BYTES]) != self._passed[number]:
@@ -157,6 +168,10 @@ class RelayedPhones:
 
     def __bool__(self) -> bool:
         return bool(self._links)
+
+    def missed(self, phones: Iterable[str], standbys: Iterable[Member]) -> None:
+        for standby, phone in product(standbys, phones):
+            self._courier.tell(standby.name, NO_LINK, Event.MISSED, phone.encode())
 
     def receive(self, sender: Member, message: FromRelay, leading: bool) -> None:
         for number, event, data in message.events:

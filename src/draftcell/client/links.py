@@ -278,15 +278,15 @@ class Links:
 
     def _ask_for_relay(self, now: float) -> None:
         """Ask the standbys in turn, and ever less often, since the cell may have no primary at all."""
-        missed_s = now - (self._lost_at if self.primary is None else self.primary.heard_at)
-        if missed_s < LOST_S or now < self._relay_at:
+        since = self._lost_at if self.primary is None else self.primary.heard_at
+        if now < max(since + LOST_S, self._relay_at):
             return
         live = [line for line in self._lines.values() if now - line.heard_at < LIVE_S]
         epoch = self._newest_epoch()
         live = [line for line in live if line.status and line.status.epoch == epoch]
         if live and not any(line.status and line.status.servers[:1] == [line.url] for line in live):
             line = min(live, key=lambda line: line.relay_asked_at)
-            line.relay_asked_at, self._relay_at = now, now + min(missed_s, LONGEST_RELAY_GAP_S)
+            line.relay_asked_at, self._relay_at = now, now + min(now - since, LONGEST_RELAY_GAP_S)
             line.link.send(LOST)
 
     def _drop_backlog_if_lost(self) -> None:
@@ -353,8 +353,15 @@ class Links:
                 self._forget(line, "it is not a member", 0)
         if self._needed and late_s <= STALL_S:
             self._ask_for_relay(now)
+            if self.primary is not None and now < (lost_at := self.primary.heard_at + LOST_S) < self._tick_at:
+                self._clock.call_at(lost_at, partial(self._ask_between_ticks, lost_at))
         self._dial_next()
         self._owner.tick(now)
+
+    def _ask_between_ticks(self, due_at: float) -> None:
+        """The next tick could be too late for the 2 s."""
+        if self._needed and (now := self._clock.time()) <= due_at + STALL_S:
+            self._ask_for_relay(max(now, due_at))
 
     def _note_crawl(self, line: Line) -> None:
         """A phone that has no share yet may have too little uplink for two handshakes, and has no promise to keep."""

@@ -12,10 +12,12 @@ from itertools import islice
 from math import inf
 
 from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.engine.seating.seat import Seat
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S
 
 SAMPLE_PHONES = 9
+STRANDED_S = 2.0  # after a ping, by when a phone is about to give up its own link to the primary
 UPLOAD_WITHIN_S = 6.0  # for a padded draft
 WEAKEST_CHANNEL = 0.05
 CROWD_CHANNEL = 0.35  # some phone in a crowd has at least this
@@ -50,6 +52,7 @@ class Reach:
         self.sample: dict[str, float] = {}
         self.heard_at = now  # from any phone
         self._links = links
+        self._looked_at = self._most_heard_at = now  # the last call of `cut_off`, and the last that said no
         self._drafting_s = drafting_s
         self._asking_s = asking_s
         self._request_s = (-inf, 0.0)  # when `asking_s` last gave an answer, and the answer
@@ -69,14 +72,31 @@ class Reach:
         quiet_s = ANSWER_S if phones else PROMISED_WAIT_S
         heard = listen(links, phones or islice(links, SAMPLE_PHONES), now - quiet_s)
         self.sample = {phone: max(at, self.sample.get(phone, now)) for phone, at in heard.items()}
-        self.heard_at = max([self.heard_at, *heard.values()])
+        self._looked_at, self.heard_at = now, max([self.heard_at, *heard.values()])
         self._all_here_at = now if phones_there <= len(links) else max(self._all_here_at, self.heard_at)
         if self._lost("", self._all_here_at + 2 * PROMISED_WAIT_S, now):  # they would have dialled this server too
             return True
         lost = [phone for phone, at in self.sample.items() if self._lost(phone, at + quiet_s + FRESH_S, now)]
-        stranded = sum(not any(link.relays for link in links.get(phone, ())) for phone in lost)
+        unasking = sum(not any(link.relays for link in links.get(phone, ())) for phone in lost)
         relayed = sum(any(link.relayed for link in links.get(phone, ())) for phone in lost)
-        return stranded > 0 and 2 * (stranded + relayed) > len(heard)
+        if not (most := unasking > 0 and 2 * (unasking + relayed) > len(heard)):
+            self._most_heard_at = now
+        return most
+
+    def stranded(self, seats: Iterable[Seat], now: float) -> list[str]:
+        """The phones that are owed tokens, ask for no relay, have none, and do not answer. It pings the quiet ones.
+
+        If most are, moving the cell is given a moment first.
+        """
+        phones = []
+        for seat in seats:
+            own = self._links.get(seat.phone, ())
+            if (seat.running or seat.interrupted) and not any(link.relays for link in own):
+                listen(self._links, [seat.phone], now - ABSENT_S)
+                since = (link.pinged_at if link.pinged_at > link.heard_at else inf for link in own)
+                if now > max(since, default=seat.lost_at or inf) + STRANDED_S:
+                    phones.append(seat.phone)
+        return [] if 0 < self._looked_at - self._most_heard_at < ABSENT_S else phones
 
     def _lost(self, phone: str, due_at: float, now: float) -> bool:
         """No upload explains its silence. A few phones may all be in the middle of slow ones, but a crowd never is."""
