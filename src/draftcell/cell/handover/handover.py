@@ -21,6 +21,7 @@ from draftcell.replication.timing import ANSWER_S
 
 CROWD = 1.02  # the growth in linked phones that counts as one
 PATIENCE_S = 3 * PROMISED_RESUME_S  # before a drain goes ahead regardless, or a home that did not act is asked again
+SPARES_WITHIN_S = 8.0  # of its first token, a weak phone has a spare link to each of two standbys
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 UNREACHED = "phones do not reach it"
@@ -131,6 +132,8 @@ class Handover:
                 self.held = self.held or f"the sessions are still being prefilled for {name}"
         if not successor.linked:
             self.held = self.held or f"phones are still opening spare links to {name}"
+            # Phones that keep arriving would otherwise leave the last of them with no link when the drain goes ahead.
+            self.closing |= now > self._draining_since + PATIENCE_S - SPARES_WITHIN_S
         self.held = self.held or successor.unready(sessions, now) or no_room * f"{name} has no room for its sessions"
 
     def _poll(self, successor: Successor, planned: bool) -> None:
