@@ -1,0 +1,20 @@
+# Very weak phones resume late after they lose every link
+
+State: open
+
+Found by: the review of 0.3.0
+
+## How it shows
+
+The radio goes down under 30 phones on 1 Mbit/s, and comes back with a channel of 0.01. Some resume after more than 5 s.
+
+## Why it is left
+
+A phone must send 356 bytes to open a link and resume, or 900 with TLS. Those 30 need 10,700 bytes, and the whole uplink then carries 1,250 a second. That is 8.5 s, however it is shared.
+
+A cell seats only as many phones as could dial in time at the signals that it has measured, and assumes a channel of 0.25 until then. A signal can fall to any level afterwards, so no reserve covers every case.
+Two limits are choices. One phone gets twelve equal shares at most, since weakness can be feigned. And a phone whose handshake takes a second has no time to try two paused servers before the third.
+
+## The test
+
+`test_phones_resume_when_the_radio_comes_back_with_a_very_weak_signal` in `tests/sim/test_limits_of_time.py` is expected to fail.
