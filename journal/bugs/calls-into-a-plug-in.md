@@ -22,7 +22,7 @@ half. A helper's empty verdict meant only that it lacked the text, so the primar
 - All of a plug-in's code runs in child processes, and every call and start has a deadline (`models/plugin/child.py`, `reader.py`).
 - Each child has a process group, which is killed before a restart. A shell that leads the group kills it when the server ends.
 - After a batch has cost a restart, its jobs run one at a time.
-- A helper sends its verifier's objection with the verdict, and the primary ends the request. The last release ignores that field.
+- A helper sends its verifier's objection with the verdict, and the primary has the session checked elsewhere ([why](sick-helper-ends-good-replies.md)). The last release ignores that field.
 
 ## What the first fix broke or missed
 
@@ -48,7 +48,7 @@ the guilty one costs the second restart.
 
 ## The tests
 
-`tests/plugin/test_failures.py`, `tests/plugin/test_in_gateway.py`, and `test_a_request_that_a_helpers_engine_cannot_answer_ends_at_once` in `tests/sim/test_prefill.py`.
+`tests/plugin/test_failures.py`, `tests/plugin/test_in_gateway.py`, and `test_a_request_that_no_engine_can_answer_is_soon_ended_by_the_primarys_own` in `tests/sim/test_prefill.py`.
 `test_a_request_that_crashes_the_engine_keeps_no_other_waiting_for_its_restart` is expected to fail, and shows what is left.
 
 ## What it cost

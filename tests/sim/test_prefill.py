@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import msgspec
 import pytest
+import simulated
 from simulated import RIDERS, Probe, events, flowing
 from warm import shared
 
@@ -284,19 +285,89 @@ def test_a_long_text_on_one_helper_is_kept_warm_on_another_while_the_cache_at_ho
     assert max(later - earlier for earlier, later in pairwise([*acks_s, sim.world.now])) < 1.5
 
 
-def test_a_request_that_a_helpers_engine_cannot_answer_ends_at_once():
-    sim, host = hosted_on_a_helper()
-    (seat,) = (seat for seat in service(sim).scheduler.seats.by_number.values() if seat.running)
-    request, check = seat.session.head.request, host.verifier._check
-    host.verifier._check = lambda job: Verdict([], wire.Finish.NOT_YET) if job.request == request else check(job)
-    host.node.resources.prefill.objection = lambda asked: "it keeps failing" * (asked == request)
+def fail_on(machine, request=None):
+    """Its engine gives that request, or any, no token, and from then on objects to it. Returns those that it met."""
+    check, failed = machine.verifier._check, []
+
+    def checked(job):
+        if request not in (None, job.request):
+            return check(job)
+        failed.append(job.request)
+        return Verdict([], wire.Finish.NOT_YET)
+
+    def objection(asked):
+        return machine.name if asked in failed else ""
+
+    machine.verifier._check = checked
+    machine.verifier.objection = machine.node.resources.prefill.objection = objection
+    return failed
+
+
+def errors_of(sim):
+    """A list that the primary's errors to phones will be added to."""
     errors, outbox = [], service(sim).scheduler.outbox
     add = outbox.add_message
-    outbox.add_message = lambda to, message: (errors.append(message), add(to, message))
+
+    def note(to, message):
+        errors.extend([(message.code, message.message)] if isinstance(message, wire.Error) else [])
+        add(to, message)
+
+    outbox.add_message = note
+    return errors
+
+
+def test_a_reply_that_its_helper_fails_on_goes_on_elsewhere():
+    sim, host = hosted_on_a_helper()
+    errors, since_s = errors_of(sim), sim.now_s
+    fail_on(host)
+    sim.run_for(4)
+    acks_s = [row["t"] for row in events(sim, "ack", since_s - 1) if row["phone"] == 0 and row["tokens"]]
+    assert errors == []
+    assert max(later - earlier for earlier, later in pairwise([*acks_s, sim.world.now])) < 2
+
+
+def test_a_request_that_no_engine_can_answer_is_soon_ended_by_the_primarys_own():
+    sim, _ = hosted_on_a_helper()
+    (seat,) = (seat for seat in service(sim).scheduler.seats.by_number.values() if seat.running)
+    errors, home = errors_of(sim), sim.primary()
+    for machine in sim.machines.values():
+        if machine.process.alive:
+            fail_on(machine, seat.session.head.request)
+    sim.run_for(4)  # of which the prefill at home takes over two
+    assert errors == [("bad_request", home.name)]
+
+
+def test_a_lender_that_fails_on_every_request_ends_no_reply():
+    sim = simulated.running({"count": 40, "reply_tokens": [2000, 3000]}, servers=4, lend=True, for_s=5)
+    sick = max(sim.machines.values(), key=lambda machine: machine.node.lender.sequences)
+    errors, failed = errors_of(sim), fail_on(sick)
+    sim.run_for(6)
+    assert errors == []
+    assert set(Counter(failed).values()) == {1}
+    sim.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the primary asks no other engine before it ends a reply")
+def test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_elsewhere():
+    sim = simulated.running({"count": 6, "reply_tokens": [2000, 3000]}, lend=True)
+    errors = errors_of(sim)
+    fail_on(sim.primary())
+    sim.run_for(4)
+    assert errors == []
+
+
+def test_a_helpers_late_mask_costs_one_turn_and_moves_no_text(monkeypatch):
+    sim, host = hosted_on_a_helper()
+    (seat,) = (seat for seat in service(sim).scheduler.seats.by_number.values() if seat.running)
+    placement, check, late = service(sim).scheduler.placement, host.verifier._check, [True] * 3
+    request, lacking = seat.session.head.request, []
+    host.verifier._check = lambda job: (
+        Verdict([], wire.Finish.NOT_YET) if job.request == request and late and late.pop() else check(job)
+    )
+    monkeypatch.setattr(placement, "lacking", lambda *given: lacking.append(given))
     sim.run_for(2)
-    assert [(each.code, each.message) for each in errors if isinstance(each, wire.Error)] == [
-        ("bad_request", "it keeps failing")
-    ]
+    assert (late, lacking) == ([], [])
+    sim.conclude()
 
 
 def test_a_helper_keeps_room_for_a_session_that_has_all_its_turns_in_offered_slots(monkeypatch):

@@ -200,7 +200,7 @@ class CellScheduler:
         if empty:
             self._give_back(now, empty)
             for seat, job in empty:
-                self.reject_if_hopeless(seat, job, now)
+                self._reject_if_hopeless(seat, job, now)
 
     def save(self, now: float) -> None:
         """Start the write that releases the acks, and any orders that do not wait for one."""
@@ -235,11 +235,11 @@ class CellScheduler:
         self.placement.began.pop(session.id, None)
         self.forget(seat, now)
 
-    def reject_if_hopeless(self, seat: Seat, job: Job, now: float, lenders_reason: str = "") -> None:
+    def _reject_if_hopeless(self, seat: Seat, job: Job, now: float) -> None:
         """A verifier that cannot get past one request must not be given it for ever. Its tokens stay saved."""
         connection, session = seat.connection, seat.session
         waiting = seat.state is READY and session is not None and session.id == job.session
-        if waiting and connection is not None and (reason := lenders_reason or self.verifier.objection(job.request)):
+        if waiting and connection is not None and (reason := self.verifier.objection(job.request)):
             self._acks.write(seat, NO_DRAFT, now, stamp(now))
             self.outbox.add_message(connection, Error(seat.ticket, "bad_request", reason))
             self.stop(seat, now)

@@ -21,7 +21,7 @@ from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.recovery.bounds import hosting
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Verdict
-from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
 from draftcell.protocol.peer import Borrow, Lent, Need, Offer
 from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
@@ -76,7 +76,7 @@ class Borrower:
             lender = out.lender
             if now > out.until or (out.due and not lender.up):
                 self._shunned_until[lender.name] = now + PROMISED_WAIT_S
-                self._settle(serial, [])
+                self._settle(serial, [], {})
             elif out.due:  # a slow answer may mean that it is lost
                 lender.poll_at = min(lender.poll_at, max(out.sent_at, lender.polled_at) + HEARTBEAT_S)
         if now >= self._ask_at:
@@ -108,10 +108,7 @@ class Borrower:
 
     def lent(self, lent: Lent) -> None:
         if (out := self._out.get(lent.serial)) is not None:
-            self._settle(lent.serial, believed(out.hashes, lent))
-            for seat, job in out.turns if self._scheduler in self._loop.schedulers else ():
-                if reason := lent.objections.get(job.session):
-                    self._scheduler.reject_if_hopeless(seat, job, self._context.clock.time(), reason)
+            self._settle(lent.serial, believed(out.hashes, lent), lent.objections)
 
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""
@@ -132,6 +129,9 @@ class Borrower:
 
     def _lend(self, helper: Helper, room: Room, now: float, offer: Offer | None = None) -> None:
         waits_s = self._scheduler.deadlines.counted_s(now) if room.due else None
+        if barred := self._scheduler.placement.barred(helper):
+            room.seats = np.ones(MAX_SEATS, dtype=bool) if room.seats is None else room.seats.copy()
+            room.seats[barred] = False
         # The process may have been paused since `now`, and deposed meanwhile.
         if self._scheduler.serving(self._context.clock.time()) and (turns := self._scheduler.take(now, room)):
             waited_s = 0.0 if waits_s is None else float(waits_s[[seat.number for seat, _ in turns]].max())
@@ -143,15 +143,18 @@ class Borrower:
             offered_at = offer.sent_at if offer else None
             self._context.send(helper.name, Borrow(self._context.cell, self._serial, offered_at, loans, waited_s))
 
-    def _settle(self, serial: int, verdicts: list[Verdict]) -> None:
-        """An empty verdict means that the lender lacks the text. One that is left out means that it had no room."""
+    def _settle(self, serial: int, verdicts: list[Verdict], objections: dict[bytes, str]) -> None:
+        """An empty verdict means that the lender lacks the text, unless it was only late, or objects. One that is left
+        out means that it had no room."""
         out = self._out.pop(serial)
         helper, checked = out.lender, []
         for (seat, job), verdict in zip(out.turns, verdicts, strict=False):
             if seat.job is job and verdict.tokens:
                 helper.known[seat.number] = job.session, job.position + len(verdict.tokens)
                 checked.append(seat.number)
-            elif seat.job is job:
+            elif seat.job is job and (reason := objections.get(job.session)) != "":
+                if reason:
+                    self._helpers.objectors.setdefault(job.session, set()).add(helper.name)
                 self._scheduler.placement.lacking(helper, seat.number)
         self._loop.lent(self._scheduler, out.turns, verdicts, out.due)
         if self._scheduler.placement.texts:

@@ -121,6 +121,7 @@ class Helpers:
         self.numbered: dict[int, Helper] = {}
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
+        self.objectors: dict[bytes, set[str]] = {}  # by session: those whose engines have failed on it
         self._context = context
         self._polls = epoch << 32
         self._followed: dict[str, Helper] = {}

@@ -155,8 +155,8 @@ class Lender:
                 lent.hashes.append(hash_at(text.tokens, job.position))
                 if verdict.spent_s:
                     lent.spent_s[job.session] = verdict.spent_s
-                if not verdict.tokens and (reason := self._prefill.objection(job.request)):
-                    lent.objections[job.session] = reason
+                if not verdict.tokens:
+                    lent.objections[job.session] = self._prefill.objection(job.request)
                 self.texts.checked(group.cell, text, job.position, verdict, now)
             self._send(group.server, lent)
 

@@ -49,6 +49,9 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     cached = (cold <= little) & ~(holdings.leaving[:, None] & drawn)
     favour = np.where(cached, -NEVER * (2 - holdings.leaving[:, None]), NEVER * holdings.leaving[:, None])
     favour[~holdings.checkers] = np.inf
+    for row, helper in enumerate(holdings.helpers, start=1):
+        if barred := placement.barred(helper):
+            favour[row, np.isin(seats, barred)] = np.inf
     favour[0, ~holdings.admitted & ~holdings.leaving[0]] = -3 * NEVER  # nothing says that its copies would suffice
     if cold[0, loose].sum() <= MOVE_S / 2 * holdings.rates[0] and not (holdings.leaving[0] or holdings.urgent[0]):
         favour[0] -= 1 + queued[0] / holdings.rates[0] + WORK_WEIGHT * MOVE_S / 2 * ~drawn  # not worth a loan

@@ -24,6 +24,7 @@ from draftcell.protocol.peer import Stock
 from draftcell.sessions.table import Session
 
 HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers
+MOST_OBJECTORS = 2
 
 
 def _needs(helper: Helper, text: CachedText) -> int:
@@ -281,6 +282,17 @@ class Placement:
         helper.clear(seat)
         if seat in self.texts and self.host[seat] == helper.number:
             self._unhost(seat)
+
+    def barred(self, helper: Helper) -> list[int]:
+        """The seats that it may not check. The fault may be a helper's own, so only the engine at home ends a request.
+
+        It may also be the request's, so once a few have objected, no other is put at risk.
+        """
+        if not self._helpers.objectors:
+            return []
+        seats = self.seats if self.prefill.needed else self._running()
+        left = self._helpers.objectors = {key: names for key, names in self._helpers.objectors.items() if key in seats}
+        return [seats[key] for key, names in left.items() if helper.name in names or len(names) >= MOST_OBJECTORS]
 
     def checked_on(self, helper: Helper, seats: list[int]) -> None:
         """The helper made these seats' newest tokens, so it becomes the host of any whose host is now far behind."""

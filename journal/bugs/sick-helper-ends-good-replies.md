@@ -1,0 +1,35 @@
+# One sick helper ended good replies
+
+State: partly fixed
+
+Found by: the tester of expiry, and the tester of the clients
+
+## How it showed
+
+Only one helper's engine ran out of memory on riders' prompts. From 4 to 12 of 24 replies ended in the middle with `bad_request`, although the primary's engine never failed.
+
+Besides, a helper whose grammar mask was late was taken to lack the text, so the session lost its host and had to be placed again.
+
+## What caused it
+
+The primary took one helper's objection as final. An empty verdict without one always meant missing text.
+
+## The fix
+
+A helper's objection bars that helper from the session, which is placed again by the usual rule. Once two have objected, only the primary's verifier is left, so a request that crashes
+engines does not go round the pool. Only that verifier ends a request. A helper that had the text and was only late says so, and the turn is just given again.
+
+## What is left
+
+If the primary's own engine fails on a request three times and answers a harmless one, the reply ends, even if another server could go on. Its tokens stay saved, and it can be resumed
+after a minute or a failover. Without lending there is no other engine to ask. To hand the cell over instead would let any request that fails everywhere depose each primary in turn.
+
+## The tests
+
+In `tests/sim/test_prefill.py`: `test_a_reply_that_its_helper_fails_on_goes_on_elsewhere`, `test_a_lender_that_fails_on_every_request_ends_no_reply`,
+`test_a_request_that_no_engine_can_answer_is_soon_ended_by_the_primarys_own` and `test_a_helpers_late_mask_costs_one_turn_and_moves_no_text`.
+`test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_elsewhere` is expected to fail.
+
+## What it cost
+
+A request that fails on every engine is tried on up to three, and may be prefilled on each. In the simulator, with a prompt of 8 kB, its error came after 3.3 s, where it had come within 2 s.
