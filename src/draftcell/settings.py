@@ -74,7 +74,9 @@ class ControlSettings(Table, frozen=True, kw_only=True):
     # Gains nothing, and is off since it costs 4% on `heavy-drafts`. Turn it on only to measure what choosing shares is
     # worth. See journal/measurements.md.
     equal_shares: bool = False
-    as_published: bool = False  # the bench runs a baseline without the deadlines
+    # Gains: a baseline runs without the deadlines, as it was published. Off since phones then wait 10 s and more with
+    # heavy drafts. Only the bench turns it on, to compare. See journal/bugs/baseline-policy-drops-the-deadlines.md.
+    as_published: bool = False
 
     @property
     def least_floor_tokens_s(self) -> float:

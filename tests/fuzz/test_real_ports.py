@@ -82,6 +82,7 @@ def test_no_odd_command_gets_a_server_error_or_stops_a_server(fleet):
     refused += [{"phone": "x", "before": {number: 1}} for number in numbers]
     refused += [{"phone": "\ud83d"}, {"phone": 1}, {}, []]
     bodies = [*(json.dumps(body).encode() for body in refused), b"", b'{"phone":"\xff"}', b"[" * 100_000]
+    epoch = fleet.cell("a")["epoch"]
     for name in "ab":
         for body in bodies:
             assert posted(fleet, name, "/erase", body) == 400, body[:80]
@@ -89,4 +90,5 @@ def test_no_odd_command_gets_a_server_error_or_stops_a_server(fleet):
             assert posted(fleet, name, "/erase", json.dumps({"phone": phone}).encode()) < 500
         for cell in (0, 7, 2**31, 10**10 - 1):
             assert posted(fleet, name, f"/cells/{cell}/recover", b"") == (409 if cell else 200)
+        assert fleet.cell(name)["epoch"] == epoch
     assert still_serves(fleet)

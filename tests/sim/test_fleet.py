@@ -147,7 +147,8 @@ def test_a_slow_or_dead_lender_costs_no_wait_over_two_seconds(kind):
 
 def test_a_servers_traffic_does_not_grow_with_the_fleet(monkeypatch):
     monkeypatch.setattr("draftcell.engine.lending.helpers.POOL", 8)
-    small, large = measure(15), measure(30)  # from 15 on, a cell's candidates and a server's cells no longer overlap
+    monkeypatch.setattr("draftcell.cell.peers.IDLE_S", 4.0)  # the links by which a cell was founded go before the count
+    small, large = measure(10), measure(20)
     assert small.held and large.held
     assert small.record_writes_s == large.record_writes_s == 0
     assert large.messages_s == pytest.approx(small.messages_s, rel=0.05)

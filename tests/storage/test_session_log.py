@@ -96,7 +96,8 @@ class Riders:
 
     def check_listings(self, copy):
         seconds = range(copy.table.clock + 1)
-        listed = {name: (s, length) for name, (length, s) in copy.table.listing(seconds).items()}
+        listed = {name: (s, length) for s in seconds for name, (length, _) in copy.table.listing([s]).items()}
+        assert listed == {name: (s, length) for name, (length, s) in copy.table.listing(seconds).items()}
         assert listed == {name: (each.touched, len(each.tokens) // 4) for name, each in self.expected.items()}
 
     def check_text(self, data):
