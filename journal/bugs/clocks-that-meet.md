@@ -17,8 +17,8 @@ carried only the last 60 s forward.
 ## The fix
 
 Each recovery, and the founding, begins a *line*, and every copy saves the lines that it has followed, with the second at which each began. A copy that is behind and has no line that the other lacks is stale, and its
-sessions expire. One that has such a line moves all of that line's sessions and erasures forward by the gap, so each keeps its age. The line's own second moves too, so a copy of it that returns later moves by the same
-amount, and no further. No timer is involved (`sessions/lines.py`).
+sessions expire. One that has such a line moves that line's sessions and erasures past the other's clock. The line's own second moves too, so a copy of it that returns later moves by the same
+amount, and no further. No timer is involved (`sessions/lines.py`). The first form of this had faults of its own: see [erasures-in-the-wrong-seconds](erasures-in-the-wrong-seconds.md).
 
 ## The tests
 
@@ -27,9 +27,7 @@ amount, and no further. No timer is involved (`sessions/lines.py`).
 ## What it cost
 
 - One more field in three messages and in a log's entries. The last release ignores it, and nothing is carried between a new server and one of that release.
-- Carrying reads and writes all of a line's unexpired sessions in one step, on each copy. That stall grows with the traffic since the recovery, and was not measured.
-- If an operator gives up servers that had themselves recovered the cell, and they return, their sessions come back with the age that they had. Epochs could tell which line was the later, but not after the store is restored, and keeping text is the smaller harm.
-- An erasure that only the returning copy knew also removes what that rider asked since the recovery.
+- Carrying stalls the cell: see [carry-stalls-the-cell](carry-stalls-the-cell.md).
 
 ## What was guessed wrong
 

@@ -1,24 +1,86 @@
 """Which copy carries its seconds forward, and how far."""
 
+import random
+
 import pytest
 
-from draftcell.sessions.lines import MOST_LINES, Shift, behind
+from draftcell.protocol.peer import Head
+from draftcell.protocol.phone import Request
+from draftcell.sessions import lines
+from draftcell.sessions.lines import MOST_LINES, Shift, Summary, behind
+from draftcell.sessions.table import Table, owner
 
-FULL = {str(number): 100 + number for number in range(MOST_LINES)}
+A, B, C = "1.7", "2.7", "3.7"
+FULL = {f"{number}.9": 100 + number for number in range(MOST_LINES)}
 
 
 @pytest.mark.parametrize(
     ("ours", "theirs", "their_clock", "shift"),
     [
-        ({"a": 0}, {"a": 0, "b": 500}, 1000, None),  # merely stale
-        ({"a": 0, "b": 50}, {"a": 0}, 1000, Shift({"b": 50}, 920)),
-        ({"a": 0, "b": 50}, {"a": 0}, 83, None),  # the clocks as good as agree
-        ({"a": 0, "b": 50}, {"a": 0}, 20, None),  # it is the other that is behind
-        ({"b": 50}, {"b": 350}, 1000, Shift({"b": 50}, 300)),  # as far as the line was carried, however long ago
-        ({"b": 50}, {"b": 350}, 200, Shift({"b": 50}, 120)),  # and never past the other's clock
-        ({"b": 50}, None, 1000, None),  # the last release
-        ({"b": 50}, FULL, 1000, None),  # a line so old that the other may have forgotten it
+        ({A: 0}, {A: 0, B: 500}, 1000, None),  # merely stale
+        ({A: 0, B: 50}, {A: 0}, 1000, Shift({B: 50}, 951)),  # the whole line goes after the other's clock
+        ({A: 0, B: 50}, {A: 0}, 60, Shift({B: 50}, 11)),  # even if it has since overtaken that
+        ({A: 0, B: 50}, {A: 0}, 51, None),  # a deposed primary
+        ({A: 0, B: 50}, {A: 0}, 20, None),  # it is the other that is behind
+        ({B: 50}, {B: 350}, 1000, Shift({B: 50}, 300)),  # as far as the line was carried, however long ago
+        ({B: 50}, {B: 350}, 355, Shift({B: 50}, 300)),  # and however stale the copy that says so
+        ({A: 0, B: 50}, {A: 0, C: 9}, 1000, Shift({B: 50}, 920)),  # in an unknown order, only the clocks are evened
+        ({A: 0, B: 50}, {A: 0, C: 9}, 83, None),
+        ({B: 50}, None, 1000, None),  # the last release
+        ({B: 50}, {"2.0": 70}, 1000, None),  # a folder of that release, which followed the line
+        ({B: 50}, {"1.0": 1000}, 1000, Shift({B: 50}, 951)),  # and one which had left before it
+        ({B: 50}, FULL, 1000, None),  # a line so old that the other may have forgotten it
     ],
 )
 def test_behind(ours, theirs, their_clock, shift):
-    assert behind(ours, 80, theirs, their_clock) == shift
+    assert behind(Summary(ours, 80, {}), Summary(theirs, their_clock, {})) == shift
+
+
+def test_a_line_stays_if_all_that_the_other_copy_holds_has_expired():
+    assert behind(Summary({A: 0, B: 50}, 1000, {}, mark=100), Summary({A: 0}, 90, {})) is None
+
+
+def copy_of(table):
+    meet(copy := Table(), table)
+    return copy
+
+
+def meet(one, other):
+    for ours, theirs in [(one, other), (other, one)] * 2:
+        lines.carry(ours, theirs, ours.erase)
+    assert not (behind(one, other) or behind(other, one))
+    for ours, theirs in [(one, other), (other, one)]:
+        lines.join(ours, theirs.lines)
+        ours.erase(theirs.erasures)
+        ours.clock = max(ours.clock, theirs.clock)
+        for session in theirs.in_memory():
+            ours.merge(session.piece(0))
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_an_erasure_takes_what_was_asked_before_it_and_nothing_else_in_whatever_order_copies_meet(seed):
+    rng, table, wanted, copies = random.Random(seed), Table(), {}, []
+
+    def serve(epoch):
+        lines.begin(table, epoch, 7)
+        for _ in range(rng.randrange(1, 30)):
+            copies.append(copy_of(table))
+            table.clock += rng.randrange(3, 6)  # so that no copy stops in a line's first two seconds
+            if rng.random() < 0.2:
+                table.erase({owner(phone := rng.choice("ab")): lines.erasure_second(table)})
+                wanted[phone] = set()
+            elif not table.erased(phone := rng.choice("ab"), table.clock):
+                session = table.open(rng.randbytes(8), Head(phone, Request("Which platform?", seed=5, max_tokens=8)))
+                session.touched = table.clock
+                wanted.setdefault(phone, set()).add(session.id)
+        copies.append(copy_of(table))
+
+    serve(1)
+    table = copy_of(rng.choice(copies))
+    table.clock += 1
+    serve(2)
+    for _ in range(30):
+        meet(*rng.sample(copies, 2))
+    for each in rng.sample(copies, len(copies)):
+        meet(table, each)
+    assert set(table.sessions) == set().union(*wanted.values())

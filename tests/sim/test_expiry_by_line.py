@@ -1,5 +1,6 @@
 """A session lasts the retention from when it was last served, by the clock of the primaries that served it."""
 
+import json
 from itertools import product
 
 import pytest
@@ -9,6 +10,10 @@ from simulated import Probe, running
 from draftcell.cell.erasure import Erasing
 from draftcell.protocol import phone as wire
 from draftcell.protocol.admin import Erasure
+from draftcell.protocol.peer import Head, encode
+from draftcell.replication.catch_up import CHUNK_SESSIONS
+from draftcell.replication.log_format import entries
+from draftcell.replication.primary import Primary
 
 SHORT = wire.Request("Which platform?", seed=5, max_tokens=8)
 QUIET = {"count": 1, "reply_tokens": 2, "think_s": 300}
@@ -181,3 +186,173 @@ def test_one_servers_wrong_fleet_file_expires_nothing_in_a_cell_that_waits_for_i
     odd.node.reload(sim.fleet)
     sim.run_until(sim.serving, 5, "the cell to be served")
     assert resumable(sim)
+
+
+def erase(sim, name="probe"):
+    sim.watch.excuse(wire.session_id(name, SHORT))
+    Erasing(sim.primary().node, Erasure(name))
+    sim.run_for(4)
+
+
+def without_the_last(sim, folders):
+    """The others go on from these folders. Returns what starts the last server again."""
+    *others, last = sim.machines.values()
+    start = sim.faults.kill(last)
+    for machine, folder in zip(others, folders, strict=True):
+        sim.faults.restore(machine, folder)()
+    sim.run_for(1)
+    sim.watch.give_up()
+    sim.faults.go_on_without(last.name)
+    sim.run_until(sim.serving, 8, "the others to serve")
+    sim.run_for(4)
+    return start
+
+
+def backups(sim):
+    return [machine.folder.copy() for machine in sim.machines.values()]
+
+
+def restart_from(sim, folders):
+    for start in [sim.faults.restore(*each) for each in zip(sim.machines.values(), folders, strict=True)]:
+        start()
+    sim.watch.give_up()
+    sim.run_for(1)
+    sim.run_until(sim.serving, 8, "the restored disks to serve")
+
+
+def test_a_copy_that_returns_to_blank_disks_erases_nothing_that_was_asked_since():
+    sim = running(QUIET, retention_s=RETENTION_S)
+    sim.run_for(3)
+    erase(sim)
+    start = without_the_last(sim, [{}, {}])
+    ask_and_leave(sim)
+    sim.run_for(20)
+    start()
+    sim.run_for(5)
+    assert resumable(sim)
+
+
+def test_an_erasure_from_the_record_does_not_move_with_the_line_that_inherited_it():
+    sim = running(QUIET, retention_s=RETENTION_S)
+    old = backups(sim)[:-1]
+    sim.run_for(3)
+    erase(sim)
+    ask_and_leave(sim)
+    sim.run_for(25)
+    without_the_last(sim, old)()
+    sim.run_for(5)
+    assert resumable(sim)
+
+
+@pytest.mark.parametrize("served_s", [15, 50])
+def test_an_erasure_that_only_the_returning_copy_knew_spares_what_was_asked_since(served_s):
+    sim = running(QUIET, retention_s=RETENTION_S)
+    sim.run_for(3)
+    old, records = backups(sim)[:-1], dict(sim.store.values)
+    sim.run_for(30)
+    erase(sim)
+    sim.store.restore(records)
+    start = without_the_last(sim, old)
+    ask_and_leave(sim)
+    sim.run_for(served_s)
+    start()
+    sim.run_for(5)
+    assert resumable(sim)
+
+
+@pytest.mark.parametrize("returning", ["s0", "s2"])
+@pytest.mark.parametrize("served_s", [0, 40])
+def test_a_disk_from_before_an_erasure_brings_nothing_back_although_it_ran_on(returning, served_s):
+    sim = running(QUIET, retention_s=RETENTION_S)
+    old = backups(sim)
+    sim.run_for(25)
+    ask_and_leave(sim)
+    later = sim.machines[returning].folder.copy()
+    restart_from(sim, old)
+    erase(sim)
+    sim.run_for(served_s)
+    sim.faults.restore(sim.machines[returning], later)()
+    sim.run_for(8)
+    assert not resumable(sim)
+    assert holders(sim) == []
+
+
+@pytest.mark.parametrize("waited_s", [0, RETENTION_S + 40])
+@pytest.mark.parametrize("recovered", [False, True])
+def test_a_store_that_is_restored_twice_applies_no_other_lines_marks_to_fresh_sessions(waited_s, recovered):
+    sim = running(QUIET, retention_s=RETENTION_S)
+    sim.run_for(3)
+    old, first = backups(sim), dict(sim.store.values)
+    if recovered:
+        restart_from(sim, backups(sim))
+    sim.run_for(30)
+    erase(sim)
+    sim.run_for(waited_s)
+    second = dict(sim.store.values)
+    sim.store.restore(first)
+    restart_from(sim, old)
+    ask_and_leave(sim)
+    sim.run_for(2)
+    sim.store.restore(second)
+    restart_from(sim, backups(sim))
+    assert resumable(sim)
+
+
+def test_a_folder_that_followed_a_line_without_its_name_takes_nothing_expired_from_one_that_has_it():
+    sim = running(QUIET, servers=4, retention_s=30)
+    ask_and_leave(sim)
+    sim.run_for(3)
+    start_stale = sim.faults.kill(sim.machines["s2"])
+    sim.run_for(45)
+    assert not resumable(sim)
+    starts = [sim.faults.kill(each) for each in sim.machines.values() if each.process.alive]
+    for name in ("s0", "s1", "s3"):
+        held = sim.machines[name].folder.contents[0]
+        held.logs = [[encode(replace(entries.decode(entry), lines=None)) for entry in log] for log in held.logs]
+    for cell, value in sim.store.values.items():
+        sim.store.values[cell] = json.dumps(json.loads(value) | {"lines": {}}).encode()
+    for start in [*starts, start_stale]:
+        start()
+    sim.run_for(8)
+    assert not resumable(sim)
+
+
+@pytest.mark.parametrize("served_s", [15, 25, 50])
+def test_a_copy_that_returns_after_the_record_was_lost_too_erases_nothing_that_was_asked_since(served_s):
+    sim = running(QUIET, retention_s=RETENTION_S)
+    sim.run_for(30)
+    erase(sim)
+    sim.store.restore({})
+    start = without_the_last(sim, [{}, {}])
+    ask_and_leave(sim)
+    sim.run_for(served_s)
+    start()
+    sim.run_for(5)
+    assert resumable(sim)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without the record, the order of two lines is unknown")
+def test_a_copy_that_returns_after_the_record_was_lost_too_brings_back_nothing_that_was_erased_since():
+    sim = running(QUIET, retention_s=RETENTION_S)
+    sim.run_for(30)
+    ask_and_leave(sim)
+    sim.store.restore({})
+    start = without_the_last(sim, [{}, {}])
+    erase(sim)
+    start()
+    sim.run_for(5)
+    assert not resumable(sim)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line's sessions are all moved in one step of the loop")
+def test_no_write_of_a_carry_holds_every_session_of_the_line(monkeypatch):
+    sim, start_newer = from_old_disks()
+    for rider in range(riders := CHUNK_SESSIONS + 1):
+        table = sim.primary().node.copies[0].table
+        session = table.open(rider.to_bytes(12), Head(str(rider), SHORT))
+        session.touched = table.clock
+    sizes, write = [0], Primary.write
+    monkeypatch.setattr(Primary, "write", lambda self, *args: sizes.append(len(args[0])) or write(self, *args))
+    start_newer()
+    sim.run_for(3)
+    assert max(sizes) < riders

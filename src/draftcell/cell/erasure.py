@@ -4,8 +4,8 @@ from functools import partial
 
 from draftcell.cell.node import Node
 from draftcell.protocol.admin import Erased, Erasure
-from draftcell.replication.marks import AHEAD_S
 from draftcell.replication.primary import Primary
+from draftcell.sessions.lines import AHEAD_S, erasure_second
 from draftcell.sessions.table import owner
 
 
@@ -23,7 +23,7 @@ class Erasing:
             cell = node.cells.get(number)
             if cell is not None and isinstance(primary := cell.replica.role, Primary):
                 if number not in self.before and cell.serving:
-                    self.before[number] = copy.table.clock + AHEAD_S
+                    self.before[number] = erasure_second(copy.table)
                     self.unconfirmed.add(number)
                 self._led[number] = primary
                 self.sessions += primary.erase({name: self.before.get(number, 0)})

@@ -264,6 +264,7 @@ class Witness(Message):
     condition: Condition
     holds: bool = True  # its copy has sessions
     clock: Count = 0
+    lines: Lines | None = None
 
 
 class Fetch(Message):

@@ -3,9 +3,9 @@
 from collections.abc import Container
 
 from draftcell.ports import Clock, Disk, Stored
-from draftcell.replication.marks import AHEAD_S
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.timing import AUDIT_S
+from draftcell.sessions.lines import AHEAD_S, followed_unnamed
 
 
 class Copies(dict[int, SessionLog]):
@@ -20,6 +20,9 @@ class Copies(dict[int, SessionLog]):
         self._sweep_at = 0.0
         self._sweeping = False
         self._purges_asked = self.purges_done = 0
+        for copy in self.values():
+            if copy.record is not None and not copy.table.lines:
+                followed_unnamed(copy.table, copy.record.epoch)
 
     def __missing__(self, cell: int) -> SessionLog:
         return self.setdefault(cell, SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s))

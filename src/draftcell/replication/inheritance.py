@@ -48,6 +48,5 @@ class Inheritance:
             if census_at >= self.began_at:
                 self._context.log("merged the copy of every server that may hold the cell")
             if census_at >= self.began_at or self._record.version == FOUNDING:
-                name = f"{self._record.epoch}.{self._context.me.start}"
-                lines.join(copy.table, {name: copy.table.clock})
+                lines.begin(copy.table, self._record.epoch, self._context.me.start)
         return self.complete

@@ -1,13 +1,15 @@
-"""The erasures that the record store keeps beside a cell's record, for a restart on disks from before them."""
+"""The erasures and lines that the record store keeps beside a cell's record, for a restart on older disks."""
 
 from typing import Self
 
 import msgspec
 from msgspec import Struct
 
+from draftcell.protocol.peer import Lines
+from draftcell.replication.session_log import SessionLog
+from draftcell.sessions import lines
 from draftcell.sessions.table import Erasures, Table
 
-AHEAD_S = 2  # of the cell's clock, that an erasure reaches: a deposed primary's disk may hold the next second
 MOST_ERASURES = 10_000  # 280 kB, so that the store never refuses a record for its size
 
 
@@ -16,6 +18,7 @@ class Marks(Struct, frozen=True, omit_defaults=True):
 
     erasures: Erasures = {}
     expired: int = 0  # the expiry mark that made the earlier erasures needless
+    lines: Lines = {}  # so that a line which begins on blank disks is known to come after them
 
     @classmethod
     def read(cls, value: bytes | None) -> Self:
@@ -31,9 +34,24 @@ class Marks(Struct, frozen=True, omit_defaults=True):
         for name, before in sorted(table.erasures.items(), key=lambda erasure: erasure[1]):
             if name in live or len(live) < MOST_ERASURES:
                 live[name] = max(before, live.get(name, 0))
-        return Marks(live, expired)
+        return Marks(live, expired, table.lines)
 
-    def advance(self, table: Table) -> None:
-        """Bring an old copy's time up to the last erasure, or its rider would be refused until the clock got there."""
+    def apply(self, copy: SessionLog) -> None:
+        """A restored store may hold another line's marks, so they are met like a copy.
+
+        An old copy's time is brought up to the last erasure, or its rider would be refused until the clock got there.
+        """
+        table, recorded = copy.table, Table()
+        recorded.lines, recorded.erasures = self.lines, self.erasures
+        erased_at = (before - lines.AHEAD_S for before in self.erasures.values())
+        recorded.clock = max([self.expired, *erased_at, *self.lines.values()])
+        if (forked := lines.forked(table.lines, self.lines)) and self.expired:
+            recorded.clock = max(recorded.clock, self.expired + copy.retention_s)  # the clock that made that mark
+        pieces = lines.carry(table, recorded, copy.erase) if self.lines else []  # the last release records none
+        if not forked:
+            lines.carry(recorded, table, recorded.erase)
+            lines.join(table, recorded.lines)
         table.expire(self.expired)
-        table.clock = max(table.clock, self.expired, *(before - AHEAD_S for before in self.erasures.values()))
+        table.clock = max(table.clock, recorded.clock)
+        copy.erase(recorded.erasures)
+        copy.save(pieces)

@@ -9,7 +9,6 @@ from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context
 from draftcell.replication.marks import Marks
 from draftcell.replication.timing import AUDIT_S, HEARTBEAT_S
-from draftcell.sessions.table import Erasures
 
 
 class Membership:
@@ -36,7 +35,7 @@ class Membership:
         self._claimed_in = claim.era
         self._damaged_at: float | None = None  # when the stored record was found to be missing or old
         self._wanted_marks = marks
-        self._erasures: Erasures | None = None  # the table's, when those were worked out
+        self._marked: tuple[object, object] = None, None  # the table's erasures and lines, when those were worked out
         self._stale = True  # the stored value is unknown, and must be read before the next swap
         self._busy = False
         self._retry_at = 0.0
@@ -66,8 +65,9 @@ class Membership:
         """Work towards `wanted`, and write it `again` if it stands. None means that nothing may change."""
         if self._busy or now < self._retry_at:
             return
-        if (table := self._context.copy.table).erasures is not self._erasures:
-            self._erasures, self._wanted_marks = table.erasures, self._wanted_marks.updated(table)
+        table = self._context.copy.table
+        if (table.erasures, table.lines) != self._marked:
+            self._marked, self._wanted_marks = (table.erasures, table.lines), self._wanted_marks.updated(table)
         if self._stale or now >= self._audit_at or self._seen != self._stored.reading:
             self._busy = True
             self._audit_at = now + AUDIT_S

@@ -81,11 +81,9 @@ class Primary:
         self.in_sync.muster(now, [record], [])
         for name in claim.absent:
             self.in_sync.followers[name].lost_at = self.in_sync.followers[name].absent_at = now
-        claim.marks.advance(copy.table)
-        copy.erase(claim.marks.erasures)
         copy.record = record
         copy.on_synced = self.release
-        copy.save([])
+        claim.marks.apply(copy)
         self._occupant = serve(self)
 
     def close(self) -> None:
@@ -223,13 +221,15 @@ class Primary:
         self.write(pieces)
         self._occupant.adopted(pieces, self._context.clock.time())
 
-    def carry(self, shift: lines.Shift) -> None:
-        """The new clock and the sessions that move with it are saved in one write."""
+    def carry(self, theirs: peer.Holdings) -> None:
+        """The new clock, and the sessions and erasures that move with it, are saved in one write."""
         self._occupant.flush()
-        pieces, erasures = lines.carry(self.table, shift)
+        table = self.table
+        clock, erasures = table.clock, table.erasures
+        pieces = lines.carry(table, theirs, self._copy.erase)
+        self._streams.erasures = {name: before for name, before in table.erasures.items() if before != erasures[name]}
         self.write(pieces)
-        self.erase(erasures)
-        self._context.log(f"met a copy whose clock is {shift.seconds} s ahead; {len(pieces)} sessions keep their age")
+        self._context.log(f"met a copy that ran on: the clock and {len(pieces)} sessions move {table.clock - clock} s")
 
     def merged(self, member: Member, holdings: peer.Holdings) -> None:
         self._inheritance.merged(member, holdings.whole)

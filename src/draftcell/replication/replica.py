@@ -15,6 +15,7 @@ from draftcell.replication.election import Election
 from draftcell.replication.primary import Primary, Serve
 from draftcell.replication.standby import Standby
 from draftcell.replication.timing import ABSENT_S, ANSWER_S
+from draftcell.sessions import lines
 
 
 class Replica:
@@ -96,7 +97,7 @@ class Replica:
         elif isinstance(message, Witness) and isinstance(role, Primary):
             role.witnessed(sender, message)
         elif isinstance(message, Witness) and self.election is not None:
-            self._drop_if_expired(message.clock)
+            self._drop_if_expired(message)
             self.election.witnessed(sender, message)
 
     def deposed(self, reason: str) -> None:
@@ -106,11 +107,17 @@ class Replica:
             self.role = Standby(self.context)
             self._end()
 
-    def _drop_if_expired(self, clock: int) -> None:
-        """By the cell's clock, since any copy may be the last while the cell is stopped."""
-        role, election, copy = self.role, self.election, self.context.copy
-        unneeded = election is not None and election.unneeded(self.context.clock.time())
-        if isinstance(role, Standby) and unneeded and len(copy.table) and clock > copy.table.clock + copy.retention_s:
+    def _drop_if_expired(self, theirs: Witness) -> None:
+        """By the cell's clock, since any copy may be the last while the cell is stopped.
+
+        That clock says nothing of the age of a copy which has yet to carry its lines, so that one waits the retention.
+        """
+        role, election, copy, now = self.role, self.election, self.context.copy, self.context.clock.time()
+        if not (isinstance(role, Standby) and election is not None and election.unneeded(now) and len(copy.table)):
+            return
+        comparable = not lines.behind(copy.table, lines.Summary(theirs.lines, theirs.clock, {}))
+        waited = now - (election.spare_since or now) > copy.retention_s
+        if theirs.clock > copy.table.clock + copy.retention_s and (comparable or waited):
             role.discard()
 
     def _from_primary(self, sender: Member, message: peer.FromPrimary) -> None:
@@ -138,7 +145,7 @@ class Replica:
         context = self.context
         lost = isinstance(self.role, Standby) and self.role.lost
         copy = context.copy
-        holdings = (bool(len(copy.table)), copy.table.clock)
+        holdings = (bool(len(copy.table)), copy.table.clock, copy.table.lines)
         return Witness(context.cell, poll, self.record, lost, copy.whole, context.condition(), *holdings)
 
     def _won(self, claim: Claim) -> None:

@@ -3,6 +3,8 @@
 from collections import deque
 from math import inf
 
+from msgspec.structs import replace
+
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Lines, Member, Piece
 from draftcell.replication import catch_up
@@ -12,6 +14,11 @@ from draftcell.sessions import lines
 
 Attempt = tuple[int, int]  # epoch and sync
 Step = peer.Lead | peer.Compare | peer.Fill | peer.Write
+
+
+def _summary(compare: peer.Compare) -> lines.Summary:
+    """An attempt's first round, in which lines are met, begins at the primary's mark."""
+    return lines.Summary(compare.lines, compare.clock, compare.erasures, compare.first)
 
 
 class Standby:
@@ -91,7 +98,7 @@ class Standby:
             return
         self._seq, self.in_step = None, False
         if isinstance(message, peer.Compare):
-            self._carry(message.clock, message.lines)
+            self._meet(_summary(message))
             context.send(sender.name, catch_up.holdings(table, self._copy.whole, self._copy.in_step_epoch, message))
         elif isinstance(message, peer.Fill) and not message.pieces:
             context.send(sender.name, peer.Filled(message.cell, *attempt, catch_up.wanted_pieces(table, message)))
@@ -115,9 +122,14 @@ class Standby:
             return False
         table = self._copy.table
         self._seq = message.seq
-        self._copy.erase(message.erasures)
-        self._meet(message.clock, message.lines)
-        self._reply(sender, [], catch_up.holdings(table, self._copy.whole, self._copy.in_step_epoch, message))
+        met, known = self._meet(_summary(message)), table.lines
+        if met:
+            lines.join(table, message.lines or {})
+            self._copy.erase(message.erasures)
+        else:  # the answer makes it do so and call again, and nothing more of this attempt may be taken
+            self._following, self._seq, self.in_step = (message.epoch, message.sync + 1), None, False
+        holdings = catch_up.holdings(table, self._copy.whole, self._copy.in_step_epoch, message)
+        self._reply(sender, [], replace(holdings, lines=known))  # so that the primary sees which it lacked
         return True
 
     def _write(self, sender: Member, write: peer.Write) -> bool:
@@ -125,11 +137,17 @@ class Standby:
             return False
         self._seq = write.seq
         table = self._copy.table
+        if write.lines or write.clock > table.clock + lines.SLACK_S:
+            # With this copy's own erasures, so that none moves here: the primary sends those that do.
+            theirs = lines.Summary(write.lines or self._lines, write.clock, table.erasures, write.mark)
+            if not self._meet(theirs):
+                return False
+            lines.join(table, theirs.lines or {})
         if write.erasures:
             self._copy.erase(write.erasures)
-        if write.lines or write.clock > table.clock or not self.in_step:
-            self._meet(write.clock, write.lines or self._lines)
         table.clock = max(table.clock, write.clock)
+        if self._lines is None and not self.in_step:
+            lines.followed_unnamed(table, write.epoch)
         merged = [piece for piece in write.pieces if table.merge(piece)]
         if write.in_step:
             if len(merged) < len(write.pieces):
@@ -145,19 +163,12 @@ class Standby:
         self._reply(sender, merged, confirm)
         return True
 
-    def _meet(self, clock: int, theirs: Lines | None) -> None:
-        """Call before this copy takes the primary's clock."""
-        table, self._lines = self._copy.table, theirs
-        self._carry(clock, theirs)
-        if theirs and clock >= table.clock - lines.SLACK_S:  # or else the primary may have yet to carry them
-            lines.join(table, theirs)
-
-    def _carry(self, clock: int, theirs: Lines | None) -> None:
-        copy = self._copy
-        if shift := lines.behind(copy.table.lines, copy.table.clock, theirs, clock):
-            pieces, erasures = lines.carry(copy.table, shift)
-            copy.erase(erasures)
+    def _meet(self, theirs: lines.Summary) -> bool:
+        """Call before taking anything. False if the primary has yet to carry its lines past this copy's seconds."""
+        copy, self._lines = self._copy, theirs.lines
+        if pieces := lines.carry(copy.table, theirs, copy.erase):
             copy.save(pieces)
+        return not lines.behind(theirs, copy.table)
 
     def _fill(self, sender: Member, fill: peer.Fill) -> bool:
         table = self._copy.table

@@ -93,8 +93,8 @@ class Streams:
             if isinstance(message, peer.Confirm):
                 self._confirmed(follower, catch_up, message, now)
             elif isinstance(message, peer.Holdings):
-                self._primary.erase(message.erasures)
                 if self._meet(follower, message, now):
+                    self._primary.erase(message.erasures)
                     catch_up.compared(message, self._table)
                     self._table.clock = max(self._table.clock, message.clock)
                     self._go_on(follower, sender, catch_up, now)
@@ -125,11 +125,13 @@ class Streams:
     def _meet(self, follower: Follower, theirs: peer.Holdings, now: float) -> bool:
         """False if either copy's seconds had to move, so that the two must be compared again."""
         table = self._table
-        if lines.behind(theirs.lines, theirs.clock, table.lines, table.clock):  # this clock jumped after the Compare
+        if lines.far_behind(theirs, table):  # this clock jumped after the Compare
             follower.restart(now)
             return False
-        if shift := lines.behind(table.lines, table.clock, theirs.lines, theirs.clock):
-            self._primary.carry(shift)
+        late = lines.behind(table, theirs)
+        if late or lines.forked(table.lines, theirs.lines or {}):
+            self._primary.carry(theirs)
+        if late:
             for each in self._in_sync.followers.values():
                 if each.catch_up is not None and each.stage != Stage.IN_STEP:
                     each.restart(now)

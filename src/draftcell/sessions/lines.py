@@ -1,27 +1,58 @@
 """What happens to a copy's seconds when it meets one whose clock ran on elsewhere.
 
-A recovery begins a line of primaries. If it had only old disks, the line's clock is behind that of a copy which was
-away, and that copy's mark would expire all that the line has served. Yet a copy that is merely stale looks just as far
-behind, and its sessions have truly expired. So each copy lists the lines that it has followed, with the second at which
-each began. A copy that is behind, and has a line which the other lacks, carries that line's seconds forward: each of
-its sessions keeps its age. The line's own second moves with them, which tells its other copies to do the same.
+A recovery begins a line of primaries. If it had only old disks, the line counts seconds that a copy which was away has
+counted already, so the marks and erasures of each would hit the wrong sessions of the other. Each copy, and the cell's
+record, therefore lists the lines that it knows, with the second at which each began. Before a copy takes anything from
+another, it carries its lines forward, with their sessions and erasures:
+
+- a line that both know, to the later of their two seconds for it;
+- a line that only this copy knows, past the other's clock, since it came later.
+
+If each has a line that the other lacks, as when the record was lost along with the disks, their order is unknown. The
+one that is behind then catches up with the other's clock. Its sessions keep their age, and no erasure crosses over.
 """
 
-from math import inf
+from collections.abc import Callable
 from operator import itemgetter
 from typing import NamedTuple
 
 from draftcell.protocol.limits import PROMISED_RESUME_S
-from draftcell.protocol.peer import Lines, Piece
-from draftcell.sessions.table import Erasures, Table
+from draftcell.protocol.peer import NO_PROCESS, Holdings, Lines, Piece
+from draftcell.sessions.table import Erasures, Table, owner
 
+AHEAD_S = 2  # of the cell's clock, that an erasure reaches: a deposed primary's disk may hold the next second
 MOST_LINES = 256
-SLACK_S = PROMISED_RESUME_S  # clocks this close need no carrying
+SLACK_S = PROMISED_RESUME_S  # that a clock may run on while two copies are being compared
+
+
+class Summary(NamedTuple):
+    lines: Lines | None  # the last release gives none
+    clock: int
+    erasures: Erasures
+    mark: int = 0
+
+
+Copy = Summary | Table | Holdings
 
 
 class Shift(NamedTuple):
     lines: Lines  # that must move
     seconds: int
+    erasures: frozenset[bytes] = frozenset()  # and whose erasures move with them
+
+
+def begin(table: Table, epoch: int, start: int) -> None:
+    join(table, {f"{epoch}.{start}": table.clock})
+
+
+def erasure_second(table: Table) -> int:
+    """For an erasure that is made now. It is later than any which the line inherited, so the two can be told apart."""
+    return max([table.clock, *(since + 1 for since in table.lines.values())]) + AHEAD_S
+
+
+def followed_unnamed(table: Table, epoch: int) -> None:
+    """The last release names no lines. This entry stands for all that began by that epoch and by this second."""
+    join(table, {f"{epoch}.{NO_PROCESS}": table.clock})
 
 
 def join(table: Table, theirs: Lines) -> None:
@@ -30,27 +61,86 @@ def join(table: Table, theirs: Lines) -> None:
         table.lines = dict(newest)
 
 
-def behind(ours: Lines | None, our_clock: int, theirs: Lines | None, their_clock: int) -> Shift | None:
-    """What our copy must carry before it takes the other's clock. The last release lists no lines, and gives None."""
-    if ours is None or theirs is None or their_clock - our_clock <= SLACK_S:
+def forked(ours: Lines, theirs: Lines) -> bool:
+    return bool(_lacking(_named(ours), theirs) and _lacking(_named(theirs), ours))
+
+
+def behind(ours: Copy, theirs: Copy) -> Shift | None:
+    """What our copy must carry next, before it takes the other's clock, lines or erasures."""
+    if ours.lines is None or theirs.lines is None:
         return None
+    named, known = _named(ours.lines), theirs.lines
+    own = _lacking(named, known)
+    if late := {line: since for line, since in named.items() if known.get(line, since) > since}:
+        since = min(late.values())
+        moving = late | {line: second for line, second in own.items() if second >= since}
+        stayed = {name for name, before in ours.erasures.items() if theirs.erasures.get(name) == before}
+        return Shift(moving, min(known[line] - late[line] for line in late), _made_since(ours, since) - stayed)
+    if not own:
+        return None
+    since = min(own.values())
+    if forked(ours.lines, known) or any(second > since for line, second in named.items() if line in known):
+        return Shift(own, gap) if (gap := theirs.clock - ours.clock) > SLACK_S else None
+    news = (before for name, before in theirs.erasures.items() if before > ours.erasures.get(name, 0))
+    reach = max([theirs.clock - 1, *news])  # a deposed primary's one second more is within every erasure's reach
+    if reach <= since or reach + AHEAD_S <= ours.mark:  # or all that it holds has expired anyway
+        return None
+    return Shift(own, reach + AHEAD_S - since, _made_since(ours, since))
+
+
+def far_behind(ours: Copy, theirs: Copy) -> bool:
+    """By more than the other's clock can have run on since our copy carried its lines."""
+    return (shift := behind(ours, theirs)) is not None and shift.seconds > SLACK_S
+
+
+def carry(table: Table, theirs: Copy, erase: Callable[[Erasures], object]) -> list[Piece]:
+    """Move all that is behind, and return the pieces to save. `erase` applies the erasures that move."""
+    pieces = []
+    while shift := behind(table, theirs):
+        for session in table.touched_since(min(shift.lines.values())):
+            table.hold(session.id)
+            session.touched += shift.seconds
+            pieces.append(session.piece(len(session.tokens)))
+        table.clock += shift.seconds
+        table.lines = table.lines | {line: second + shift.seconds for line, second in shift.lines.items()}
+        erase({name: table.erasures[name] + shift.seconds for name in sorted(shift.erasures)})
+    return pieces + _spare(table, theirs)
+
+
+def _spare(table: Table, theirs: Copy) -> list[Piece]:
+    """Where the order of two lines is unknown, the erasures of one take nothing that the other served."""
+    if theirs.lines is None or not forked(table.lines, theirs.lines):
+        return []
+    since, pieces = min(_lacking(_named(table.lines), theirs.lines).values()), []
+    for session in table.owned_by(new := table.new_erasures(theirs.erasures)):
+        if since <= session.touched < (before := new[owner(session.head.phone)]):
+            table.hold(session.id)
+            session.touched, table.clock = before, max(table.clock, before)
+            pieces.append(session.piece(len(session.tokens)))
+    return pieces
+
+
+def _named(lines: Lines) -> Lines:
+    return {line: since for line, since in lines.items() if not line.endswith(f".{NO_PROCESS}")}
+
+
+def _lacking(ours: Lines, theirs: Lines) -> Lines:
+    """Those that the other has neither listed, nor forgotten, nor followed without a name."""
     remembered = min(theirs.values()) if len(theirs) >= MOST_LINES else 0
-    gaps = {line: theirs.get(line, inf if since >= remembered else 0) - since for line, since in ours.items()}
-    late = {line: ours[line] for line, gap in gaps.items() if gap > SLACK_S}
-    return Shift(late, int(min(their_clock - our_clock, max(gaps.values())))) if late else None
+    unnamed = [(_epoch(line), theirs[line]) for line in theirs.keys() - _named(theirs).keys()]
+    return {
+        line: since
+        for line, since in ours.items()
+        if line not in theirs and since >= remembered
+        if not any(_epoch(line) <= epoch and since <= second for epoch, second in unnamed)
+    }
 
 
-def carry(table: Table, shift: Shift) -> tuple[list[Piece], Erasures]:
-    """Returns the pieces to save, and the erasures to apply next. They move too, or a stale copy would outrun them.
+def _epoch(line: str) -> int:
+    return int(line.partition(".")[0])
 
-    An erasure that is ahead of this clock came from the other copy, and is in its seconds already.
-    """
-    since, pieces = min(shift.lines.values()), []
-    for session in table.touched_since(since):
-        table.hold(session.id)
-        session.touched += shift.seconds
-        pieces.append(session.piece(len(session.tokens)))
-    ours = {name: before for name, before in table.erasures.items() if since < before <= table.clock + SLACK_S}
-    table.clock += shift.seconds
-    table.lines = table.lines | {line: second + shift.seconds for line, second in shift.lines.items()}
-    return pieces, {name: before + shift.seconds for name, before in ours.items()}
+
+def _made_since(copy: Copy, since: int) -> frozenset[bytes]:
+    """An erasure that is ahead of the clock came from an operator's command, in another copy's seconds."""
+    last = copy.clock + SLACK_S
+    return frozenset(name for name, before in copy.erasures.items() if since + AHEAD_S < before <= last)
