@@ -1,6 +1,6 @@
 # A phone that lied about its wait got four times the tokens
 
-State: fixed
+State: partly fixed
 
 Found by: the tester of the core's promises
 
@@ -22,4 +22,4 @@ The claim is cut to the seat's last turn before either sees it (`Starts._start`)
 
 ## What it cost
 
-Nothing. A phone that stays away until its seat is freed, about 0.4 s, comes back with no last turn and is served soon. The tester measured 1.64 tokens/s for that against 1.3, with no lie, and that is unchanged.
+Nothing. A phone that stays away until its seat is freed, about 0.4 s, comes back with no last turn and is served soon. The tester measured 1.64 tokens/s for that against 1.3, with no lie, and that is unchanged. A test in the same file shows it, and is expected to fail.

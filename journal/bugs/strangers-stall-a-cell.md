@@ -1,6 +1,6 @@
 # A device with no token could stall a cell, or keep weak phones out
 
-State: fixed
+State: partly fixed
 
 Found by: the review of 0.3.0
 
@@ -22,6 +22,7 @@ strangers, the oldest gave way. That is always the weak phone, whose `Hello` tak
 - The kernel's queue is first come, first served. So once over 1,024 connections have come, the gate takes 128 a turn from it instead of 16.
 
 A flood from very many addresses, or from behind the phones' own, can still delay or push out new links. Nothing tells it from phones before a token is shown. It cannot stall seated phones with handshakes.
+A test that is expected to fail shows the second case.
 
 ## The test
 

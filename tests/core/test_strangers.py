@@ -40,6 +40,13 @@ def test_a_phone_that_is_slow_to_say_hello_outlasts_a_flood_of_links():
     assert [link.open for link in flood] == [False] * 11 + [True] * (MAX_STRANGERS - 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its address tells a flood from a slow phone")
+def test_a_phone_that_is_slow_to_say_hello_outlasts_a_flood_from_its_own_address():
+    server = running(1, for_s=1).primary()
+    phone, *_ = [Wire(server, server.node.accept_phone) for _ in range(MAX_STRANGERS + 10)]
+    assert phone.open
+
+
 async def answers(folder, addresses, linked_in=False):
     """Each caller holds back its ClientHello's last byte, and all send it at once. Who is answered in each turn."""
     settings, links = local_tls(folder), []
