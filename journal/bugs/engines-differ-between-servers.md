@@ -39,6 +39,11 @@ A majority is not enough: engines that are replaced one at a time would outvote 
 The tester of the clients then showed that two new servers with a wrong engine could settle on its hash before they heard the third, and kept it after they were put right. A start now
 forgets a hash that its engine does not give, if the folder has no session (`test_the_fleets_hash_binds_a_folder_only_once_it_holds_text`).
 
+That let two servers with no session and a changed engine settle apart after a power cut, and every recovery waited for them, as the tester of expiry showed. So the rule holds at all
+times, not only at a start: a server with no text gives its hash up for one that goes with text, and greets its peers again
+(`test_servers_with_no_text_that_settled_apart_take_the_hash_of_the_text_and_stop_no_recovery`). To merge copies whatever their hashes would be simpler, but a session does not record its
+engine, so another one could then continue it. Two groups that have each saved text under their own hash therefore still refuse each other.
+
 Eight replies are a sample, and can miss an engine that differs once in thousands of tokens. The running hash still keeps copies that differ from being joined.
 
 `engine-replies` had no checksum, so one changed digit read as another fleet's hash. A damaged file is now logged and counts as missing

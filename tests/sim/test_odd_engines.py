@@ -124,6 +124,31 @@ def test_two_pairs_that_settled_apart_pass_no_text(engines):
     sim.conclude()
 
 
+def test_servers_with_no_text_that_settled_apart_take_the_hash_of_the_text_and_stop_no_recovery(engines):
+    sim = running(LONG_REPLIES, servers=6)
+    spares = [name for name, machine in sim.machines.items() if not any(c.table for c in machine.node.copies.values())]
+    assert len(spares) == 2
+    start = sim.faults.power_cut()
+    for name in spares:
+        engines.seeds[name] = engines.kept[name] = ODD
+    start()
+    sim.run_for(10)
+    assert len(flowing(sim)) == 6
+    assert barred(sim) == spares
+    assert set(engines.kept.values()) == {MODEL_SEED}
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+@pytest.mark.parametrize("theirs_firm", [False, True])
+@pytest.mark.parametrize("holds_text", [False, True])
+def test_a_hash_is_given_up_only_by_a_server_with_no_text_and_only_for_one_that_goes_with_text(holds_text, theirs_firm):
+    agreement = Agreement(1, 1)
+    agreement.holds_text = lambda: holds_text
+    given_up = theirs_firm and not holds_text
+    assert agreement.heard("b", Replies(2, 2, theirs_firm)) == bool(agreement.objection) == given_up
+    assert agreement.replies == Replies(1, 1 + given_up, holds_text or theirs_firm)
+
+
 @pytest.mark.parametrize(
     ("heard", "fleet", "works"),
     [

@@ -104,6 +104,7 @@ class Node:
     def compare_engines(self, agreement: Agreement) -> None:
         """Call before any link opens. From then on the verifier works only while the agreement has no objection."""
         self._peers.agreement = agreement
+        agreement.holds_text = lambda: any(copy.table for copy in self.copies.values())
         self.resources.loop.runner.objection = lambda: agreement.objection
 
     def drain(self, stopping: bool = False) -> None:

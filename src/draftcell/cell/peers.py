@@ -96,9 +96,20 @@ class Peers:
             outbound = self.outbound.get(sender.name) or self._dial(sender.name)
             if outbound is None or outbound.start != sender.start:
                 return OTHER_PROCESS, "stop the one that runs elsewhere"
-        if not self.agreement.heard(sender.name, theirs.replies):
+        if not self.heard(sender.name, theirs.replies):
             return OTHER_REPLIES, "its data folder and this one's were settled on different replies of the same model"
         return None
+
+    def heard(self, name: str, theirs: peer.Replies | None) -> bool:
+        """Like `Agreement.heard`. Once this server gives up its hash, the links that rested on it are closed."""
+        before = self.agreement.replies
+        agreed = self.agreement.heard(name, theirs)
+        if before and (ours := self.agreement.replies) and before.fleet not in (0, ours.fleet):
+            ends: list[Inbound | Outbound] = [*self.inbound.values(), *self.outbound.values()]
+            for end in ends:
+                end.link.close(OTHER_REPLIES)
+                end.closed(OTHER_REPLIES)
+        return agreed
 
     def failed(self, name: str, reason: str) -> None:
         now, before = self.clock.time(), self.failures.get(name)
@@ -172,7 +183,7 @@ class Outbound:
             return
         if echo is None or not 0 < echo.received - self._echoed <= len(self._sent_at):
             return
-        if not peers.agreement.heard(self._name, echo.replies) and (inbound := peers.inbound.get(self._name)):
+        if not peers.heard(self._name, echo.replies) and (inbound := peers.inbound.get(self._name)):
             inbound.link.close(OTHER_REPLIES)  # it was greeted before the two had settled
             inbound.closed(OTHER_REPLIES)
         covered = [self._sent_at.popleft() for _ in range(echo.received - self._echoed)]

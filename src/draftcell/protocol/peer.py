@@ -109,6 +109,7 @@ class Replies(Struct, array_like=True, frozen=True, gc=False):
 
     own: int
     fleet: int  # 0 until two servers have been seen to share one
+    firm: bool = False  # `fleet` goes with saved text, on this server or on one that it has heard
 
 
 class Greeting(Struct, array_like=True):
@@ -358,7 +359,7 @@ class Lent(Message):
     serial: int
     verdicts: list[tuple[list[Count], Finish]]  # for the first loans; the lender had no room for any others
     hashes: list[int] = []  # for each verdict, the running hash of the reply that it was computed from
-    objections: dict[bytes, str] = {}  # by session: why its verifier will never give a token
+    objections: dict[bytes, str] = {}  # by session, if it had the text and gave no token: why, unless it was only late
     spent_s: dict[bytes, Seconds] = {}  # by session: on its grammar, for its phone to pay
 
 
