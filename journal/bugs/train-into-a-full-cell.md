@@ -18,7 +18,7 @@ A resume gets a seat only while this verifier could give a turn in 1.8 s to ever
 ## The fix
 
 - With no cache, `Overflow` also counts the verifiers that riders have left. Each is sent only its own riders, and only the turns that the new cell has no time for.
-- With a cache, a short text stays on the old verifier once the new one is full (`Placement.most_at_home`).
+- With a cache, a short text stays on the old verifier once the new one is full (`Placement.most_at_home`), and no copy draws a session to a verifier that is full.
 - Without lending, a cell admits as many fewer as its verifier still checks for other cells.
 - A primary now remembers which sessions began with it, where a cache entry used to. So the rule that only that server may help without lending is the same with no cache.
 
@@ -46,3 +46,6 @@ Both are in `tests/sim/test_limits_of_time.py`, and are expected to fail.
 ## What was guessed wrong
 
 The case with a cache was taken to work, since the old verifier already went on checking long replies. A test with short ones showed that it did not.
+
+Four of 30 random trains then broke a time. In two, the new verifier was judged full by its batches alone, although prefill took one of its two slots. It is now judged as admission judges it.
+The others met [an older bug](warm-copy-kept-a-rider-from-its-turns.md).

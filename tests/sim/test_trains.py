@@ -35,3 +35,20 @@ def test_a_train_goes_on_to_a_second_full_cell(cache):
         for phone in range(40):
             sim.move(phone, cell)
     sim.conclude()
+
+
+def test_a_verifier_of_two_slots_is_full_sooner_since_prefill_takes_one():
+    riders = {"reply_tokens": [20, 600], "join_s": [0, 3], "draft_tokens_s": 5}
+    groups = riders | {"count": 48, "move_s": 8}, riders | {"cell": 1, "count": 66}
+    sim = fleet({"max_batch": 2, "fixed_ms": 40} | CACHE, *groups, seed=25, policy="lockstep")
+    sim.run_for(12)
+    sim.conclude()
+
+
+def test_a_copy_that_the_old_cell_still_wants_does_not_keep_a_rider_from_its_turns():
+    riders = {"reply_tokens": [20, 600], "prompt_bytes": [30, 900], "join_s": [0, 3], "draft_tokens_s": 5}
+    train, full = riders | {"count": 33, "move_s": 8}, riders | {"cell": 1, "count": 54}
+    newcomers = riders | {"cell": 0, "count": 30, "join_s": [7, 10]}
+    sim = fleet(SLOW | CACHE, train, full, newcomers, lend=True, seed=19)
+    sim.run_for(12)
+    sim.conclude()

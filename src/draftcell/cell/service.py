@@ -229,7 +229,8 @@ class Service:
         lenders = [name for name in dict.fromkeys((*nearby, *standbys)) if name != me and fleet.lend]
         others_s = [other.placement.recovery_s for other in loop.schedulers if other is not self.scheduler]
         own = self._resources.lender.summary(self._context.cell, self._resources.checked(), self._resources.draining)
-        return Surroundings(standbys, lenders, me == home, others_s, own, self.scheduler.running)
+        most = capacity.sessions(self._resources.cost, after_loss=True)
+        return Surroundings(standbys, lenders, me == home, others_s, own, self.scheduler.running, most)
 
     def _seats_elsewhere(self) -> int:
         return self._resources.sessions() - len(self.scheduler.seats)

@@ -8,6 +8,11 @@ from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import NO_LIMIT, Job
 
 
+def _checked_here(copy: CachedText, now: float) -> bool:
+    """As when a rider's old cell still wants its text kept warm. A batch holds a text once, and its turns go first."""
+    return any(text is not copy and now < text.live_until for text in copy.entry.texts)
+
+
 class PrefillQueue:
     """Owns the order of prefill: by rank, then by deadline where a phone waits, or else the most tokens first.
 
@@ -51,6 +56,8 @@ class PrefillQueue:
         for text in texts:
             if most_tokens <= 0 or not space.slots:
                 break
+            if text.rank >= Rank.NEEDED and text.missing() and _checked_here(text, space.now):
+                continue
             more = self._cache.prefill(text, most_tokens, space)
             jobs += more
             most_tokens -= sum(job.prefill for job in more)

@@ -13,7 +13,7 @@ import numpy as np
 from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.lender import LEAVE_WITHIN_S
-from draftcell.engine.lending.overflow import ROUND_S, Overflow
+from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import (
@@ -48,6 +48,7 @@ class Surroundings:
     others_s: list[float]  # the recoveries of the other cells that this server leads, which would be lost with it
     own: Stock  # this server's verifier
     running: int  # of the cell's sessions
+    most_sessions: int  # that this server's verifier has turns for
 
 
 class RecoveryGuard:
@@ -161,7 +162,7 @@ class RecoveryGuard:
     def _review(self, now: float) -> None:
         placement, helpers, around = self._placement, self._helpers, self._surroundings()
         elapsed_s, self._reviewed_at = min(now - self._reviewed_at, REFRESH_EVERY_S), now
-        placement.most_at_home = ROUND_S * around.own.turns_s - (around.own.sessions - placement.at_home)
+        placement.most_at_home = around.most_sessions - (around.own.sessions - placement.at_home)
         counts = np.bincount(placement.host[placement.host > 0], minlength=len(helpers.all) + 1)
         hosts = [helper.name for helper in helpers.all.values() if counts[helper.number]]
         helpers.follow([*around.standbys, *around.lenders, *hosts], now)
