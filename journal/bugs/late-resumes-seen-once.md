@@ -15,8 +15,11 @@ These were known from [the independent check](../independent-check.md) and from 
 
 ## A new one
 
-In one of those three runs, 338 of the 800 phones took 9 to 13 s to resume after their links had been cut for 1 s. The others were back within 1.6 s. The late ones began to return
-10 s after their first redial, which is how long a dial may take, and the primary had not heard from them. The shaper had been half a second late as it cut the links. **The cause was not found.**
+In one of those three runs, 338 of the 800 phones took 9 to 13 s to resume after their links had been cut for 1 s. The others were back within 1.6 s.
 
-Nine more such cuts on real processes took 1.1 to 1.8 s seven times, 4.5 s once and 5.3 s once. The three slow cuts were each the first after a partition and a rollback, and came with the latest changes to relays;
-the one such cut without those changes took 1.6 s. No test shows it, since it does not come every time.
+It comes again with that scenario's phones and three faults: a partition of the primary at 12 s for 7 s, a rollback at 29 s for 3 s, and `drop_phones` at 42 s for 1 s. Of four such runs two took 13 s,
+one with the latest changes to relays and one without. The last release took 17 s in two runs of two. Three more, run at once, were all still late when they ended 8 s after the cut.
+
+In those three, the late phones that were looked at had given up dial after dial as not accepted in 0.5, 1 or 2 s, and had waited 2.5 s before each next try. In the bench a dial is accepted only once the shaper's process
+has dialled the server, and that process had been half a second late. So the likely cause is that the shaper falls behind, and that the dials which phones give up keep it behind. That was not proven, nor was it tried with more cores.
+No test shows it, since it does not come every time, and the simulator's shaper takes no processor time.
