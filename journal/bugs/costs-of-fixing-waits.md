@@ -15,3 +15,11 @@ Each entry is one run: goodput in tokens a second, and then the longest wait tha
 
 `rush-hour` refused nobody in any of them. The last column also holds the other fixes that were made by then, so no single fix was measured alone.
 With [the budget for loans](one-budget-for-every-wait.md), at 6852cd5, `rush-hour` was unchanged and `helper-lost` gave 4,431 and 1.63 s. The other three were not run again.
+
+With the fixes for [trains](train-into-a-full-cell.md), [power cuts](cold-caches-after-a-power-cut.md), [relays](phone-that-asks-for-no-relay.md) and [spare links](drain-with-no-spare-link.md) together:
+
+| `rush-hour` | `assistant` | `assistant-fleet` | `helper-lost` | `network` |
+| --- | --- | --- | --- | --- |
+| 6,328; 0.78 s | 3,613; 0.94 s | 25,744; 1.43 s | 4,431; 1.67 s | 21,461; 1.39 s |
+
+Only `helper-lost` refused anyone. `assistant`, `assistant-fleet` and `network` were run before the last changes to which verifier checks a rider who has moved.
