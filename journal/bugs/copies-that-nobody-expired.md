@@ -32,3 +32,5 @@ A drained server reads the record every 5 s until its copy has gone.
 A cell that was stopped, and missing from one server's fleet file for the whole retention, lost its sessions to that server's mark. Reading the change found this. The time now starts again whenever another
 server asks about the cell, as one that waits for it does several times a second. The test is `test_one_servers_wrong_fleet_file_expires_nothing_in_a_cell_that_waits_for_it`. A server that is also cut off for all that time
 cannot know, so its mark still applies.
+
+That in turn kept the text for ever where the others went on serving, as the tester of the data folder found, since a primary that is short of a standby keeps calling. A call now counts only if it needs the copy, or its record counts on it.

@@ -65,3 +65,9 @@ def test_a_bad_file_is_one_line_that_names_it(tmp_path, arguments, bad):
     result = run(tmp_path, "", *arguments.replace("BAD", bad).split())
     assert (result.returncode, result.stderr.count("\n")) == (2, 1), result.stderr
     assert bad in result.stderr
+
+
+@pytest.mark.parametrize("module", ["draftcell.client", "draftcell.server.front.process"])
+def test_phones_and_the_front_start_without_the_http_library(module):
+    script = f"import sys, {module}; sys.exit('aiohttp' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 0

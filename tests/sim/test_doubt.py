@@ -286,3 +286,15 @@ def test_a_serving_primary_that_cannot_replace_a_dead_standby_goes_on_without_it
     sim.run_until(lambda: sim.whole() and "s1" not in sim.record(0).names, 3, "new standbys")
     sim.faults.inject("kill")
     assert flowing(sim) == EVERYONE
+
+
+def test_a_cell_that_is_soon_put_back_does_not_wait_for_a_dead_spare():
+    sim = running(3, 3, servers=6)
+    fleet = sim.fleet
+    sim.faults.inject("kill", sim.machines["s5"])
+    sim.run_for(2)
+    assert "s5" not in sim.record(0).holders
+    sim.reload(replace(fleet, cells=fleet.cells[1:]))
+    sim.run_for(3)
+    sim.reload(fleet)
+    sim.run_until(sim.serving, 3, "the cell to be served")

@@ -356,3 +356,13 @@ def test_no_write_of_a_carry_holds_every_session_of_the_line(monkeypatch):
     start_newer()
     sim.run_for(3)
     assert max(sizes) < riders
+
+
+def test_one_servers_wrong_fleet_file_does_not_keep_the_text_of_a_cell_that_others_serve():
+    sim = running(1, 1, retention_s=15)
+    ask_and_leave(sim)
+    odd = sim.machines["s2"]
+    odd.node.reload(replace(sim.fleet, cells=sim.fleet.cells[1:]))
+    sim.run_for(45)
+    assert sim.serving()
+    assert holders(sim) == []

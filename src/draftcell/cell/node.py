@@ -28,6 +28,7 @@ from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.context import Context, logger
 from draftcell.replication.copies import Copies
 from draftcell.replication.standby import Standby
+from draftcell.replication.stored_record import StoredRecord
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.settings import CellSettings, Fleet
 
@@ -57,6 +58,7 @@ class Node:
         self._clock = clock
         self._stopped = False
         self._records = records
+        self._stored: dict[int, StoredRecord] = {}  # kept while a cell is out of the fleet file, which is no break
         self.copies = Copies(disk, clock, fleet.retention_s)
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
@@ -188,6 +190,7 @@ class Node:
             round_trip_s=self._peers.round_trip_s,
             condition=lambda: cell.condition(),
         )
+        context.stored = self._stored.setdefault(settings.id, context.stored)
         cell: Cell = Cell(settings, context, self.resources, self.cells)
         self.cells[settings.id] = cell
         return cell
@@ -245,7 +248,8 @@ class Node:
                 resources.loop.catch_up()
             cell.receive(sender, message)
         elif isinstance(message, peer.PreVote | peer.Lead):
-            self.copies.asked_for(message.cell)
+            if isinstance(message, peer.PreVote) or message.needed or self.me.name in message.record.holders:
+                self.copies.asked_for(message.cell)
             # A record may list this server from before the fleet file changed.
             for settings in resources.fleet.cells:
                 if settings.id == message.cell:

@@ -13,7 +13,7 @@ from draftcell.errors import UserError
 from draftcell.net.admin_client import AdminClient
 from draftcell.net.overview import overview
 from draftcell.protocol.admin import ServerStatus
-from draftcell.settings import CellSettings, Fleet, ServerSettings, load_fleet
+from draftcell.settings import CellSettings, Fleet, load_fleet
 
 LOOK_EVERY_S = 0.2
 
@@ -46,12 +46,11 @@ def recover(
     if unknown := [cell for cell in cells if cell not in known]:
         raise UserError(f"{fleet}: cells: there is no cell {unknown[0]}")
     chosen = [known[cell] for cell in dict.fromkeys(cells or known)]
-    gone = [server for server in settings.servers if server.name in (without or ())]
-    sys.exit(0 if asyncio.run(_recover_all(settings, chosen, gone, timeout_s)) else 1)
+    sys.exit(0 if asyncio.run(_recover_all(settings, chosen, without or [], timeout_s)) else 1)
 
 
-async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[ServerSettings], timeout_s: float) -> bool:
-    names = [server.name for server in gone]
+async def _recover_all(fleet: Fleet, cells: list[CellSettings], names: list[str], timeout_s: float) -> bool:
+    gone = [server for server in fleet.servers if server.name in names]
 
     async def attempt(cell: CellSettings) -> bool:
         try:
@@ -64,7 +63,7 @@ async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[Serve
     async with AdminClient(fleet) as admin:
         if up := [name for name, answer in (await admin.statuses(gone)).items() if isinstance(answer, ServerStatus)]:
             raise UserError(f"--without: {up[0]} is running, so it is not gone")
-        if gone:
+        if names:
             print(f"Going on without {', '.join(names)}. Any token that no other server holds is lost.")
         return all(await asyncio.gather(*map(attempt, cells)))
 

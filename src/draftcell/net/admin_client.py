@@ -11,7 +11,7 @@ import msgspec
 
 from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
-from draftcell.net.names import Resolver
+from draftcell.net.resolver import Resolver
 from draftcell.net.tls import client_context
 from draftcell.protocol.admin import ServerStatus, StoredSession
 from draftcell.settings import Fleet, ServerSettings

@@ -13,8 +13,6 @@ from contextlib import suppress
 from functools import lru_cache
 from time import monotonic
 
-from aiohttp.abc import AbstractResolver, ResolveResult
-
 FRESH_WITHIN_S = 0.1  # after that, a name's last answer is used
 KEPT_NAMES = 4096
 
@@ -77,23 +75,3 @@ async def addresses(host: str) -> list[str]:
         ipaddress.ip_address(host)
         return [host]
     return await _name(host).addresses()
-
-
-class Resolver(AbstractResolver):
-    """The same for aiohttp."""
-
-    async def resolve(self, host: str, port: int = 0, family: int = socket.AF_UNSPEC) -> list[ResolveResult]:
-        return [
-            ResolveResult(
-                hostname=host,
-                host=address,
-                port=port,
-                family=socket.AF_INET6 if ":" in address else socket.AF_INET,
-                proto=socket.IPPROTO_TCP,
-                flags=socket.AI_NUMERICHOST | socket.AI_NUMERICSERV,
-            )
-            for address in await addresses(host)
-        ]
-
-    async def close(self) -> None:
-        pass

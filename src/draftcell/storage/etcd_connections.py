@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 
 import aiohttp
 
-from draftcell.net.names import Resolver
+from draftcell.net.resolver import Resolver
 from draftcell.storage.store import TRY_FOR_S
 
 VOUCH_WITHIN_S = 1.2

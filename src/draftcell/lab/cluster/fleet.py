@@ -84,6 +84,8 @@ class Cluster:
         for number, shaper in self.shapers.items():
             await shaper.listening((LOOPBACK, self.shaper_ports[number]))
         await self._ready(within_s)
+        for server in self.fleet.servers:  # this port opens last
+            await self.servers[server.name].listening((LOOPBACK, server.port))
 
     def start_phones(self, scenario: Path, phones: int, start_at: float, most_processes: int) -> list[Child]:
         parts = min(ceil(phones / PHONES_A_PROCESS), most_processes)
