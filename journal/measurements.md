@@ -348,3 +348,17 @@ The cores waited for the host's for 776; 148; 13 s at 7c6e92c, and 103; 15; 96 s
 - **`helper-lost` broke the 2 s promise on every seed,** with 23, 1 and 6 long waits. Each report's first example is in cell 0 at 26.6 s. 7c6e92c had about 200, and late resumes too.
 - **`ranked-match-day` lost 3%** on the two seeds on which the host was quiet for both commits.
 - `assistant-fleet` was not run at either ea45eeb or 3a480da.
+
+## What the fixes of 0.4.0 cost
+
+`python benchmarks/goodput.py assistant helper-lost rush-hour fast-verifier --at-once 4`, on a 32-core AMD EPYC virtual machine that ran nothing else, with b130ed3 and 5bca012 in turn. Goodput is that before the
+first fault, and CPU is the primary's main process's, in microseconds a token. The host withheld 66 CPU seconds in the first run of b130ed3, and 2 to 15 in the others. Later fixes are not in these runs.
+
+| | Goodput at b130ed3 | At 5bca012 | Longest wait at b130ed3 | At 5bca012 | CPU at b130ed3 | At 5bca012 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `rush-hour` | 6,245, 6,276, 6,267 | 6,257, 6,257, 6,252 | 0.85, 0.81, 0.81 | 0.88, 0.84, 0.84 | 37, 32, 35 | 43, 41, 43 |
+| `assistant` | 3,684, 3,693, 3,686 | 3,695, 3,693, 3,696 | 1.00, 0.96, 0.97 | 1.01, 0.97, 0.97 | 59, 55, 59 | 70, 65, 66 |
+| `fast-verifier` | 21,169, 21,777, 21,604 | 21,088, 21,079, 20,964 | 0.85, 0.86, 0.80 | 0.84, 0.83, 0.86 | 39, 34, 37 | 45, 44, 45 |
+| `helper-lost` | 2,662, 2,704, 2,665 | 2,602, 2,571, 2,685 | **2.16**, 1.93, **2.09** | 1.72, 1.54, **2.16** | 48, 43, 44 | 59, 60, 59 |
+
+`assistant` resumed in 0.67 to 0.82 s after its crash at b130ed3, and in 0.73 to 0.83 s at 5bca012. After its second fault it took 1.05 to 1.15 s, and 1.08 to 1.20 s.
