@@ -99,6 +99,9 @@ class ArchiveReader(Protocol):
 
     def touched_in(self, seconds: Collection[int]) -> list[Piece]: ...
 
+    def report_missing(self, second: int) -> None:
+        """Raise, as for any damage: a read has left out a session that was last touched in that second."""
+
     def miscounted(self, counts: dict[int, int], since: int) -> list[int]:
         """The seconds, from that one on, in which another number of sessions were last touched."""
 

@@ -14,6 +14,7 @@ from simulated import running
 
 from draftcell.protocol.phone import VERSION, Hello, Resume, encode
 from draftcell.sessions.archive import Archive
+from draftcell.sessions.table import owner
 from draftcell.storage.contents import Contents
 from draftcell.storage.entries import FILE_NAME, CorruptError
 from draftcell.storage.files import lock
@@ -99,6 +100,44 @@ def test_a_row_that_the_disk_silently_drops_is_missed(path, change, search):
             db.execute(f"{change} WHERE id = ?", (session,))
         with pytest.raises(CorruptError):
             getattr(contents.reader(0, lambda error: None), search)(session)
+
+
+@pytest.mark.parametrize("read", ["listing", "touched_in"])
+@pytest.mark.parametrize(
+    "change", ["DELETE FROM sessions", "UPDATE sessions SET segment = 77", "UPDATE sessions SET touched = touched + 7"]
+)
+def test_a_row_that_is_hidden_from_a_catch_up_is_missed(path, change, read):
+    async def run():
+        restarted = asyncio.Event()
+        async with opened(path, restart=restarted.set) as (_, copy):
+            table = copy.table
+            assert len(getattr(table, read)(table.sums())) == len(PIECES)
+            hidden = next(session for session in sessions if session not in table.sessions)
+            with closing(sqlite3.connect(path / FILE_NAME)) as db, db:
+                db.execute(f"{change} WHERE id = ?", (hidden,))
+            with pytest.raises(CorruptError):
+                getattr(table, read)(table.sums())
+            assert restarted.is_set()
+
+    sessions = archived(path)
+    asyncio.run(run())
+
+
+def test_listings_during_writes_erasures_and_expiry_show_no_damage(path):
+    async def run():
+        async with opened(path) as (_, copy):
+            table = copy.table
+            for number, each in enumerate(PIECES):
+                take(copy, replace(each, touched=180 + number))
+                table.expire(number // 2)
+                if number % 50 == 49:
+                    copy.erase({owner(PIECES[-number].head.phone): 130 + number})
+                    copy.save([])
+                while copy.synced < copy.written:
+                    assert len(table.listing(table.sums())) >= len(table)
+                    await asyncio.sleep(0)
+
+    asyncio.run(run())
 
 
 def test_an_id_that_was_damaged_before_the_start_is_found_before_the_check_reaches_it(path, monkeypatch):

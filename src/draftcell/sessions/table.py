@@ -223,7 +223,9 @@ class Table:
         wanted, reader = set(seconds), self.archive.reader
         listing = {s.id: (len(s.tokens), s.touched) for s in self.in_memory() if s.touched in wanted}
         if reader and (archived := self._archived(wanted)):
-            listing |= {name: row for name, row in reader.listing(archived).items() if name not in self.sessions}
+            rows = {name: row for name, row in reader.listing(archived).items() if name not in self.sessions}
+            self._confirm_complete(reader, archived, (touched for _, touched in rows.values()))
+            listing |= rows
         return listing
 
     def touched_since(self, since: int) -> list[Session]:
@@ -232,7 +234,10 @@ class Table:
 
     def touched_in(self, seconds: Collection[int]) -> list[Session]:
         wanted, reader = set(seconds), self.archive.reader
-        pieces = reader.touched_in(archived) if reader and (archived := self._archived(wanted)) else []
+        pieces = []
+        if reader and (archived := self._archived(wanted)):
+            pieces = [piece for piece in reader.touched_in(archived) if piece.session not in self.sessions]
+            self._confirm_complete(reader, archived, (piece.touched for piece in pieces))
         return [session for session in self._with_memory(pieces) if session.touched in wanted]
 
     def recent(self, since: int) -> list[Session]:
@@ -265,6 +270,16 @@ class Table:
 
     def _archived(self, seconds: Iterable[int]) -> list[int]:
         return [second for second in seconds if second in self.archive.totals]
+
+    def _confirm_complete(self, reader: ArchiveReader, seconds: list[int], found: Iterable[int]) -> None:
+        """`found` has the second of each session that was read and is not in memory.
+
+        A session leaves memory only once it is on disk, so writes under way can explain a row too many, never too few.
+        """
+        counts = Counter(found) + Counter(s.archived[0] for s in self.sessions.values() if s.archived is not None)
+        for second in seconds:
+            if counts[second] < self.archive.totals[second][0]:
+                reader.report_missing(second)
 
     def _with_memory(self, pieces: list[Piece]) -> list[Session]:
         return self.in_memory() + list(self._read(piece for piece in pieces if piece.session not in self.sessions))

@@ -74,6 +74,10 @@ class SegmentReader:
     def touched_in(self, seconds: Collection[int]) -> list[Piece]:
         return self._pieces(f"SELECT sessions.* {ROWS} {IN_SECONDS}", json.dumps(list(seconds)))
 
+    def report_missing(self, second: int) -> None:
+        with self._reporting():
+            raise CorruptError(f"the index has lost or changed a row of cell {self._cell}, second {second}")
+
     def miscounted(self, counts: dict[int, int], since: int) -> list[int]:
         """Two sums show that all is well, in much less time than counting by second takes."""
         rows, values = f"{ROWS} AND touched >= ?", (self._cell, since)

@@ -47,6 +47,9 @@ class CellContents:
         wanted = set(seconds)
         return [piece for piece in self.archived.values() if piece.touched in wanted]
 
+    def report_missing(self, second: int) -> None:
+        raise AssertionError(f"a sound archive is said to lack a session of second {second}")
+
     def miscounted(self, counts: dict[int, int], since: int) -> list[int]:
         found = Counter(piece.touched for piece in self.archived.values() if piece.touched >= since)
         return list(dict(counts.items() ^ found.items()))
