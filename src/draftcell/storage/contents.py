@@ -148,6 +148,15 @@ class Contents:
         self._last = last or self._last
         return self.watch.written(commits=0 if last is None else 1)
 
+    def shows(self, place: Place) -> bool:
+        """Whether the open files hold that write, which the writer process did not live to report."""
+        self.watch.regrow_index()
+        with checking():
+            (logs := Logs()).read(self._file.db)
+        if reached := logs.reach(place):
+            self._last = place
+        return reached
+
     def write_again(self) -> None:
         """Put what the open files hold back under their names, and go on with those. It can be repeated after errors.
 

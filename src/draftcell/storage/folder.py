@@ -13,7 +13,6 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
-from functools import partial
 from math import inf
 from pathlib import Path
 from queue import Empty, SimpleQueue
@@ -86,7 +85,7 @@ class DataFolder:
             raise unusable(path, error) from None
         self._waiting: deque[Write] = deque()
         self._writing = False  # a group is under way
-        self._in_doubt = False  # it is with the writer process
+        self._in_doubt: list[Write] = []  # that group, while it is with the writer process
         self._queue: SimpleQueue[Task | None] = SimpleQueue()
         self._changing = threading.Lock()  # held while the thread changes files
         self._abandoned = False  # the open files have been set aside
@@ -192,10 +191,18 @@ class DataFolder:
         self._restart()
 
     def _writer_died(self) -> None:
-        """Files that are cut short kill it, and memory may then be all that is left."""
+        """A cut to the index of SQLite's log kills it. If other files were cut too, memory may be all that is left."""
         if self._contents.watch.written(commits=None):
             raise BrokenPromiseError("the writer process ended during a write, which may or may not be saved")
-        self._damaged(CorruptError("its files were disturbed during a write"))
+        try:
+            if not self._contents.watch.read_back:
+                raise CorruptError("its files were disturbed during a write")
+            committed = self._contents.shows(self._in_doubt[-1].change.place)
+        except (CorruptError, sqlite3.Error) as error:
+            self._damaged(CorruptError(str(error)))
+        else:  # the thread writes the files again, and syncs them, before it confirms the group
+            self._queue.put(Task(self._in_doubt, committed))
+            self._in_doubt = []
 
     def _save_memory(self) -> None:
         """The other disks may have met the same accident."""
@@ -225,7 +232,8 @@ class DataFolder:
         self._writing, group = True, self._take()
         if group[-1].change.compaction is None and self._scrubbed.is_set() and self._contents.watch.untouched():
             statements = [write.change.statement for write in group]
-            self._in_doubt = self._writer.write(statements, group[-1].change.place, partial(self._written, group))
+            if self._writer.write(statements, group[-1].change.place, self._written):
+                self._in_doubt = group
         if not self._in_doubt:
             self._queue.put(Task(group))
 
@@ -236,8 +244,8 @@ class DataFolder:
             group.append(self._waiting.popleft())
         return group
 
-    def _written(self, group: list[Write], took_s: float | None) -> None:
-        self._in_doubt = False
+    def _written(self, took_s: float | None) -> None:
+        group, self._in_doubt = self._in_doubt, []
         in_place = self._contents.committed_elsewhere(None if took_s is None else group[-1].change.place)
         if took_s is not None and in_place:
             self._finish(group, took_s)

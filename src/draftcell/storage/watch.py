@@ -22,6 +22,7 @@ class Watch:
 
     def __init__(self, folder: Path, segments: Segments) -> None:
         self.disturbed = False  # for good, since the files must then be written again
+        self.read_back = True  # the last write or checkpoint was, whatever became of the index of SQLite's log
         self._segments = segments
         self._paths = [str(folder / name) for name in (FILE_NAME, WAL, SHM, last_write.FILE_NAME)]
         self._seen = [os.stat(path) for path in self._paths]  # noqa: PTH116
@@ -61,12 +62,12 @@ class Watch:
         """Call after a write or a checkpoint, even if it failed. True if a restart would read all that is committed."""
         self.regrow_index()
         found = self._named()  # first, so that a change which the reading misses is left for `untouched` to find
-        main, sound = self._seen[0], False
+        main, self.read_back = self._seen[0], False
         if found is not None and found[0].st_size >= main.st_size:
             self._seen = found
             with suppress(OSError):
-                sound = self._readback.holds(commits, version(found[0]) != version(main))
-        if not sound:
+                self.read_back = self._readback.holds(commits, version(found[0]) != version(main))
+        if not self.read_back:
             self.disturbed = True
         return not self.disturbed
 
