@@ -44,6 +44,10 @@ times, not only at a start: a server with no text gives its hash up for one that
 (`test_servers_with_no_text_that_settled_apart_take_the_hash_of_the_text_and_stop_no_recovery`). To merge copies whatever their hashes would be simpler, but a session does not record its
 engine, so another one could then continue it. Two groups that have each saved text under their own hash therefore still refuse each other.
 
+A server that held text and had no hash yet, after an upgrade or damage, could still take the hash of two such servers, and then kept it for good, as the tester of the lines showed. It now
+takes only its own engine's hash, or one that goes with text (`test_a_server_that_has_lost_its_hash_and_first_meets_two_odd_ones_with_no_text_stops_no_recovery`). Until it hears one,
+it makes no tokens and refuses the servers that settled on another.
+
 Eight replies are a sample, and can miss an engine that differs once in thousands of tokens. The running hash still keeps copies that differ from being joined.
 
 `engine-replies` had no checksum, so one changed digit read as another fleet's hash. A damaged file is now logged and counts as missing

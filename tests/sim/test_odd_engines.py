@@ -113,6 +113,16 @@ def test_a_fleet_serves_throughout_an_upgrade_and_finds_the_server_that_came_bac
     sim.conclude()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last release's text has no hash to outvote them")
+def test_an_upgrade_whose_first_two_servers_come_back_odd_keeps_the_engine_that_made_the_text(engines):
+    engines.last_release = {"s0", "s1", "s2"}
+    sim = running(LONG_REPLIES)
+    for name, seed in [("s1", ODD), ("s2", ODD), ("s0", MODEL_SEED)]:
+        engines.last_release.remove(name)
+        engines.change(sim, name, seed)
+    assert barred(sim) == ["s1", "s2"]
+
+
 def test_two_pairs_that_settled_apart_pass_no_text(engines):
     sim = running(LONG_REPLIES, servers=5)
     for name in ("s2", "s3"):
@@ -170,3 +180,40 @@ def test_the_fleets_hash_is_the_first_that_two_servers_share(heard, fleet, works
     assert all(agreement.heard(*each) for each in heard)
     assert (kept, not agreement.objection) == ([fleet] if fleet else [], works)
     assert agreement.heard("z", Replies(3, 3)) == (not fleet)
+
+
+def test_a_server_that_has_lost_its_hash_and_first_meets_two_odd_ones_with_no_text_stops_no_recovery(engines):
+    sim = running(LONG_REPLIES, servers=6)
+    spares = [name for name, machine in sim.machines.items() if not any(c.table for c in machine.node.copies.values())]
+    starts = {name: sim.faults.kill(machine) for name, machine in sim.machines.items()}
+    del engines.kept["s0"]
+    for name in spares:
+        engines.seeds[name] = engines.kept[name] = ODD
+    for name in [*spares, "s0"]:
+        starts.pop(name)()
+    sim.run_for(5)
+    for start in starts.values():
+        start()
+    sim.run_for(10)
+    assert set(engines.kept.values()) == {MODEL_SEED}
+    assert barred(sim) == spares
+    assert len(flowing(sim)) == 6
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+@pytest.mark.parametrize(
+    ("heard", "fleet"),
+    [
+        ([Replies(2, 2)], 0),
+        ([Replies(2, 0), Replies(2, 0)], 0),
+        ([Replies(2, 2), Replies(1, 0)], 1),
+        ([Replies(2, 1)], 1),
+        ([Replies(2, 2, True)], 2),
+    ],
+)
+def test_a_server_with_text_and_no_hash_takes_only_its_own_or_one_that_goes_with_text(heard, fleet):
+    agreement = Agreement(1)
+    agreement.holds_text = lambda: True
+    for name, theirs in zip("bc", heard, strict=False):
+        agreement.heard(name, theirs)
+    assert (agreement.replies.fleet, not agreement.objection) == (fleet, fleet == 1)

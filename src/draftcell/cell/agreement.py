@@ -3,7 +3,8 @@
 Each engine answers the same trial requests, and servers tell each other the hash of those replies. The fleet's hash is
 the first that two servers are seen to share. A server that holds text keeps it for good, whatever its own engine gives,
 so engines that change one at a time never outvote the one that made the saved text. One that holds none has nothing to
-guard, and gives its hash up for one that goes with text.
+guard, and gives its hash up for one that goes with text. So one that holds text and has no hash yet, as after an
+upgrade, takes no hash but its own engine's from servers that hold none.
 
 A server with another hash makes no tokens, but still holds its copies, so that no recovery has to wait for it. Text
 passes only between servers that have settled on the same hash, so no reply is continued by an engine that differs.
@@ -47,8 +48,10 @@ class Agreement:
         if theirs.own not in (self._others.pop(name, None), ours.own):
             logger.warning("the engine of %s gives other trial replies than this server's, with the same model", name)
         shared = theirs.fleet or theirs.own in (ours.own, *self._others.values())
-        if (shared and not ours.fleet) or (theirs.firm and not ours.firm):
-            self._replies = ours = Replies(ours.own, theirs.fleet or theirs.own, theirs.firm)
+        offered = theirs.fleet or theirs.own
+        first = shared and not ours.fleet and (offered == ours.own or not self.holds_text())
+        if first or (theirs.firm and not ours.firm):
+            self._replies = ours = Replies(ours.own, offered, theirs.firm)
             self._keep(ours.fleet)
             if objection := self.objection:
                 logger.warning("this server: %s", objection)
