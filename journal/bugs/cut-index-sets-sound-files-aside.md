@@ -1,6 +1,6 @@
 # Cutting only the index of SQLite's log set sound files aside
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the data folder
 
@@ -23,11 +23,9 @@ disturbance, makes that write if it is missing, and goes on.
 
 ## What it cost
 
-Nothing until a writer dies. The loop then reads the logs once.
+One more open file. When a writer dies, the loop reads the logs once.
 
-## What is left
+## What failed
 
-An index that is cut in the middle keeps its header, so SQLite trusts it and reads old pages. The server takes that for damage, and sets its files aside. That loses finished replies only if it
-meets every copy at once, and they are still in `corrupt-*`. The test has this case as an expected failure.
-
-Zeroing the header should make SQLite build the index again. That was not tried: it needs a descriptor of the file, which three threads would share, and closing it drops SQLite's locks.
+The first fix mended only an index that was emptied. One that is cut in the middle keeps its header, so SQLite trusted it and read old pages, which passed for damage. The header is now zeroed
+before the file is grown back, and SQLite builds the index again. A cut inside one of the server's own calls into SQLite [still kills it](files-overwritten-in-place.md), as a crash would.

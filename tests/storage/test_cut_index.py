@@ -15,7 +15,6 @@ from draftcell.storage.watch import SHM
 ARCHIVED = piece(9, prompt="x" * 600_000)
 RUNNING = [piece(number, stop=5) for number in range(3)]
 IN_DOUBT, LATER = piece(50, stop=1), piece(51, stop=1)
-HEADER_KEPT = pytest.mark.xfail(strict=True, reason="SQLite trusts an index that keeps its header, and reads old pages")
 
 
 async def live(path, committed, kept_bytes):
@@ -42,9 +41,8 @@ async def live(path, committed, kept_bytes):
         shutil.copytree(path, path.with_name("killed"))
 
 
-@pytest.mark.parametrize(
-    ("committed", "kept_bytes"), [(False, 0), (True, 0), pytest.param(False, 16384, marks=HEADER_KEPT)]
-)
+@pytest.mark.parametrize("kept_bytes", [0, 200, 16384])
+@pytest.mark.parametrize("committed", [False, True])
 def test_the_write_in_doubt_is_saved_once_and_nothing_is_set_aside(tmp_path, committed, kept_bytes):
     path = tmp_path / "data"
     server = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(live(path, committed, kept_bytes)))

@@ -5,7 +5,8 @@ must still lead to the file that is open, no file may change between writes, and
 """
 
 import os
-from contextlib import suppress
+import threading
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from draftcell.storage import last_write
@@ -15,6 +16,7 @@ from draftcell.storage.readback import Readback
 from draftcell.storage.segments import Segments
 
 WAL, SHM = f"{FILE_NAME}-wal", f"{FILE_NAME}-shm"
+INDEX_HEADER_BYTES = 96  # both copies; see https://www.sqlite.org/walformat.html
 
 
 class Watch:
@@ -26,7 +28,11 @@ class Watch:
         self._segments = segments
         self._paths = [str(folder / name) for name in (FILE_NAME, WAL, SHM, last_write.FILE_NAME)]
         self._seen = [os.stat(path) for path in self._paths]  # noqa: PTH116
-        self._readback = Readback(*self._paths[:2])
+        self._regrowing = threading.Lock()
+        with ExitStack() as undo:  # the index stays open, since closing a descriptor drops SQLite's locks
+            self._index = undo.enter_context(Path(self._paths[2]).open("r+b", 0))
+            self._readback = Readback(*self._paths[:2])
+            undo.pop_all()
 
     def owns(self, found: os.stat_result) -> bool:
         return any(os.path.samestat(found, seen) for seen in self._seen)
@@ -34,14 +40,16 @@ class Watch:
     def regrow_index(self) -> None:
         """Any thread must call this before it uses a connection.
 
-        SQLite maps the index of its log, and touching a part that has been cut off kills the process. One that is all
-        zeros it builds again.
+        SQLite maps the index of its log, and touching a part that has been cut off kills the process. One whose
+        header is zeros it builds again, but it would trust any other, and read old pages.
         """
         path, seen = self._paths[2], self._seen[2]
         if (found := look(path)) is not None and os.path.samestat(found, seen) and found.st_size < seen.st_size:
             self.disturbed = True
-            with suppress(OSError):
-                os.truncate(path, seen.st_size)  # by name, since closing a descriptor would drop SQLite's locks
+            with self._regrowing, suppress(OSError):
+                if not self._index.closed and os.fstat(self._index.fileno()).st_size < seen.st_size:
+                    os.pwrite(self._index.fileno(), bytes(INDEX_HEADER_BYTES), 0)
+                    self._index.truncate(seen.st_size)
 
     def untouched(self) -> bool:
         """Call before a write."""
@@ -73,6 +81,8 @@ class Watch:
 
     def close(self) -> None:
         self._readback.close()
+        with self._regrowing:
+            self._index.close()
 
     def _named(self) -> list[os.stat_result] | None:
         """None unless every name leads to the file that is open."""
