@@ -10,14 +10,17 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | open | the review of 0.3.0 |
 | [Moving a line's sessions stalls the cell](carry-stalls-the-cell.md) | open | the tester of expiry |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
+| [Late resumes and waits that were seen once](late-resumes-seen-once.md) | open | the review of 0.3.0 |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Decisions leave terms out of a wait's budget](one-budget-for-every-wait.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
 | [A cell that recovers on a slow verifier stays there](recovery-on-a-slow-verifier.md) | open | `chaos`, seed 700015 at 906c325 |
+| [An upgrade that also changes the engine on its first two servers settles on the wrong hash](upgrade-settles-on-a-changed-engine.md) | open | the tester of the lines |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |
+| [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | partly fixed | the review of 0.3.0, and for the second case the simulator's random faults |
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
 | [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | partly fixed | the tester of expiry |
 | [Files that were overwritten in place killed a server before it had saved its memory](files-overwritten-in-place.md) | partly fixed | the tester of the operator's procedures |
@@ -36,11 +39,13 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [`status` advised a command that was refused](advice-that-recover-refused.md) | fixed | the tester of the operator's tools |
 | [The gateway logged its API key](api-key-in-the-log.md) | fixed | the review of 0.3.0 |
 | [A fleet file could choose a policy that broke the 2 s](baseline-policy-drops-the-deadlines.md) | fixed | the review of 0.3.0 |
+| [A catch-up passed as whole though a damaged index hid a session from it](catch-up-passes-over-a-hidden-row.md) | fixed | the tester of the data folder |
 | [A new cell left its home while the verifier there was being measured](cell-leaves-a-verifier-that-is-starting.md) | fixed | the test of `slow-verifier`, after the fix that takes a cell from a verifier that never starts |
+| [A cell that was put back waited for a dead spare](cell-put-back-awaited-a-spare.md) | fixed | `chaos`, where it was first taken for a false alarm, and then the tester of seats and scheduling |
 | [The checker could not see a second commit, or some missing shares](checker-could-not-see-once.md) | fixed | the review of 0.3.0 |
 | [Settings of a checkpoint that change its tokens were ignored](checkpoint-settings-ignored.md) | fixed | the review of 0.3.0 |
 | [A returning copy expired fresh replies, and a stale one revived expired ones](clocks-that-meet.md) | fixed | the review of 0.3.0 |
-| [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | fixed | the review of 0.3.0, and for the second case the simulator's random faults |
+| [Cutting only the index of SQLite's log set sound files aside](cut-index-sets-sound-files-aside.md) | fixed | the tester of the data folder |
 | [Damage during a write went unnoticed](damage-during-a-write.md) | fixed | the tester of the operator's procedures |
 | [Damage to a running server's index hid a session](damaged-index-hides-a-session.md) | fixed | the tester of the operator's procedures |
 | [A damaged cache of compiled kernels stopped every start](damaged-kernel-cache.md) | fixed | the review of 0.3.0 |
@@ -51,6 +56,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Sessions expired under a primary that served nobody](expiry-under-a-primary-that-does-not-serve.md) | fixed | the stricter `chaos` |
 | [A server went on confirming writes into files that had been deleted](files-deleted-under-a-server.md) | fixed | the review of 0.3.0 |
 | [One caller could confirm a guess at another's system prompt](first-block-shows-by-timing.md) | fixed | the review of 0.3.0 |
+| [Servers opened their phone ports 0.2 s later](front-imported-aiohttp.md) | fixed | the full CI |
 | [One grammar hung every server that replayed it](grammar-hangs-every-server.md) | fixed | the review of 0.3.0 |
 | [A phone could tell which grammar another had sent](grammar-shows-by-timing.md) | fixed | the review of 0.3.0 |
 | [A test of a plug-in's corpus failed on a busy machine](guess-gauge-test-failed-now-and-then.md) | fixed | a run of the tests at a load average of 40 |
@@ -97,5 +103,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A restored record store allowed two primaries](two-primaries-after-a-restore.md) | fixed | the review of 0.3.0 |
 | [In a mixed fleet, one crash stopped a cell](unsure-for-good-in-a-mixed-fleet.md) | fixed | the tester of the operator's tools |
 | [A log that nobody read stopped a server](waiting-for-the-log.md) | fixed | the review of 0.3.0 |
+| [A warm copy kept a rider who had moved from its turns](warm-copy-kept-a-rider-from-its-turns.md) | fixed | random trains in the simulator |
 | [New weights written over the old file changed a running model](weights-written-over.md) | fixed | the review of 0.3.0 |
 | [A grammar's time and a quoted prompt were charged to nobody](work-charged-to-nobody.md) | fixed | the review of 0.3.0 |

@@ -1,6 +1,6 @@
 # A drained server kept expired text, and a removed cell's text came back
 
-State: fixed
+State: partly fixed
 
 Found by: the review of 0.3.0, and for the second case the simulator's random faults
 
@@ -17,20 +17,23 @@ The servers that dropped a removed cell's copy forgot its sessions, and left no 
 
 ## The fix
 
-A spare that holds sessions runs its election even while it is called. Dropping a removed cell's copy first moves its mark past all that it held.
+A spare that holds sessions runs its election even while it is called. The second case is open, since its fix was undone.
 
 ## The tests
 
-The tests of a drained server and of one that slept, in `tests/sim/test_expiry_by_line.py`.
+The tests of a drained server and of one that slept, in `tests/sim/test_expiry_by_line.py`. The second is expected to fail.
 
 ## What it cost
 
 A drained server reads the record every 5 s until its copy has gone.
 
-## What the fix broke
+## The mark that was tried, and undone
 
-A cell that was stopped, and missing from one server's fleet file for the whole retention, lost its sessions to that server's mark. Reading the change found this. The time now starts again whenever another
-server asks about the cell, as one that waits for it does several times a second. The test is `test_one_servers_wrong_fleet_file_expires_nothing_in_a_cell_that_waits_for_it`. A server that is also cut off for all that time
-cannot know, so its mark still applies.
+A server that dropped a removed cell's copy first moved its mark past all that it held. But if only that server's fleet file lacked the cell, and the cell was stopped, the mark erased its sessions on every disk.
 
-That in turn kept the text for ever where the others went on serving, as the tester of the data folder found, since a primary that is short of a standby keeps calling. A call now counts only if it needs the copy, or its record counts on it.
+1. Reading the change found that. The time then started again whenever another server asked about the cell.
+2. That kept the text for ever where the others went on serving, as the tester of the data folder found. So a call counted only if it needed the copy, or its record counted on it. That part stays.
+3. The last check of the promises then lost replies again, in a stopped cell that had already dropped that server. And a server that hears nobody at all could never have known.
+
+One server that slept through a removal looks just like two that were stopped while a third had a wrong file. Losing saved replies is worse than reviving deleted ones, so a server's own timer now expires nothing
+elsewhere. The tests whose names begin `test_one_servers_wrong_fleet_file` show each step. A sound fix needs the removal written in the record store, by the cell's own primary.

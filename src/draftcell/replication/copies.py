@@ -5,7 +5,7 @@ from collections.abc import Container
 from draftcell.ports import Clock, Disk, Stored
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.timing import AUDIT_S
-from draftcell.sessions.lines import AHEAD_S, followed_unnamed
+from draftcell.sessions.lines import followed_unnamed
 
 
 class Copies(dict[int, SessionLog]):
@@ -33,10 +33,7 @@ class Copies(dict[int, SessionLog]):
         for cell, copy in self.items():
             copy.retention_s = retention_s
             if self._unheld_s.get(cell, 0.0) > retention_s and copy.table:
-                # With a mark, so that a server which was away cannot bring them back if the cell returns.
-                copy.table.clock += AHEAD_S
-                copy.table.expire(copy.table.clock)
-                copy.discard()
+                copy.discard()  # with no mark: this file may be the only one that lacks the cell, which may be stopped
         if self._sweeping:
             return
         if self._purges_asked > self.purges_done and not any(copy.purging for copy in self.values()):
