@@ -89,3 +89,26 @@ def test_a_phone_that_gives_up_its_seat_after_each_token_gets_no_more_turns():
             sim.run_for(0.42)
             leaver.send(wire.Resume(1, session, held, waited_ms=420))
     assert held < 1.1 * sum(len(row["tokens"]) for row in events(sim, "ack", since_s)) / 60
+
+
+@pytest.mark.parametrize("limit", ["seats", "shares", "cache"])
+@pytest.mark.parametrize("silent_s", [SEAT_KEPT_S - 3, SEAT_KEPT_S + 1, 3 * SEAT_KEPT_S])
+def test_a_silent_crowd_yields_to_a_rider_in_mid_reply_once_its_usual_time_is_up(monkeypatch, limit, silent_s):
+    sim = running({"count": 12, "reply_tokens": 3000}, 1)
+    seats = sim.primary().node.cells[0].service.scheduler.seats
+    Probe(sim, cell=1).ask(LONG)
+    if limit == "seats":
+        monkeypatch.setattr("draftcell.engine.seating.capacity.Capacity.for_resumes", lambda _: 12)
+    elif limit == "cache":
+        monkeypatch.setattr("draftcell.engine.recovery.guard.RecoveryGuard.has_room", lambda *_, **__: len(seats) < 12)
+    else:
+        monkeypatch.setattr("draftcell.engine.seating.seats.MAX_ADMITTED", 12)
+    for phone in range(12):
+        sim.riders[phone].leave()
+    sim.run_for(silent_s)
+    mover = Probe(sim)
+    mover.resume(LONG, 0, from_cell=1)
+    sim.run_for(1)
+    served = bool(mover.tokens()) and sim.stations[0].table.shares.get("probe", 0) >= FLOOR_SHARE
+    assert served == (silent_s > SEAT_KEPT_S)
+    assert len(seats.by_phone.keys() - {"probe"}) == 12 - served

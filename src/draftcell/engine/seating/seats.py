@@ -8,7 +8,7 @@ from math import inf
 
 from draftcell.control.base import Controller
 from draftcell.control.estimates.uploads import LONGEST_EXCUSE_S, SILENT_S
-from draftcell.engine.seating.seat import Seat
+from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.protocol.limits import FLOOR_SHARE, MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, WHOLE_UPLINK
 from draftcell.uplink.shares import HEADROOM_SEATS, ShareTable, allot
 
@@ -36,6 +36,7 @@ class Seats:
         self._returning: list[str] = []
         self._lost: dict[Seat, float] = {}  # as of the last review
         self._crowd_back_at = -inf
+        self._stood_s: dict[tuple[Seat, float], float] = {}  # what the clock has not counted towards each `until`
         self._inherited = table.inherited
 
     def __len__(self) -> int:
@@ -50,8 +51,25 @@ class Seats:
         if self.silent and now - self.heard_at < min(LONGEST_EXCUSE_S, retention_s / 2):
             seats = self.by_phone.values()
             if sum(seat.connection is not None or seat.lost_at is not None for seat in seats) > CROWD:
+                keys = ((seat, seat.until) for seat in seats if seat.state is not STARTING)
+                self._stood_s = {key: self._stood_s.get(key, 0.0) + elapsed_s for key in keys}
                 return
         self.served_s += elapsed_s
+
+    def crowded(self, most_seats: int) -> bool:
+        """One more phone would get no seat, or no share."""
+        return len(self) >= min(most_seats, MAX_ADMITTED)
+
+    def overstayed(self, other_than: str) -> Seat | None:
+        """A seat that is kept only because the clock stood still. Its crowd may have left, so it yields to a resume."""
+        for (seat, until), stood_s in self._stood_s.items():
+            due = self._unrenewed(seat, until) and until + self._excused_s(seat) <= self.served_s + stood_s
+            if due and seat.phone != other_than:
+                return seat
+        return None
+
+    def _unrenewed(self, seat: Seat, until: float) -> bool:
+        return seat.until == until and self.by_number.get(seat.number) is seat
 
     def running(self) -> dict[bytes, int]:
         """The seat of each session that has turns."""
@@ -100,6 +118,7 @@ class Seats:
     def review(self, now: float) -> list[Seat]:
         """Move the spare uplink to the phones that are not back yet. Returns the seats whose time is up."""
         served_s = self.served_s
+        self._stood_s = {key: stood_s for key, stood_s in self._stood_s.items() if self._unrenewed(*key)}
         seats = [seat for seat in self.by_phone.values() if not seat.running or seat.until <= served_s]
         self.ended = sum([bool(seat.session.finish) if seat.session else seat.inherited_end for seat in seats])
         lost, self._lost = self._lost, {seat: seat.lost_at for seat in seats if seat.lost_at is not None}

@@ -60,6 +60,7 @@ class SessionManager:
         self._contests = Contests()
         self._composer = composer
         self._guard = guard
+        self._room = room
         self._admission = Admission(room)
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
@@ -132,11 +133,19 @@ class SessionManager:
             self._seat_uploads(now)
             self.starts.keep_seats()
             for seat in seats.review(now):
-                if seat.running and seat.connection is not None:
-                    self._refuse(seat.connection, seat.ticket, (0, "the phone was silent, and its seat was freed"), now)
-                if (seat.running or seat.interrupted) and (text := self._scheduler.placement.texts.get(seat.number)):
-                    text.entry.awaited = True
-                self._free(seat, now)
+                self._free_silent(seat, now)
+
+    def _free_silent(self, seat: Seat, now: float) -> None:
+        if seat.running and seat.connection is not None:
+            self._refuse(seat.connection, seat.ticket, (0, "the phone was silent, and its seat was freed"), now)
+        if (seat.running or seat.interrupted) and (text := self._scheduler.placement.texts.get(seat.number)):
+            text.entry.awaited = True
+        self._free(seat, now)
+
+    def _free_overstayed(self, phone: str, now: float) -> bool:
+        if (seat := self._seats.overstayed(other_than=phone)) is not None:
+            self._free_silent(seat, now)
+        return seat is not None
 
     def adopted(self, pieces: list[Piece], now: float) -> None:
         for session in filter(None, (self._table.get(piece.session) for piece in pieces)):
@@ -282,6 +291,9 @@ class SessionManager:
             if self._contested(connection, ticket) or self._overdrawn(connection, ticket, session.id, request, now):
                 return
             seat = self._seats.by_phone.get(connection.phone)
+            while seat is None and not new and self._seats.crowded(self._room.for_resumes()):
+                if not self._free_overstayed(connection.phone, now):
+                    break
             # A seat that has had no session here was inherited, and the last primary had found room for its reply.
             has_room = session.finish or (seat is not None and seat.session is None and not new)
             if seat is None and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
@@ -294,9 +306,16 @@ class SessionManager:
             self._scheduler.outbox.post(connection, _missing(resume, session))
 
     def _make_room(self, session: Session, now: float, new: bool) -> bool:
-        """A session that has been admitted takes the cache from requests that have not, the latest first."""
+        """A session that has been admitted takes the cache from requests that have not, the latest first.
+
+        Then it takes that of phones which have been silent for longer than a seat is usually kept.
+        """
         while not self._guard.has_room(session.id, session.head.request, now, new):
-            if new or (seat := self.starts.last_newcomer()) is None:
+            if new:
+                return False
+            if (seat := self.starts.last_newcomer()) is None:
+                if self._free_overstayed(session.head.phone, now):
+                    continue
                 return False
             if seat.connection is not None:
                 self._refuse(seat.connection, seat.ticket, full(seat.phone, now), now)
