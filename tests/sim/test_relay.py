@@ -42,6 +42,14 @@ def test_a_minority_that_asks_for_no_relay_is_given_one(monkeypatch, cut_off):
     assert epochs(sim) == 1
 
 
+def test_a_relay_that_was_not_asked_for_closes_no_spare_link(monkeypatch):
+    without_relays(monkeypatch)
+    sim, _ = cut_some(monkeypatch, 1)
+    spares = [machine.node.cells[0].connections["0"][-1] for machine in sim.members()[1:]]
+    sim.run_until(lambda: relayed(sim), 10, "the phone to be relayed")
+    assert [link.host is not None for link in spares] == [True, True]
+
+
 def test_a_phone_with_frequent_turns_is_relayed_within_the_usual_wait(monkeypatch):
     sim, _ = cut_some(monkeypatch, 9)
     since_s = sim.now_s

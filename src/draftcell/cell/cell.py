@@ -231,6 +231,7 @@ class Cell:
         self.unreached = False
         if self.service is not None:
             self.service.reach.heard_at = connection.heard_at
+        links = [link for link in links if link.relayed == connection.relayed]  # a relayed one is a link to its standby
         if len(links) > LINKS_PER_PHONE:
             seat = self.service.scheduler.seats.by_phone.get(connection.phone) if self.service else None
             oldest = next(link for link in links if seat is None or link is not seat.connection)  # a hello may be late
