@@ -1,12 +1,17 @@
 """Each check that a storm rests on, shown to fail."""
 
+import msgspec
 import pytest
-from simulated import running
+from msgspec.structs import replace
+from simulated import Probe, running
 
+from draftcell.cell.node import Node
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.erasing import EraseCommand
 from draftcell.lab.sim.lasting import Lasting
+from draftcell.lab.sim.operations import retire
 from draftcell.lab.sim.world import ViolationError
+from draftcell.protocol.phone import Request
 from draftcell.replication.replica import Replica
 from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.table import Table
@@ -67,6 +72,36 @@ def test_an_erasure_that_leaves_text_in_a_file_is_caught(monkeypatch):
     EraseCommand(sim, custody, 1, said.append)
     with pytest.raises(ViolationError, match="phone 1 was said to be erased"):
         sim.run_for(3)
+
+
+@pytest.mark.parametrize("succeeds", [True, False])
+def test_a_session_that_an_erased_phone_begins_later_is_checked_like_any_other(succeeds):
+    sim, custody = in_custody()
+    repair = (lambda: None) if succeeds else sim.faults.inject("pause", sim.members()[-1])
+    said = []
+    EraseCommand(sim, custody, "probe", said.append)
+    sim.run_for(40)
+    assert bool(said) == succeeds
+    repair()
+    probe, checks = Probe(sim), sim.watch.checks
+    session = probe.ask(Request("And the first train?", 1, 10))
+    probe.finish()
+    assert sim.watch.checks > checks
+    sim.primary().node.copies[0].table.get(session).tokens.pop()
+    with pytest.raises(ViolationError, match="with 9 of the 10 acknowledged tokens"):
+        sim.run_for(1)
+
+
+def test_a_server_that_gives_up_a_last_copy_on_the_word_of_a_rolled_back_record_is_not_spared(monkeypatch):
+    sim, custody = in_custody()
+    machine, record, discarded = sim.members()[-1], sim.record(0), []
+    sim.store.versions[0].append(msgspec.json.encode(replace(record, standbys=record.standbys[:-1])))
+    monkeypatch.setattr(custody, "needed", lambda *_: {0})
+    monkeypatch.setattr(Node, "drained", lambda _: True)
+    monkeypatch.setattr(Node, "discard", lambda node: discarded.append(node))
+    retire(sim, machine, custody)
+    sim.run_for(0.1)
+    assert discarded == [machine.node]
 
 
 def test_a_cell_that_waits_must_say_for_whom(monkeypatch):

@@ -33,7 +33,7 @@ class Checker:
         self.policy = policy
         self.outsiders = False  # the simulator also runs phones that leave no events, and batches hold their texts
         self.targets: dict[str, list[int]] = {}  # by session, where the simulator's engines are not deterministic
-        self.erased: set[str] = set()  # phones whose sessions the simulator's operator has erased
+        self.erased: set[str] = set()  # sessions that the simulator's operator may have erased
         self.phones: list[PhoneSpec] = draw_phones(scenario)
         self.verdicts = Verdicts()
         self.waits = Waits(self.verdicts, scenario.cells, policy in BASELINES, clock_slack_s, waits_from_s)
@@ -138,7 +138,7 @@ class Checker:
         for reply in self.replies.values():
             reads_s = (*self._reads_s[reply.cell], self._now_s)
             kept = any(reply.progress_s <= t <= self._kept_until_s(reply) for t in reads_s)
-            if kept and str(reply.phone) not in self.erased:
+            if kept and reply.session not in self.erased:
                 check_saved(reply, self._now_s, self.verdicts)
         if sum(reply.stored or 0 for reply in self.replies.values()) > self._batches.most_tokens:
             self.verdicts.broken("bench", end_s, "more tokens are stored than the batches could yield")

@@ -93,7 +93,7 @@ class Custody:
             return False
         mark = ledger.marks[cell][session]
         replaceable = not self._sound and ledger.moved(session)
-        return epoch >= mark.epoch and mark.phone not in self._trial.erased and not replaceable
+        return epoch >= mark.epoch and session not in self._trial.erased and not replaceable
 
     def _audit(self) -> None:
         trial = self._trial
@@ -116,7 +116,7 @@ class Custody:
                 self._gone_s.setdefault((cell, session), served_s)
             elif session in self._erased:
                 self._fail(f"{what} with session {session.hex()}, although phone {self._erased[session]} was erased")
-            elif text and mark.phone not in self._trial.erased and not self._ledger.moved(session):
+            elif text and session not in self._trial.erased and not self._ledger.moved(session):
                 gone_for_s = served_s - self._gone_s.pop((cell, session), served_s)
                 if gone_for_s > EXPIRY_MARGIN_S:  # a primary may expire it, and die before any other server hears
                     self._fail(f"{what} with session {session.hex()}, which had expired")

@@ -9,6 +9,7 @@ from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol.admin import ERASE_WITHIN_S, Erasure
+from draftcell.sessions.table import owner
 
 STEP_S = 0.02
 RETRY_S = 0.5
@@ -30,15 +31,18 @@ class EraseCommand:
         self._sessions = {bytes.fromhex(row["session"]) for row in admitted}
         names, cells = [server.name for server in trial.fleet.servers], [cell.id for cell in trial.fleet.cells]
         self._rounds = ErasureRounds(self._phone, names, cells)
-        trial.erased.add(self._phone)
+        trial.watch.erasing[self._phone] += 1
         for marks in trial.ledger.marks.values():
             for session in (session for session, mark in marks.items() if mark.phone == self._phone):
+                trial.erased.add(session)
                 trial.watch.excuse(session)
         self._step(self._run())
 
     def _step(self, steps: Steps) -> None:
         if next(steps, True) is None:
             self._trial.world.after(STEP_S, lambda: self._step(steps))
+        else:
+            self._trial.watch.erasing[self._phone] -= 1
 
     def _run(self) -> Steps:
         trial, rounds = self._trial, self._rounds
@@ -67,6 +71,10 @@ class EraseCommand:
 
     def _serve(self, machine: Machine, erasure: Erasure) -> Steps:
         erasing, copies = Erasing(machine.node, erasure), machine.node.copies
+        seconds = self._trial.watch.erased_before
+        for cell, copy in copies.items():
+            second = max(erasing.before.get(cell, 0), copy.table.erasures.get(owner(self._phone), 0))
+            seconds[self._phone, cell] = max(seconds.get((self._phone, cell), 0), second)
         while erasing.unconfirmed:
             yield
         purge = copies.purge()

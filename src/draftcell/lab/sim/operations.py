@@ -6,6 +6,7 @@ from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.faults import LOOK_EVERY_S, Repair
 from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.trial import Trial
 
 
 def remove_cell(cluster: Cluster, cell: int) -> Repair:
@@ -15,7 +16,7 @@ def remove_cell(cluster: Cluster, cell: int) -> Repair:
     return lambda: cluster.reload(replace(cluster.fleet, cells=(*cluster.fleet.cells, *removed)))
 
 
-def retire(cluster: Cluster, machine: Machine, custody: Custody) -> Repair:
+def retire(cluster: Trial, machine: Machine, custody: Custody) -> Repair:
     """`drain --erase`, which deletes the server's sessions as soon as it says that it is drained.
 
     The server must itself keep a copy that the record counts on. One that only the storm has made the last is spared.
@@ -23,8 +24,7 @@ def retire(cluster: Cluster, machine: Machine, custody: Custody) -> Repair:
     process, node, going = machine.process, machine.node, [True]
 
     def spared() -> bool:
-        records = map(cluster.record, custody.needed(machine, {}))
-        return any(record is None or machine.name not in record.holders for record in records)
+        return not all(cluster.watch.counts_on(cell, machine.name) for cell in custody.needed(machine, {}))
 
     def discard() -> None:
         if going and node.resources.draining and node.drained() and not spared():

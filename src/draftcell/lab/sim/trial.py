@@ -45,7 +45,7 @@ class Trial(Cluster):
         rows = [row for row in self.history() if row["event"] != "stored" or row["session"] in asked]
         self._judge_errors(rows)
         checker = Checker(scenario, self.fleet.control.policy, waits_from_s=waits_from_s)
-        checker.outsiders, checker.erased = outsiders, self.erased
+        checker.outsiders, checker.erased = outsiders, {session.hex() for session in self.erased}
         rows = self.expect(checker, rows)
         for promise, verdict in checker.judge(as_events(rows)).items():
             if not verdict.held:
@@ -64,7 +64,8 @@ class Trial(Cluster):
             elif row["event"] == "error":
                 cell, at = served_in.get(row["session"]), self.start_s + row["t"]
                 expired = cell is not None and not self.ledger.kept(cell, bytes.fromhex(row["session"]), at)
-                erased = str(row["phone"]) in self.erased
+                unadmitted = cell is None and str(row["phone"]) in self.watch.erasing
+                erased = unadmitted or bytes.fromhex(row["session"]) in self.erased
                 if not (
                     ("expired" in row["message"] and (expired or erased)) or ("erased" in row["message"] and erased)
                 ):

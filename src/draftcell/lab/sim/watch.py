@@ -7,7 +7,7 @@
 - One process at most serves phones in each epoch, and the record's epoch never falls.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from functools import cache, lru_cache, partial
 
@@ -32,7 +32,9 @@ _greeted = lru_cache(4096)(from_phone.decode)
 class Watch:
     def __init__(self, cluster: Cluster) -> None:
         self.checks = 0
-        self.erased: set[str] = set()  # phones whose sessions an operator may have erased, so no disk need hold them
+        self.erased: set[bytes] = set()  # sessions that an operator may have erased, so no disk need hold them
+        self.erasing: Counter[str] = Counter()  # by phone, the commands that are running; 0 once they have ended
+        self.erased_before: dict[tuple[str, int], int] = {}  # by phone and cell: the latest second that a copy took
         self.listeners: list[Callable[[Machine, ToPhone], object]] = []
         self.on_shown: list[Callable[[Machine, Hello, bytes, Admit | Ack], object]] = []  # with the session
         self._cluster = cluster
@@ -50,6 +52,11 @@ class Watch:
         """The session is being erased, so no disk need hold it."""
         for shown in self._shown.values():
             shown.pop(session, None)
+
+    def counts_on(self, cell: int, name: str) -> bool:
+        """By the newest record that was written, whatever the store holds now, or by the last, if that is older."""
+        records = filter(None, (self._records.get(cell), self._cluster.record(cell)))
+        return any(name in record.holders for record in records)
 
     def give_up(self) -> None:
         """A script has destroyed every copy of what was shown so far, or its operator has gone on without them."""
@@ -98,10 +105,14 @@ class Watch:
             listener(machine, hello, session, message)
 
     def _showing(self, machine: Machine, hello: Hello, session: bytes, length: int) -> None:
-        if hello.credential in self.erased:
+        phone, cell = hello.credential, hello.cell
+        before = self.erased_before.get((phone, cell))  # a failed command may leave a cell that has yet to hear of it
+        if self.erasing[phone] or (before and machine.node.copies[cell].table.clock < before):
+            self.erased.add(session)
+        if session in self.erased:
+            self.excuse(session)
             return
         self.checks += 1
-        cell = hello.cell
         copies = [name for name, ever in self._ever_synced[cell].items() if ever.get(session, -1) >= length]
         if length > self._shown[cell].get(session, (-1, 0))[0]:
             self._shown[cell][session] = length, self._cluster.world.now
