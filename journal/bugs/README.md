@@ -84,6 +84,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A reserve deleted the last copy](reserve-deleted-the-last-copy.md) | fixed | the review of 0.3.0 |
 | [A resume that an ask followed at once did not renew its session](resume-did-not-renew.md) | fixed | the review of 0.3.0 |
 | [Resumes were refused although the pool had room](resume-refused-with-room-in-the-pool.md) | fixed | the review of 0.3.0 |
+| [Riders who had left kept an empty cell full](riders-who-left-keep-a-cell-full.md) | fixed | the tester of the seats |
 | [A server that had saved its memory after damage could not start again](saved-memory-could-not-be-read.md) | fixed | the tester of the core |
 | [A saved session was called missing](saved-session-called-missing.md) | fixed | the review of 0.3.0 |
 | [A reply did not meet its schema](schema-not-met.md) | fixed | the review of 0.3.0, and the tester of the clients |
@@ -101,6 +102,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A test dialled a server before its phone port had opened](test-dialled-before-the-port-opened.md) | fixed | a run of the tests at a load average of 50 |
 | [A second loop skipped text, and chat cut replies short](text-skipped-or-cut-short.md) | fixed | the review of 0.3.0 |
 | [A restored record store allowed two primaries](two-primaries-after-a-restore.md) | fixed | the review of 0.3.0 |
+| [A relay that was not asked for closed a spare link](unasked-relay-closed-a-spare-link.md) | fixed | a tester of the links to phones |
 | [In a mixed fleet, one crash stopped a cell](unsure-for-good-in-a-mixed-fleet.md) | fixed | the tester of the operator's tools |
 | [A log that nobody read stopped a server](waiting-for-the-log.md) | fixed | the review of 0.3.0 |
 | [A warm copy kept a rider who had moved from its turns](warm-copy-kept-a-rider-from-its-turns.md) | fixed | random trains in the simulator |

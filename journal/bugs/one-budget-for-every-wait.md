@@ -84,3 +84,5 @@ It also left these: a primary lost within 3 s of crowds filling its heirs (5.8 t
 - **The successor's chunk.** Adding `chunk_s` to `rule.gap_s` changed neither of two late moves. In both, the successor had begun a 0.69 s batch of copies for another cell just before it took over. Then every text lacked
   about ten tokens, and those that the checks had no allowance for waited three more batches. `Load` also counts the successor's own riders only if it is crowded. A successor that is being asked to get ready could keep its chunks short, which costs less than allowing for them.
 - Tests of drains among full caches lie on an edge, as [another bug](prompt-that-fits-no-batch.md) found, so expect them to move with any of this.
+
+The fix that is not yet green is in [a patch on 50d8fe3](one-budget-for-every-wait.patch). Delete that file once the fix is in.
