@@ -65,6 +65,7 @@ class Link:
     epoch: int = 0
     serving: bool = False
     relayed: bool = False
+    opened_at: float = 0
     unanswered: dict = field(default_factory=lambda: defaultdict(deque))
     answering: dict = field(default_factory=dict)
     acked_to: dict = field(default_factory=dict)
@@ -93,7 +94,7 @@ class RecordCheck:
         self._waits, self._allowances, self._stopped_at = [], [], {}
         self._prefixes, self._rotated = [{}], False
         self._cut, self._cut_from, self._in_use, self._disks_stalled = {}, {}, {}, False
-        self._lags, self._gains = [], defaultdict(list)
+        self._lags, self._gains, self._must_wait_since = [], defaultdict(list), {}
         for event in events:
             self._t = event["t"]
             if handler := getattr(self, f"_on_{event['event']}", None):
@@ -168,6 +169,10 @@ class RecordCheck:
     def _on_disks(self, event):
         self._disks_stalled = event["stalled"]
 
+    def _on_must_wait(self, event):
+        """Every server has just been killed, so only an older link can still hold an ack from before."""
+        self._must_wait_since = dict.fromkeys(event["cells"], self._t)
+
     def _on_switch(self, event):
         self._in_use[event["phone"]] = self._links[event["link"]]
 
@@ -202,7 +207,7 @@ class RecordCheck:
             self.shares.shaper_down(self._t + RESUME_S)
 
     def _on_open(self, event):
-        self._links[event["link"]] = Link(event["server"], event["cell"])
+        self._links[event["link"]] = Link(event["server"], event["cell"], opened_at=self._t)
 
     def _on_close(self, event):
         renewable = self._rotated and event["reason"].startswith("by server: denied: the token")
@@ -349,6 +354,8 @@ class RecordCheck:
             session.served_at = self._t
         if fresh and not is_answer and self._disks_stalled:
             self._broken("unsaved", f"{who} got new tokens while no disk could be written")
+        if link.opened_at >= self._must_wait_since.get(link.cell, inf):
+            self._broken("stopped", f"{who} got an ack after a power cut, while a candidate was away")
         if fresh and session.kind and not is_answer:
             self._gains[session.kind].append(fresh)
         self.counts["tokens"] += fresh

@@ -147,10 +147,16 @@ class Faults:
         await self.power_cut(bad_disk=self.rng.choice(["wipe", "rollback"]))
 
     async def power_cut_one_stays_down(self):
+        """A cell acknowledges nothing until its last candidate is back. Any other cell earns no time by that wait."""
         late = self.rng.choice([self.primary, self.standbys[0]])
-        await self.power_cut(stays_down=late)
-        await self.wait(5.2, 6)
-        self.fleet.servers[late].start()
+        cells = [cell for cell in range(len(self.fleet.layout.phones)) if late in self.fleet.candidates(cell)]
+        with self.fault("candidate_away", stops=True, cells=cells):
+            await self.power_cut(stays_down=late)
+            self.record("must_wait", cells=cells)
+            await self.wait(5.2, 6)
+            self.record("must_wait", cells=[])
+            self.fleet.servers[late].start()
+        await self.wait(5.2, 6)  # so that no later fault can excuse a late resume
 
     def two_down(self):
         """With three servers, losing two leaves nobody to stand by."""

@@ -24,6 +24,7 @@ from .credentials import DRAFTCELL
 from .proxy import Wires
 
 START_S = 40
+CANDIDATES = 8  # with two standbys
 CACHED_MODEL = {"fixed_ms": 16.0, "per_sequence_ms": 0.05, "per_token_ms": 0.1, "prefill_token_ms": 0.1, "jitter": 0.1}
 
 
@@ -189,6 +190,10 @@ class Fleet:
         (self.folder / "new-corpus").write_text(samples(rng, self.seed))
         (self.folder / "new-corpus").replace(self.folder / "corpus.jsonl")
         self._change(corpus="corpus.jsonl")
+
+    def candidates(self, cell):
+        home = int(self._settings["cells"][cell]["home"][1:])
+        return {(home + step) % len(self.servers) for step in range(CANDIDATES)}
 
     def set_home(self, cell, number):
         self._settings["cells"][cell]["home"] = f"s{number}"

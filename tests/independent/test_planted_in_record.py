@@ -164,6 +164,10 @@ PLANTED = {
         "unsaved",
         {"a": event(2, "disks", stalled=True), "b": event(3, "disks", stalled=False)},
     ),
+    "an ack while a candidate is away": (
+        "stopped",
+        {"a": event(3, "must_wait", cells=[0]), "spare": event(3.5, "open", link=1, server=1, cell=0)},
+    ),
     "another phone's cut earns nothing": ("progress", {"fault": event(3, "cut", server=0, relays=True, phone=1)}),
     "a slow relay": ("resume", {"fault": event(3, "cut", server=0, relays=True), "last": ack(8.1, 1, 3, 5, 2)}),
     "an ack that is not padded": ("padding", {"first": ack(1, 0, 0, 2) | {"size": 31}}),
