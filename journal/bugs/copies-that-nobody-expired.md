@@ -36,4 +36,6 @@ A server that dropped a removed cell's copy first moved its mark past all that i
 3. The last check of the promises then lost replies again, in a stopped cell that had already dropped that server. And a server that hears nobody at all could never have known.
 
 One server that slept through a removal looks just like two that were stopped while a third had a wrong file. Losing saved replies is worse than reviving deleted ones, so a server's own timer now expires nothing
-elsewhere. The tests whose names begin `test_one_servers_wrong_fleet_file` show each step. A sound fix needs the removal written in the record store, by the cell's own primary.
+elsewhere. The tests whose names begin `test_one_servers_wrong_fleet_file` show each step. A sound fix needs the removal written in the record store, or a mark that counts only when most of the record's servers have dropped their copies.
+
+A server that merely restarts during the removal keeps its copy too, since its timer starts again. If that copy is short, a resume gets `position_not_saved`, or has its tokens made again. `chaos` meets this about once in 250 seeds.

@@ -19,7 +19,7 @@ A table notes that it was given a session below its mark, and expires it as soon
 
 ## The test
 
-`tests/sim/test_expiry_on_standbys.py`.
+`tests/sim/test_expiry_on_standbys.py`. A dropped copy [no longer leaves a mark](copies-that-nobody-expired.md), so the test now sets the standby's mark itself.
 
 ## What it cost
 

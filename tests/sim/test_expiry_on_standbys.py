@@ -5,7 +5,7 @@ from sim.test_expiry_by_line import ask_and_leave, resumable
 from simulated import running
 
 
-def test_a_standby_that_dropped_a_removed_cell_does_not_keep_what_an_older_primary_fills_in():
+def test_a_standby_with_a_later_mark_does_not_keep_what_an_older_primary_fills_in():
     sim = running(1, 1, servers=2, standbys=1, retention_s=15)
     fleet, home, other = sim.fleet, *sim.members()
     ask_and_leave(sim)
@@ -14,6 +14,9 @@ def test_a_standby_that_dropped_a_removed_cell_does_not_keep_what_an_older_prima
     sim.reload(replace(fleet, cells=fleet.cells[1:]))
     restart = sim.faults.inject("kill", other)
     sim.run_for(18)
+    table = home.node.copies[0].table
+    table.clock += 2
+    table.expire(table.clock)  # as if it had followed a primary that served on
     sim.reload(fleet)
     restart()
     sim.run_until(lambda: sim.serving() and sim.primary() is other, 5, "a recovery")
