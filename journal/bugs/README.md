@@ -16,7 +16,10 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Decisions leave terms out of a wait's budget](one-budget-for-every-wait.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
 | [A cell that recovers on a slow verifier stays there](recovery-on-a-slow-verifier.md) | open | `chaos`, seed 700015 at 906c325 |
+| [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | open | `chaos` |
+| [The shaper refuses shares after the store and the disks have gone back](shaper-remembers-a-later-epoch.md) | open | `chaos`, seed 2000102 at 5d965e2 |
 | [An upgrade that also changes the engine on its first two servers settles on the wrong hash](upgrade-settles-on-a-changed-engine.md) | open | the tester of the lines |
+| [A client waited for ever, or gave up on one server's word](a-client-waits-or-gives-up-wrongly.md) | partly fixed | the review of 0.3.0 |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |
@@ -32,7 +35,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
-| [A client waited for ever, or gave up on one server's word](a-client-waits-or-gives-up-wrongly.md) | fixed | the review of 0.3.0 |
 | [A file named `corrupt-*` stopped the sweep, and so every erasure](a-stray-file-stops-the-sweep.md) | fixed | the tester of the operator's procedures |
 | [Admitted phones lost their place to newcomers](admitted-phones-lose-their-place.md) | fixed | the review of 0.3.0 |
 | [Adopting a store from an outdated folder brought back the old model](adopting-from-an-outdated-folder.md) | fixed | the review of 0.3.0 |

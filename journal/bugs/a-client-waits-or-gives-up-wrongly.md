@@ -1,6 +1,6 @@
 # A client waited for ever, or gave up on one server's word
 
-State: fixed
+State: partly fixed
 
 Found by: the review of 0.3.0
 
@@ -32,3 +32,8 @@ two scripts in `tests/vectors/acks.json` that both clients play. The script "a d
 ## What it cost
 
 A phone with a bad token makes a handshake with each server before it is told, where it made one. If only one server of several is up, it is told after `patience_s`, or 30 s in JavaScript.
+
+## What is left
+
+The last check of the promises found that two servers whose dates are wrong after a power cut can still end a good reply, if the third is not yet listening and the phone's token is fixed. By reading, two denials are then
+taken as final. Nothing is lost. It depends on the order in which the servers start, and has no test yet.

@@ -179,3 +179,21 @@ def test_an_outdated_server_restarts_alone_and_the_others_follow(outdated, misse
         start()
     assert flowing(sim, 3) == EVERYONE
     sim.conclude(waits_from_s=sim.now_s)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shaper remembers a later epoch than any disk does")
+def test_the_shaper_takes_shares_after_the_store_and_every_disk_have_gone_back():
+    sim = running(1)
+    snapshot, folders = dict(sim.store.values), {name: each.folder.copy() for name, each in sim.machines.items()}
+    for _ in range(3):
+        sim.faults.inject("kill")()
+        sim.run_for(1)
+        sim.settle()
+    sim.watch.give_up()
+    for start in [sim.faults.restore(each, folders[name]) for name, each in sim.machines.items()]:
+        start()
+    sim.store.restore(snapshot)
+    sim.run_for(3)
+    Probe(sim).ask(LONG)
+    sim.run_for(5)
+    assert "probe" in sim.stations[0].table.shares
