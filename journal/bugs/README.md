@@ -7,6 +7,8 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [Admitted phones are left with no share after a change of primary](admitted-phones-with-no-share.md) | open | the last check of the promises |
+| [A server that cannot hand over stops just after its 25 s](stop-takes-over-25-s.md) | open | both checks of the promises |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | open | the review of 0.3.0 |
 | [Moving a line's sessions stalls the cell](carry-stalls-the-cell.md) | open | the tester of expiry |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
