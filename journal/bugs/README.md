@@ -7,8 +7,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [Admitted phones are left with no share after a change of primary](admitted-phones-with-no-share.md) | open | the last check of the promises |
-| [A server that cannot hand over stops just after its 25 s](stop-takes-over-25-s.md) | open | both checks of the promises |
+| [Admitted phones are left with no share after a change of primary](admitted-phones-with-no-share.md) | open | [the last check of the promises](../promise-checks.md) |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | open | the review of 0.3.0 |
 | [Moving a line's sessions stalls the cell](carry-stalls-the-cell.md) | open | the tester of expiry |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
@@ -20,6 +19,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A cell that recovers on a slow verifier stays there](recovery-on-a-slow-verifier.md) | open | `chaos`, seed 700015 at 906c325 |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | open | `chaos` |
 | [The shaper refuses shares after the store and the disks have gone back](shaper-remembers-a-later-epoch.md) | open | `chaos`, seed 2000102 at 5d965e2 |
+| [A server that cannot hand over stops just after its 25 s](stop-takes-over-25-s.md) | open | both [checks of the promises](../promise-checks.md) |
 | [An upgrade that also changes the engine on its first two servers settles on the wrong hash](upgrade-settles-on-a-changed-engine.md) | open | the tester of the lines |
 | [A client waited for ever, or gave up on one server's word](a-client-waits-or-gives-up-wrongly.md) | partly fixed | the review of 0.3.0 |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
