@@ -45,8 +45,8 @@ times, not only at a start: a server with no text gives its hash up for one that
 engine, so another one could then continue it. Two groups that have each saved text under their own hash therefore still refuse each other.
 
 A server that held text and had no hash yet, after an upgrade or damage, could still take the hash of two such servers, and then kept it for good, as the tester of the lines showed. It now
-takes only its own engine's hash, or one that goes with text (`test_a_server_that_has_lost_its_hash_and_first_meets_two_odd_ones_with_no_text_stops_no_recovery`). Until it hears one,
-it makes no tokens and refuses the servers that settled on another.
+takes only its own engine's hash, or one that goes with text (`test_a_server_that_has_lost_its_hash_and_first_meets_two_odd_ones_with_no_text_stops_no_recovery`). It also
+[checks its engine against that text](upgrade-settles-on-a-changed-engine.md).
 
 Eight replies are a sample, and can miss an engine that differs once in thousands of tokens. The running hash still keeps copies that differ from being joined.
 

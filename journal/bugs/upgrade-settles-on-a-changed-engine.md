@@ -1,25 +1,43 @@
-# An upgrade that also changes the engine on its first two servers settles on the wrong hash
+# An upgrade that also changes the engine on its first two servers settled on the wrong hash
 
-State: open
+State: partly fixed
 
 Found by: the tester of the lines
 
-## How it shows
+## How it showed
 
-A fleet with a plug-in engine is upgraded from 0.3.0, and the first two servers come back with an engine that gives other replies under the same fingerprint. Their hash becomes the fleet's.
-The servers whose engine made the saved text then make no tokens, a cell that only they hold is not served, and a reply that reaches one of the two is continued by the other engine.
+A fleet with a plug-in engine was upgraded from 0.3.0, and the first two servers came back with an engine that gave other replies under the same fingerprint. Their hash became the fleet's.
+The servers whose engine had made the saved text then made no tokens, and a reply that reached one of the two was continued by the other engine. A first such server alone did that too, when its cell returned home.
 
-## What causes it
+## What caused it
 
-Text from 0.3.0 has no [hash](engines-differ-between-servers.md), so the first that two servers share is taken to go with it.
+Text from 0.3.0 has no [hash](engines-differ-between-servers.md), so the first that two servers shared was taken to go with it.
 
-## What was tried
+## What failed
 
-A server that holds text and has no hash no longer takes one from servers that hold none. That mends a lost `engine-replies`, but not the upgrade: a drain offers the two a copy, so they hold text too.
+A server that held text and had no hash was made to take none from servers that hold none. That mended a lost `engine-replies`, but not the upgrade: a drain offers the two a copy, so they hold text too.
+No rule about hashes can tell which pair has changed. The same messages pass if the two idle servers are right and the next two are wrong.
 
-No rule about hashes can tell which pair has changed. The same messages pass if the two idle servers are right and the next two are wrong. A fix would have each server check saved replies against its own engine,
-and let one that passes outvote one that does not. That is not built.
+## The fix
 
-## The test
+A server that holds text and has no hash, or that meets a server of 0.3.0 before it has one that goes with text, is in doubt (`cell/agreement.py`). It keeps no hash and lends nothing.
+Before it makes a token, it gives its engine saved replies from each of its cells as drafts (`cell/audit.py`).
 
-`test_an_upgrade_whose_first_two_servers_come_back_odd_keeps_the_engine_that_made_the_text` in `tests/sim/test_odd_engines.py`, an expected failure.
+- If 192 tokens come back the same, its hash goes with the text, and the others take it.
+- If one differs, it makes no tokens, and still holds its copies. That ends when the session expires, so one bad reply cannot stop a fleet for good.
+- With less text than that, it works, and checks again as replies double and whenever it takes a cell over.
+
+## The tests
+
+In `tests/sim/test_odd_engines.py`: `test_an_upgrade_whose_first_two_servers_come_back_odd_keeps_the_engine_that_made_the_text` and the tests that follow it.
+
+## What it cost
+
+Once on each upgraded server, the verifier prefills a few saved prompts and checks their replies before it does other work. An upgraded server with no text lends nothing until it hears one that has settled.
+The greeting has one more field.
+
+## What is left
+
+An upgraded server that holds no text of the old engine has nothing to check, and 0.3.0 gives no trial replies. If its engine was changed, it begins replies that a standby of 0.3.0 may go on with.
+It could make no tokens while any server of 0.3.0 is about. But then every upgrade of an idle fleet would stop each cell whose own servers are all upgraded, though no engine had changed.
+`test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token` is expected to fail.

@@ -162,6 +162,22 @@ def test_a_server_whose_engine_has_changed_holds_its_copy_and_makes_no_token(tmp
         asyncio.run(ride(fleet, 1, None, [(50, lambda: restart("a", ""))]))
 
 
+def test_servers_that_agree_on_another_engine_than_made_their_unhashed_text_make_no_token(tmp_path, monkeypatch):
+    monkeypatch.setenv("PLANTED_DRIVER", "")
+    with real_fleet(tmp_path, model=ModelSettings(name="plugin:planted:OnAnotherDriver", fixed_ms=10)) as fleet:
+        asyncio.run(ride(fleet, 1, None, []))
+        for name in "abc":
+            fleet.kill(name)
+        for path in tmp_path.rglob("engine-replies"):
+            path.unlink()
+        for name, driver in zip("abc", ("newer", "newer", ""), strict=True):
+            monkeypatch.setenv("PLANTED_DRIVER", driver)
+            fleet.start(name)
+            if driver:
+                until(lambda: "engine differs from session" in fleet.log(name))  # noqa: B023
+        asyncio.run(ride(fleet, 1, None, []))
+
+
 @pytest.mark.parametrize("served", [False, True])
 def test_the_fleets_hash_binds_a_folder_only_once_it_holds_text(tmp_path, monkeypatch, served):
     monkeypatch.setenv("PLANTED_DRIVER", "")

@@ -5,9 +5,11 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 from simulated import MODEL_SEED, events, flowing, running
+from simulated import fleet as fleet_on
 
 from draftcell.cell.agreement import Agreement
 from draftcell.cell.node import Node
+from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol.peer import Replies
 
 ODD, ODDER = MODEL_SEED + 1, MODEL_SEED + 2
@@ -113,7 +115,6 @@ def test_a_fleet_serves_throughout_an_upgrade_and_finds_the_server_that_came_bac
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last release's text has no hash to outvote them")
 def test_an_upgrade_whose_first_two_servers_come_back_odd_keeps_the_engine_that_made_the_text(engines):
     engines.last_release = {"s0", "s1", "s2"}
     sim = running(LONG_REPLIES)
@@ -121,6 +122,64 @@ def test_an_upgrade_whose_first_two_servers_come_back_odd_keeps_the_engine_that_
         engines.last_release.remove(name)
         engines.change(sim, name, seed)
     assert barred(sim) == ["s1", "s2"]
+    assert len(flowing(sim)) == 6
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+@pytest.mark.parametrize("new_disk", [False, True])
+@pytest.mark.parametrize("model", [{}, {"prefill_token_ms": 0.05}], ids=["no cache", "cache"])
+@pytest.mark.parametrize("order", [["s0", "s1", "s2"], ["s1", "s0", "s2"], ["s2", "s1", "s0"]])
+def test_no_engine_that_changed_in_an_upgrade_goes_on_with_a_saved_reply(engines, order, model, new_disk):
+    engines.last_release = {"s0", "s1", "s2"}
+    sim = fleet_on({"max_batch": 8, "fixed_ms": 60} | model, LONG_REPLIES)
+    sim.run_for(6)
+    for name in order:
+        engines.last_release.remove(name)
+        engines.change(sim, name, ODD, new_disk)
+        assert "saved replies" in sim.machines[name].node.status().problem
+    assert not flowing(sim)
+    assert not any(engines.kept.values())
+    engines.change(sim, "s1", MODEL_SEED)
+    sim.run_for(10)
+    assert (barred(sim), len(flowing(sim))) == (["s0", "s2"], 6)
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+@pytest.mark.parametrize("model", [{}, {"prefill_token_ms": 0.05}], ids=["no cache", "cache"])
+def test_an_upgrade_that_changes_no_engine_settles_on_its_hash_with_no_late_token(engines, model):
+    engines.last_release = {"s0", "s1", "s2"}
+    sim = fleet_on({"max_batch": 8, "fixed_ms": 60} | model, LONG_REPLIES)
+    sim.run_for(6)
+    for name in ("s0", "s1", "s2"):
+        engines.last_release.remove(name)
+        engines.change(sim, name, MODEL_SEED)
+        assert engines.kept[name] == MODEL_SEED
+    sim.conclude()
+
+
+def test_odd_servers_with_no_text_lend_nothing_during_an_upgrade(engines):
+    engines.last_release = {"s0", "s1", "s2", "s3"}
+    engines.seeds = {"s4": ODD, "s5": ODD}
+    sim = running(LONG_REPLIES | {"count": 200}, servers=6, lend=True, for_s=10)
+    assert sim.machines["s4"].node.lender.sequences == sim.machines["s5"].node.lender.sequences == 0
+    sim.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="with no saved text, 0.3.0 has nothing to compare")
+def test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token(engines):
+    engines.last_release, engines.seeds = {"s1", "s2"}, {"s0": ODD}
+    running(LONG_REPLIES).conclude()
+
+
+def test_a_difference_bars_an_engine_only_until_that_session_expires(engines):
+    engines.last_release = {"s0", "s1", "s2"}
+    sim = running(LONG_REPLIES | {"count": 1, "think_s": 500, "reply_tokens": [50, 50]}, retention_s=60, for_s=10)
+    for name in ("s0", "s1", "s2"):
+        engines.last_release.remove(name)
+        engines.change(sim, name, ODD)
+    assert all(machine.node.status().problem for machine in sim.machines.values())
+    sim.run_for(60)
+    assert not any(machine.node.status().problem for machine in sim.machines.values())
 
 
 def test_two_pairs_that_settled_apart_pass_no_text(engines):

@@ -3,14 +3,19 @@
 Each engine answers the same trial requests, and servers tell each other the hash of those replies. The fleet's hash is
 the first that two servers are seen to share. A server that holds text keeps it for good, whatever its own engine gives,
 so engines that change one at a time never outvote the one that made the saved text. One that holds none has nothing to
-guard, and gives its hash up for one that goes with text. So one that holds text and has no hash yet, as after an
-upgrade, takes no hash but its own engine's from servers that hold none.
+guard, and gives its hash up for one that goes with text.
+
+Text of the last release has no hash, and no count of servers can say which engine made it. So a server that holds text
+and has no hash, or meets one that may send it such text, is *in doubt*. It keeps no hash until its engine has
+reproduced saved replies (`audit`), or another server's has.
 
 A server with another hash makes no tokens, but still holds its copies, so that no recovery has to wait for it. Text
 passes only between servers that have settled on the same hash, so no reply is continued by an engine that differs.
 """
 
 from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from draftcell.protocol.peer import Replies
 from draftcell.replication.context import logger
@@ -22,6 +27,9 @@ class Agreement:
     def __init__(self, own: int = 0, fleet: int = 0, keep: Callable[[int], object] = lambda fleet: None) -> None:
         """0 is no hash, as of a built-in model. `keep` saves the fleet's for the next start."""
         self.holds_text: Callable[[], bool] = bool
+        self.auditing: Callable[[], bool] = bool
+        self.refuted = False  # its engine differs from a saved reply
+        self._reproduced = False  # some saved text, however little
         self._replies = Replies(own, fleet) if own else None
         self._keep = keep
         self._others: dict[str, int] = {}
@@ -29,31 +37,60 @@ class Agreement:
     @property
     def replies(self) -> Replies | None:
         """The same object until they change."""
-        if (ours := self._replies) is not None and ours.fleet and not ours.firm and self.holds_text():
-            self._replies = Replies(ours.own, ours.fleet, True)
+        if (ours := self._replies) is not None and not (ours.firm or ours.doubt) and self.holds_text():
+            self._replies = Replies(ours.own, ours.fleet, firm=bool(ours.fleet), doubt=not ours.fleet)
         return self._replies
+
+    @property
+    def in_doubt(self) -> bool:
+        return (ours := self.replies) is not None and ours.doubt
 
     @property
     def objection(self) -> str:
         """Why this server may make no tokens, or nothing."""
-        if (ours := self._replies) is None or ours.own == ours.fleet or not (ours.fleet or self._others):
+        if (ours := self._replies) is None:
+            return ""
+        if self.refuted and ours.doubt:
+            return "its engine does not give the saved replies, with the same model, so it makes no tokens"
+        if ours.own == ours.fleet or not (ours.fleet or self._others) or (ours.doubt and self._reproduced):
             return ""
         others = "the fleet's" if ours.fleet else f"that of {', '.join(sorted(self._others))}"
         return f"its engine gives other trial replies than {others}, with the same model, so it makes no tokens"
 
+    def reproduced(self, enough: bool) -> None:
+        """Its engine gives all the saved replies that it was tried on."""
+        self._reproduced = True
+        if enough and (ours := self._replies) is not None and ours.doubt:
+            self._settle(Replies(ours.own, ours.own, firm=True))
+
     def heard(self, name: str, theirs: Replies | None) -> bool:
         """False if that server has settled on another hash. Those of the last release have none to compare."""
-        if (ours := self.replies) is None or theirs is None:
+        if (ours := self.replies) is None:
+            return True
+        if (theirs is None or theirs.doubt) and not (ours.firm or ours.doubt):
+            self._replies = ours = replace(ours, doubt=True)
+            if ours.fleet:
+                self._keep(0)
+        if theirs is None:
             return True
         if theirs.own not in (self._others.pop(name, None), ours.own):
             logger.warning("the engine of %s gives other trial replies than this server's, with the same model", name)
         shared = theirs.fleet or theirs.own in (ours.own, *self._others.values())
         offered = theirs.fleet or theirs.own
-        first = shared and not ours.fleet and (offered == ours.own or not self.holds_text())
-        if first or (theirs.firm and not ours.firm):
-            self._replies = ours = Replies(ours.own, offered, theirs.firm)
-            self._keep(ours.fleet)
-            if objection := self.objection:
-                logger.warning("this server: %s", objection)
         self._others[name] = theirs.own
-        return theirs.fleet in (0, ours.fleet)
+        if theirs.firm and not ours.firm:
+            # Its own text comes first: the other server may have checked its engine only against text of its own.
+            if self.auditing() or (self.refuted and offered == ours.own):
+                return offered == ours.own
+            ours = self._settle(Replies(ours.own, offered, firm=True))
+        elif shared and not ours.fleet and (offered == ours.own or not self.holds_text()):
+            ours = self._settle(replace(ours, fleet=offered))
+        return ours.doubt or theirs.doubt or theirs.fleet in (0, ours.fleet)
+
+    def _settle(self, ours: Replies) -> Replies:
+        self._replies = ours
+        if not ours.doubt:
+            self._keep(ours.fleet)
+        if objection := self.objection:
+            logger.warning("this server: %s", objection)
+        return ours

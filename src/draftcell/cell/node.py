@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from draftcell.cell.agreement import Agreement
+from draftcell.cell.audit import Audit
 from draftcell.cell.cell import Cell
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.health import concerns
@@ -108,6 +109,9 @@ class Node:
         self._peers.agreement = agreement
         agreement.holds_text = lambda: any(copy.table for copy in self.copies.values())
         self.resources.loop.runner.objection = lambda: agreement.objection
+        agreement.auditing = self.resources.loop.auditing = Audit(
+            agreement, self.copies, self.resources, self._clock
+        ).pending
 
     def drain(self, stopping: bool = False) -> None:
         """Move this server's work to the others. `drained` says when that is done."""
@@ -225,6 +229,8 @@ class Node:
             self._peers.send(name, message)
 
     def _may_help(self) -> bool:
+        if self._peers.agreement.in_doubt:
+            return False  # it would go on with replies that it has no copy of, and so cannot check
         stalls = self.resources.stalls
         return self.resources.loop.runner.may_help(self._clock.time(), stalls.woke_at) and not stalls.stalling
 

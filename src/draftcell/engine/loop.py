@@ -23,6 +23,7 @@ class BatchLoop:
         self.schedulers: list[CellScheduler] = []
         self.runner = runner
         self.read_phones: Callable[[], object] = lambda: None  # for a process that lets their messages gather
+        self.auditing: Callable[[], bool] = bool  # the verifier is checking saved text, or must before it makes more
         self._planner = planner
         self._lender = lender
         self._clock = clock
@@ -63,6 +64,8 @@ class BatchLoop:
             self._clock.call_at(until, self.wake)
 
     def tick(self, now: float) -> None:
+        if self.auditing():
+            return
         self.wake()
         if self.runner.idle:
             self._lender.offer(now, self.running())
@@ -76,7 +79,7 @@ class BatchLoop:
 
     def _step(self) -> None:
         """Plan, and verify."""
-        if self.runner.objection():
+        if self.runner.objection() or self.auditing():
             return
         now = self._clock.time()
         batch = self._planner.plan(now, max(self.runner.due_at, now), self.schedulers, bool(self.runner.batches))

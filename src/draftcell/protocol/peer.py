@@ -110,6 +110,7 @@ class Replies(Struct, array_like=True, frozen=True, gc=False):
     own: int
     fleet: int  # 0 until two servers have been seen to share one
     firm: bool = False  # `fleet` goes with saved text, on this server or on one that it has heard
+    doubt: bool = False  # it may hold text that no hash goes with, so `fleet` is only a guess
 
 
 class Greeting(Struct, array_like=True):

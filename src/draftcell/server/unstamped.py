@@ -1,13 +1,16 @@
 """Whether this server's model made the sessions of a data folder that does not say, as none in format 1 does."""
 
 import asyncio
+from math import inf
 from pathlib import Path
 
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.prefill.state import Prefill, slots
+from draftcell.engine.replay import Replay
 from draftcell.errors import UserError
-from draftcell.models.base import Job, Part, Verdict, Verified, Verifier
+from draftcell.models.base import Verified, Verifier
 from draftcell.models.load import STAND_IN, load_verifier
 from draftcell.net.clock import RealClock
-from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.sessions.table import Session
 from draftcell.settings import ModelSettings
 from draftcell.storage.entries import FILE_NAME
@@ -30,31 +33,15 @@ async def check_sessions(folder: Path, settings: ModelSettings, verifier: Verifi
 
 
 async def _first_difference(verifier: Verifier, session: Session) -> int | None:
-    request, tokens, most = session.head.request, session.tokens, verifier.max_batch_tokens - 1
-    if not tokens or verifier.objection(request):
-        return 0 if tokens else None
-    parts = verifier.parts(session.id, request) or (Part(session.id, 0),)
-    try:
-        for part in parts:
-            for cached in range(0, part.tokens, most):
-                prefill = min(most, part.tokens - cached)
-                await _run(verifier, Job(part.key, request, (), 0, [], cached=cached, prefill=prefill, check=False))
-        position = 0
-        while position < len(tokens):
-            draft = tokens[position : position + min(most, MAX_DRAFT_TOKENS)].tolist()
-            job = Job(session.id, request, tokens, position, draft, cached=parts[-1].tokens + position)
-            made = (await _run(verifier, job)).tokens
-            for made_token, saved in zip(made, tokens[position:], strict=False):
-                if made_token != saved:
-                    return position
-                position += 1
-        return None
-    finally:
-        for part in reversed(parts):
-            verifier.forget(part.key)
-
-
-async def _run(verifier: Verifier, job: Job) -> Verdict:
-    done: asyncio.Future[Verified] = asyncio.get_running_loop().create_future()
-    verifier.submit([job], done.set_result)
-    return (await done).verdicts[0]
+    if not session.tokens or verifier.objection(session.head.request):
+        return 0 if session.tokens else None
+    prefill = Prefill(verifier, VerifierCost(slots(verifier)))
+    replay = Replay(verifier, prefill, session, len(session.tokens))
+    for jobs, reserved in replay.batches(0.0):
+        done: asyncio.Future[Verified] = asyncio.get_running_loop().create_future()
+        verifier.submit(jobs, done.set_result)
+        verdicts = (await done).verdicts
+        prefill.cache.verified(jobs, verdicts, reserved)
+        replay.verified(jobs, verdicts)
+    prefill.cache.sweep(inf)
+    return replay.matched if replay.differs else None

@@ -1,0 +1,98 @@
+"""Checking this server's engine against saved text that no hash goes with, as none of the last release's does.
+
+The engine makes no token while such text is still to be checked. One difference bars it, for as long as that session
+is kept. Once it has reproduced as many tokens as the trial replies have, its hash is the one that goes with the text.
+"""
+
+from collections.abc import Callable, Iterator
+
+from draftcell.cell.agreement import Agreement
+from draftcell.cell.service import Resources
+from draftcell.engine.replay import Replay
+from draftcell.engine.scheduler import CellScheduler
+from draftcell.models.base import Job, Verdict, Verified
+from draftcell.ports import Clock
+from draftcell.replication.context import logger
+from draftcell.replication.copies import Copies
+from draftcell.sessions.table import Session
+
+ENOUGH_TOKENS = 192
+
+Step = tuple[list[Job], int, Callable[[list[Job], list[Verdict]], object]]  # a batch, and who takes its verdicts
+
+
+class Audit:
+    """Owns what the engine has been tried on, and the batches that try it."""
+
+    def __init__(self, agreement: Agreement, copies: Copies, resources: Resources, clock: Clock) -> None:
+        self._agreement = agreement
+        self._copies = copies
+        self._resources = resources
+        self._clock = clock
+        self._tried: dict[bytes, int] = {}  # each reply's length at the time
+        self._matched: dict[bytes, int] = {}
+        self._led: list[CellScheduler] = []
+        self._running = False
+        self._differing = b""
+
+    def pending(self) -> bool:
+        """Whether the engine has saved text to check before any other work. That starts once the verifier is free."""
+        agreement, runner = self._agreement, self._resources.loop.runner
+        if agreement.refuted and not any(copy.table.get(self._differing) for copy in self._copies.values()):
+            agreement.refuted = False
+        if self._running:
+            return True
+        if not agreement.in_doubt or agreement.refuted or not (sample := self._sample()):
+            return False
+        if runner.measured and not runner.batches:
+            self._submit_next(self._check(sample))
+        return True
+
+    def _sample(self) -> list[Session]:
+        """From each cell, the replies that show the most for their prefill.
+
+        One that is growing is checked again when it has doubled, and before this server goes on with it.
+        """
+        if (led := self._resources.loop.schedulers) != self._led:
+            self._led = list(led)
+            self._tried.clear()
+        sample = []
+        for copy in self._copies.values():
+            untried = [s for s in copy.table.recent(0) if len(s.tokens) >= max(2 * self._tried.get(s.id, 0), 1)]
+            wanted = ENOUGH_TOKENS
+            for session in sorted(untried, key=_prompt_per_token):
+                sample.append(session)
+                if (wanted := wanted - len(session.tokens)) <= 0:
+                    break
+        return sample
+
+    def _check(self, sample: list[Session]) -> Iterator[Step]:
+        agreement, verifier, prefill = self._agreement, self._resources.verifier, self._resources.prefill
+        for session in sample:
+            self._tried[session.id] = len(session.tokens)
+            replay = Replay(verifier, prefill, session, ENOUGH_TOKENS)
+            yield from ((*batch, replay.verified) for batch in replay.batches(self._clock.time()))
+            if replay.differs:
+                logger.warning("this server's engine differs from session %s at %d", session.id.hex(), replay.matched)
+                agreement.refuted, self._differing = True, session.id
+                self._tried, self._matched = {}, {}
+                return
+            self._matched[session.id] = replay.matched
+        if matched := sum(self._matched.values()):
+            agreement.reproduced(enough=matched >= ENOUGH_TOKENS)
+
+    def _submit_next(self, steps: Iterator[Step]) -> None:
+        step = next(steps, None)
+        self._running = step is not None
+        if step is not None:
+            jobs, reserved, take = step
+
+            def then(verified: Verified) -> None:
+                take(jobs, verified.verdicts)
+                self._submit_next(steps)
+
+            self._resources.loop.runner.submit(jobs, reserved, then)
+
+
+def _prompt_per_token(session: Session) -> float:
+    return len(session.head.request.text) / min(len(session.tokens), ENOUGH_TOKENS)
