@@ -9,5 +9,9 @@ class TokenError(Exception):
     """A credential is not good. The message says why, starts with "the token", and may be shown to its bearer."""
 
 
+class WrongDateError(TokenError):
+    """This machine's date is too early to be true, so the token may well be good."""
+
+
 class BrokenPromiseError(Exception):
     """Going on would break a promise, so the process stops instead."""

@@ -22,6 +22,8 @@ const REDIAL_MS = { first: 400, other: 1200, silent: 2500, denied: 10_000 };
 const BLINK_MS = 250;
 // How long a denied phone waits for a renewed token, or for another server to take it.
 const DENIED_FOR_MS = 30_000;
+// The denials that rest on a server's clock.
+const BY_DATE = /^denied: the token( has expired|'s exp|'s iat)/;
 // A longer gap between two ticks means that the page was suspended. Hidden tabs still tick once a second.
 const LONGEST_TICK_MS = 1000;
 // A sign of life goes ahead of a longer ask, so that it can be given a share.
@@ -60,8 +62,8 @@ export class Links {
   #spareAt = null;
   #epoch = 0;
   #deniedAt = null;
-  /** For each server that this search for a primary has dialled in vain, whether it denied the phone. */
-  #deniedBy = new Map();
+  /** The servers that have denied the phone in this search for a primary. */
+  #deniedBy = new Set();
   #afreshAt = -Infinity;
   /** By server, why it closed its last link, until it is heard from again or there is a switch. */
   #reasons = new Map();
@@ -222,7 +224,7 @@ export class Links {
       this.#drop(link, url === this.#known()[0] ? REDIAL_MS.first : REDIAL_MS.other);
       if (link.status && !this.#anyOpen) this.#startAfresh(url);
       if (reason) this.#note(url, reason);
-      if (denied && this.#deniedBy.has(url)) this.#deniedBy.set(url, true);
+      if (denied && !this.primary && !link.status) this.#deniedBy.add(url);
       if (denied) this.#deny(url, reason, this.#isFinal(reason, byPrimary));
       afterEvent();
     };
@@ -272,13 +274,12 @@ export class Links {
     }
   }
 
-  /** One server may have a wrong date or an old secret. So two must deny the phone, and no other may answer. */
+  /** Any number of servers may have a wrong date for a while. So all must deny, and a begun reply outwaits dates. */
   #isFinal(reason, byPrimary) {
-    const known = [...new Set(this.#known())];
-    const denials = known.filter((url) => this.#deniedBy.get(url)).length;
-    const allDeny = known.every((url) => this.#deniedBy.has(url)) && denials >= Math.min(known.length, 2);
+    const allDeny = this.#known().every((url) => this.#deniedBy.has(url));
     const renewable = typeof this.#options.hello.credential === "function" && reason.startsWith("denied: the token");
-    return this.#options.begun() ? allDeny && !renewable : allDeny || (byPrimary && !renewable);
+    if (this.#options.begun()) return allDeny && !renewable && !BY_DATE.test(reason);
+    return allDeny || (byPrimary && !renewable);
   }
 
   #drop(link, redialMs) {
@@ -288,7 +289,6 @@ export class Links {
     this.#links.delete(link.url);
     this.#redialAt.set(link.url, this.#now() + redialMs * (0.75 + Math.random() / 2));
     this.#failedAt.set(link.url, this.#now());
-    if (!this.primary && !link.status) this.#deniedBy.set(link.url, false);
     this.#crawling ||= isHung(link, this.#now()) && this.#epoch === 0 && !this.#options.begun();
     if (link === this.primary) this.#losePrimary();
   }

@@ -114,7 +114,7 @@ class Links:
         self._last_primary: Line | None = None
         self._redial_at: dict[str, float] = {}
         self._unreached: Counter[str] = Counter()  # dials in a row that were not accepted in time
-        self._denied_by: dict[str, bool] = {}  # for each server that this search for a primary has dialled in vain
+        self._denied_by: set[str] = set()  # in this search for a primary
         self._likeliest_failed_at = 0.0
         self._unhurried_at = 0.0  # no spare is opened, and no guess dialled beside an open link, before this
         self._lost_at = clock.time()  # since when a primary has been missed
@@ -133,9 +133,8 @@ class Links:
 
     @property
     def all_deny(self) -> bool:
-        """One server may have a wrong date or an old secret. So two must deny the phone, and no other may answer."""
-        known = {*self._members, *self._seeds}
-        return known <= self._denied_by.keys() and sum(self._denied_by.values()) >= min(len(known), 2)
+        """Any number of servers may have a wrong date or an old secret, so one that is silent may yet serve."""
+        return {*self._members, *self._seeds} <= self._denied_by
 
     def follow_move(self, last: "Links") -> None:
         self.newcomer, self._guess_s = True, last._guess_s
@@ -230,7 +229,7 @@ class Links:
             self._guess_s = max(GUESS_S, 1.5 * (line.heard_at - line.dialled_at))
         line.status = status
         self._unreached.pop(line.url, None)
-        self._denied_by.pop(line.url, None)
+        self._denied_by.discard(line.url)
         if opened and self.primary is None:
             self._hold_off(TAKEOVER_S)
             for first in status.servers[:1]:  # it is vouched for, so its long wait after a silence is over
@@ -321,8 +320,8 @@ class Links:
 
     def _forget(self, line: Line, why: str, redial_s: float) -> None:
         del self._lines[line.url]
-        if self._needed and self.primary is None and line.status is None:
-            self._denied_by[line.url] = why.startswith(DENIED)
+        if self._needed and self.primary is None and line.status is None and why.startswith(DENIED):
+            self._denied_by.add(line.url)
         self._redial_at[line.url] = self._clock.time() + self._about(redial_s)
         if line is self.primary:
             self._lose_primary(f"{line.url}: {why}")

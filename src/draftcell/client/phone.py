@@ -16,6 +16,7 @@ from draftcell.ports import Clock, Network
 from draftcell.protocol.phone import VERSION, Ack, Admit, Error, Hello, Leave, Prefixes, Refuse, Request, encode
 
 TOKEN_DENIED = "the token"  # how a denial starts when another token may cure it
+BY_DATE = "the token has expired", "the token's exp", "the token's iat"  # and when it rests on the server's clock
 LEAVE = encode(Leave())
 LEAVE_AFTER_S = 0.2  # a phone that asks again sooner keeps its seat, and saves a message
 
@@ -150,10 +151,14 @@ class Phone:
                 self._clock.call_at(self._clock.time() + LEAVE_AFTER_S, partial(self._leave_after, session))
 
     def denied(self, reason: str, by_primary: bool) -> None:
-        """The phone goes on for as long as another server or a renewed token may help."""
+        """The phone goes on for as long as another server or a renewed token may help.
+
+        A reply that has begun was let in with this token. Every server's date may be wrong for a while after a power
+        cut, so no denial that rests on a date ends it before the app's patience does.
+        """
         renewable = not isinstance(self._credential, str) and reason.startswith(TOKEN_DENIED)
         if self._begun:
-            self._deny(reason, self.links.all_deny and not renewable)
+            self._deny(reason, self.links.all_deny and not (renewable or reason.startswith(BY_DATE)))
         else:
             self._deny(reason, self.links.all_deny or (by_primary and not renewable))
 

@@ -11,7 +11,7 @@ from typing import Any, Literal
 
 import jwt
 
-from draftcell.errors import TokenError, UserError
+from draftcell.errors import TokenError, UserError, WrongDateError
 from draftcell.protocol.access import Grant
 from draftcell.protocol.limits import MAX_NAME_CHARS
 from draftcell.textfile import read_text
@@ -22,6 +22,7 @@ DAY_S = 86_400
 USUAL_DAYS = 30
 MOST_DAYS = 3650
 LEEWAY_S = 60  # the issuer's clock may be this far ahead of a server's
+EARLIEST_DATE = 1_735_689_600  # the start of 2025, which is before this was written
 NOT_SIGNED = "the token is not signed with this fleet's secret and HS256"
 
 
@@ -69,7 +70,7 @@ class Credentials:
         for signer, secret in self._secrets.items():
             if (claims := _claims(token, secret, audience)) is not None:
                 if int(claims["exp"]) > time.time() + (MOST_DAYS + 1) * DAY_S:
-                    raise TokenError(f"the token's exp is over {MOST_DAYS} days away: it must be in seconds since 1970")
+                    raise _too_early(f"the token's exp is over {MOST_DAYS} days away: it must be in seconds since 1970")
                 return Grant(claims["sub"], int(claims["exp"]), signer)
         raise TokenError(NOT_SIGNED)
 
@@ -116,7 +117,7 @@ def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any] |
     except jwt.ExpiredSignatureError:
         raise TokenError("the token has expired") from None
     except jwt.ImmatureSignatureError:
-        raise TokenError(f"the token's iat or nbf is over {LEEWAY_S} s ahead of this server's clock") from None
+        raise _too_early(f"the token's iat or nbf is over {LEEWAY_S} s ahead of this server's clock") from None
     except jwt.MissingRequiredClaimError as error:
         raise TokenError(f"the token has no {error.claim} claim") from None
     except jwt.InvalidAudienceError:
@@ -125,6 +126,12 @@ def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any] |
         return None
     except (jwt.InvalidTokenError, UnicodeError, TypeError, OverflowError):
         raise TokenError("the token is missing or malformed") from None
+
+
+def _too_early(reason: str) -> TokenError:
+    if (now := time.time()) < EARLIEST_DATE:
+        return WrongDateError(f"the token cannot be checked, as this server's clock says {time.gmtime(now).tm_year}")
+    return TokenError(reason)
 
 
 def _read_secret(path: Path) -> bytes:

@@ -11,7 +11,7 @@ import msgspec
 
 from draftcell.engine.seating.account import MESSAGE_S, Account, Accounts
 from draftcell.engine.seating.prefixes import NamedPrefixes
-from draftcell.errors import TokenError
+from draftcell.errors import TokenError, WrongDateError
 from draftcell.models.base import Verifier
 from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
@@ -87,7 +87,7 @@ class PhoneListener:
         try:
             connection.grant = self._tokens.grant("phone", hello.credential)
         except TokenError as error:
-            self._deny(connection, str(error))
+            self._deny(connection, str(error), sure=not isinstance(error, WrongDateError))
             return
         if hello.tokenizer not in (0, self._verifier.tokenizer):
             self._deny(connection, "the phone's tokenizer is not the one that this server's model uses")
@@ -124,9 +124,10 @@ class PhoneListener:
             return False
         return True
 
-    def _deny(self, connection: "PhoneConnection", reason: str) -> None:
+    def _deny(self, connection: "PhoneConnection", reason: str, sure: bool = True) -> None:
+        """A phone gives up only on a close that is marked as a denial."""
         self.denials = Denials(self.denials.total + 1, self.denials.in_a_row + 1, self.clock.time(), reason)
-        connection.close(f"{DENIED}{reason}")
+        connection.close(f"{DENIED}{reason}" if sure else reason)
 
 
 @dataclass(slots=True, eq=False, repr=False)
