@@ -1,7 +1,8 @@
 import asyncio
 import json
+import socket
 import time
-from contextlib import asynccontextmanager, closing
+from contextlib import ExitStack, asynccontextmanager, closing
 
 import msgspec
 import pytest
@@ -228,3 +229,18 @@ def test_a_restarted_shaper_takes_back_the_old_shares_in_its_history(tmp_path):
     lines = map(json.loads, (tmp_path / "shaper.jsonl").read_text().splitlines())
     events = [line["set"] for line in lines if line["event"] == "shares"]
     assert events == [{"1": 0.9}, {"1": 0, "2": 0.9}]
+
+
+def test_a_crowd_that_dials_at_once_is_accepted_in_a_few_turns_of_the_loop(tmp_path):
+    """A busy shaper's turn takes milliseconds, and a phone gives up a dial after half a second."""
+
+    async def scene():
+        async with rig(tmp_path) as made:
+            with ExitStack() as phones:
+                for _ in range(100):
+                    phones.enter_context(socket.create_connection(made.address))
+                for _ in range(20):
+                    await asyncio.sleep(0)
+                return len(made.shaper._phones)
+
+    assert uvloop.run(scene()) == 100

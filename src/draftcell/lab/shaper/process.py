@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager, closing
 from functools import partial
 from pathlib import Path
 
+import aiofastnet
 import msgspec
 
 from draftcell.enforcer.listener import ControlListener
@@ -50,7 +51,8 @@ class Shaper:
         control = await self._listener.listen(self._table, host)
         try:
             accept = partial(PhoneEnd, self._route, self._phones)
-            phones = await asyncio.get_running_loop().create_server(accept, *listen, backlog=4096)
+            # uvloop's own listener accepts one connection in each turn of the loop, and a crowd's dials would time out.
+            phones = await aiofastnet.create_server(asyncio.get_running_loop(), accept, *listen, backlog=4096)
         except OSError as error:
             raise UserError(f"cannot listen: {error.strerror}") from None
         log.info("cell %d takes phones on %s:%d and shares on %s:%d", self._cell, *listen, host, port)
