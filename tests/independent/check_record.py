@@ -56,6 +56,7 @@ class Request(NamedTuple):
 
     held: int
     newest_epoch: int
+    position: int
 
 
 @dataclass
@@ -67,6 +68,7 @@ class Link:
     relayed: bool = False
     opened_at: float = 0
     unanswered: dict = field(default_factory=lambda: defaultdict(deque))
+    doubtful: dict = field(default_factory=lambda: defaultdict(deque))  # sent while it did not say that it serves
     answering: dict = field(default_factory=dict)
     acked_to: dict = field(default_factory=dict)
 
@@ -267,7 +269,8 @@ class RecordCheck:
         self.counts["composed"] += tag == COMPOSE
         if tag in (ASK, COMPOSE, RESUME) and (session := self._tickets.get((event["phone"], fields[0]))):
             self.counts["resumes"] += tag == RESUME
-            link.unanswered[fields[0]].append(Request(session.held, self._newest_epoch[link.cell]))
+            position = fields[2] if tag == RESUME else 0
+            link.unanswered[fields[0]].append(Request(session.held, self._newest_epoch[link.cell], position))
 
     def _on_recv(self, event):
         phone, link, (tag, *fields) = event["phone"], self._links[event["link"]], event["message"]
@@ -298,7 +301,9 @@ class RecordCheck:
     def _status(self, link, epoch, serving, relayed, speaker):
         """A relayed status is the primary's, which names itself first."""
         if (epoch, serving) != (link.epoch, link.serving) and not link.serving:
-            # A server that is not serving ignores requests, so these will get no answer.
+            # A server that is not serving ignores requests, but these may have reached it after it had won.
+            for ticket, requests in link.unanswered.items():
+                link.doubtful[ticket] += requests
             link.unanswered.clear()
         link.epoch, link.serving, link.relayed = epoch, serving, relayed
         if serving and self._leaders.setdefault((link.cell, epoch), speaker) != speaker:
@@ -312,6 +317,17 @@ class RecordCheck:
     @staticmethod
     def _take_request(link, ticket):
         return link.unanswered[ticket].popleft() if link.unanswered[ticket] else None
+
+    @staticmethod
+    def _answered(link, ticket, position, end):
+        """An answer is to the next request in line, unless it fits only one that might have been ignored."""
+        request, doubtful = link.answering.pop(ticket), link.doubtful[ticket]
+        fits = request and request.position == position and end >= request.held
+        while doubtful:
+            if (earlier := doubtful.popleft()).position == position and not fits:
+                link.unanswered[ticket].extendleft([request] if request else [])
+                return earlier
+        return request
 
     def _admit(self, who, link, ticket, session, session_id):
         if session.id not in (None, session_id) or self._owners.setdefault(session_id, session) is not session:
@@ -340,7 +356,7 @@ class RecordCheck:
         if position > session.held:
             self._broken("gap", f"{who} held {session.held} tokens and got position {position}")
         is_answer = ticket in link.answering
-        request = link.answering.pop(ticket, None)
+        request = is_answer and self._answered(link, ticket, position, end)
         if request and end < request.held:
             self._broken("lost", f"{who} had {request.held} tokens acknowledged, and then only {end} were saved")
         if not is_answer and tokens and position < link.acked_to.get(ticket, 0):

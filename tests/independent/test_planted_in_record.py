@@ -85,6 +85,12 @@ def test_a_seat_may_end_after_ten_silent_seconds():
     assert found({"a": event(5, "away", keeps_seat=True), "b": shares(10.2, 2, {"0": 0}), "last": None}) == set()
 
 
+def test_an_answer_may_be_to_a_resume_that_was_sent_before_the_server_said_that_it_serves():
+    early = {"a": send(2, 1, RESUME, 1, "id", 2), "b": recv(4.15, 1, ADMIT, 1, "id"), "c": ack(4.15, 1, 2, 2)}
+    assert found(early) == set()
+    assert found(early | {"saved": ack(4.2, 1, 1, 2)}) == {"lost"}
+
+
 PLANTED = {
     "a wrong token": ("exact", {"first": recv(1, 0, ACK, 1, 0, [1102, 5], 0, 0, [])}),
     "a token after the end": ("exact", {"stored": recv(20, 1, ACK, 2, 0, [*TOKENS, 9], 2, 0, [])}),
@@ -92,6 +98,14 @@ PLANTED = {
     "no finish": ("finish", {"stored": ack(20, 1, 0, 5, ticket=2)}),
     "a gap": ("gap", {"early": ack(0.5, 1, 1, 2)}),
     "a takeover that forgot a token": ("lost", {"saved": ack(4.2, 1, 1, 2)}),
+    "a forgotten token, after a resume that was ignored": (
+        "lost",
+        {"a": send(2, 1, RESUME, 1, "id", 2), "saved": ack(4.2, 1, 1, 2)},
+    ),
+    "a short answer to an early resume": (
+        "lost",
+        {"a": send(3.5, 1, RESUME, 1, "id", 2), "b": recv(4.05, 1, ADMIT, 1, "id"), "c": ack(4.05, 1, 2, 2)},
+    ),
     "a short read-back": ("lost", {"stored": ack(20, 1, 0, 4, ticket=2)}),
     "a forgotten session": ("lost", {"stored": event(20, "gave_up", ticket=2, code="unknown_session")}),
     "a position committed twice": ("once", {"second": ack(2.9, 0, 1, 3)}),
