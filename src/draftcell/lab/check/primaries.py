@@ -94,7 +94,7 @@ class Primaries:
         """Whether a fault could have kept the news from this server. Another's death or pause could not."""
         return batch.t <= self._waits.from_s or any(
             batch.t <= outage.repaired_s + RESUME_WITHIN_S
-            and outage.fault.kind not in KILLS
+            and outage.fault.kind not in (*KILLS, "drain")
             and (outage.fault.kind != "pause" or outage.fault.server == batch.server)
             for outage in self._waits.outages
         )

@@ -74,13 +74,14 @@ class Faults:
             "server": machine.number,
         }
         cluster.note(self._world.now, "fault", **keys, leads=[] if kind in OF_A_CELL else leads)
+        repaired = partial(self._note_repair, keys)
+        if kind == "drain":
+            return self.drain(machine, repaired)
         undo = getattr(self, kind)(*(() if kind in OF_THE_FLEET else (cell,) if kind in OF_A_CELL else (machine,)))
+        return _together([repaired, undo])
 
-        def repair() -> None:
-            cluster.note(self._world.now, "repair", **keys)
-            undo()
-
-        return repair
+    def _note_repair(self, keys: dict[str, int | str]) -> None:
+        self._cluster.note(self._world.now, "repair", **keys)
 
     def kill(self, machine: Machine) -> Repair:
         machine.kill()
@@ -110,7 +111,7 @@ class Faults:
         machine.folder.contents = contents
         return repair
 
-    def drain(self, machine: Machine) -> Repair:
+    def drain(self, machine: Machine, repaired: Repair = bool) -> Repair:
         """SIGTERM: the process stops once its work has moved, and starts again when that and the repair are done."""
         process, node, stopping = machine.process, machine.node, Stopping(machine.node, self._world.now)
         waiting = ["to stop", "to be repaired"]
@@ -118,6 +119,7 @@ class Faults:
         def passed() -> None:
             waiting.pop()
             if not waiting:
+                repaired()
                 self._launch(machine)
 
         def look() -> None:
