@@ -28,6 +28,7 @@ def retire(cluster: Trial, machine: Machine, custody: Custody) -> Repair:
 
     def discard() -> None:
         if going and node.resources.draining and node.drained() and not spared():
+            cluster.watch.emptied |= {(cell, process) for cell in node.copies if cell not in node.cells}
             node.discard()
         elif going:
             process.run_after(LOOK_EVERY_S, node, discard)

@@ -2,7 +2,8 @@
 
 - When a phone is sent an admission or a token, two disks have synced it. If a primary sends it, one is its own.
 - Every running process that the cell record lists has on its disk all that any phone was sent. Where the record allows
-  skips, each token may be missing from one of them if the reserve has it.
+  skips, each token may be missing from one of them if the reserve has it. One that an operator has emptied while the
+  cell was out of its fleet file counts as restarted, for as long as it says that its copy is not whole.
 - A cell's clock, by which sessions expire, never gets ahead of the fastest server's.
 - One process at most serves phones in each epoch, and the record's epoch never falls.
 """
@@ -35,6 +36,7 @@ class Watch:
         self.erased: set[bytes] = set()  # sessions that an operator may have erased, so no disk need hold them
         self.erasing: Counter[str] = Counter()  # by phone, the commands that are running; 0 once they have ended
         self.erased_before: dict[tuple[str, int], int] = {}  # by phone and cell: the latest second that a copy took
+        self.emptied: set[tuple[int, Process]] = set()  # by an operator, while that cell was out of its fleet file
         self.listeners: list[Callable[[Machine, ToPhone], object]] = []
         self.on_shown: list[Callable[[Machine, Hello, bytes, Admit | Ack], object]] = []  # with the session
         self._cluster = cluster
@@ -158,7 +160,8 @@ class Watch:
 
         def lacks(member: Member) -> bool:
             machine = machines[member.name]
-            if machine.process.alive and machine.member == member:
+            emptied = (cell, machine.process) in self.emptied and not machine.node.copies[cell].whole
+            if machine.process.alive and machine.member == member and not emptied:
                 return disk(machine, cell).get(session, -1) < length
             return record.skips and self._ever_synced[cell][member.name].get(session, -1) < length
 

@@ -1,0 +1,58 @@
+"""`drain --erase` on a server whose fleet file lacks a cell leaves a running process that the record still lists."""
+
+import pytest
+from msgspec.structs import replace
+from simulated import running
+
+from draftcell.lab.sim.custody import Custody
+from draftcell.lab.sim.operations import retire
+from draftcell.lab.sim.world import ViolationError
+from draftcell.replication.session_log import SessionLog
+
+
+def empty_a_listed_standby(out_of_the_file=True):
+    """Acks have skipped the other standby, so only the primary has the last of them."""
+    sim = running({"count": 3, "reply_tokens": 3000})
+    custody = Custody(sim, sound=True)
+    _, emptied, skipped = sim.members()
+    repairs, heal = [sim.faults.cut_from_records(sim.primary())], sim.faults.partition(skipped)
+    sim.run_for(2)
+    repairs.append(sim.faults.pause(sim.primary()))
+    sim.run_for(0.1)
+    if out_of_the_file:
+        emptied.node.reload(replace(sim.fleet, cells=()))
+    else:
+        emptied.node.drained = lambda: True
+    undrain = retire(sim, emptied, custody)
+    sim.run_for(0.1)
+    assert not emptied.node.copies[0].table
+    undrain()
+    emptied.node.reload(sim.fleet)
+    heal()
+    sim.run_for(4)
+    return sim, repairs
+
+
+def test_the_cell_waits_for_the_copy_that_is_left():
+    sim, repairs = empty_a_listed_standby()
+    assert sim.record(0).epoch > 1 and not sim.serving()
+    for repair in repairs:
+        repair()
+    sim.settle()
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+def test_the_watch_catches_an_emptied_process_that_still_vouches(monkeypatch):
+    def discard_and_vouch(copy):
+        discard(copy)
+        copy.whole = True
+
+    discard = SessionLog.discard
+    monkeypatch.setattr(SessionLog, "discard", discard_and_vouch)
+    with pytest.raises(ViolationError, match="lacks tokens"):
+        empty_a_listed_standby()
+
+
+def test_the_watch_catches_a_listed_process_that_drops_the_copy_of_a_cell_in_its_file():
+    with pytest.raises(ViolationError, match="lacks tokens"):
+        empty_a_listed_standby(out_of_the_file=False)
