@@ -1,16 +1,19 @@
+import asyncio
 import io
+from functools import partial
 
 import pytest
-from client.stub_cell import in_loop
+from client.stub_cell import StubCell, in_loop
 from rich.console import Console
 
-from draftcell.cli.chat import Conversation, Said
+from draftcell.cli.chat import Conversation, Said, Turn
 from draftcell.cli.connection import Connection, Phones
 from draftcell.cli.gateway import gateway
 from draftcell.cli.screen import ReplyScreen
-from draftcell.client import RequestError
+from draftcell.client import Client, ClientError, RequestError
 from draftcell.errors import UserError
 from draftcell.models.standin.words import Words
+from draftcell.protocol.phone import Error
 
 DIM = "\x1b[2m"
 
@@ -76,6 +79,21 @@ async def test_every_reply_has_room_for_its_limit_unless_its_question_fills_the_
     assert set(lengths) == {20}
     assert len(prompts) <= 32 and sum(prompt.endswith(" abc") for prompt in prompts) == 1
     assert not await conversation.take_turn("?" * 350, answer)
+
+
+@in_loop
+async def test_a_reply_that_fails_after_its_admission_is_not_asked_again_with_less_history():
+    async with StubCell([5, 6, 0]) as cell, Client(cell.urls, "ada") as client, asyncio.timeout(10):
+        conversation, turn = Conversation(Words(), None, 9), partial(Turn, client, Words(), Console(), 1, 0.0)
+        await turn().take(conversation, "A")
+        cell.stall_at = 2
+        taking = asyncio.create_task(turn().take(conversation, "B"))
+        while not (client._phone.session and client._phone.session.tokens):
+            await asyncio.sleep(0.01)
+        cell.stall_at = None
+        client._phone.answered(Error(client._phone.session.ticket, "bad_request", "out of memory"), True)
+        with pytest.raises(ClientError, match="out of memory"):
+            await taking
 
 
 @in_loop

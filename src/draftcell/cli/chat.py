@@ -171,14 +171,17 @@ class Turn:
             finally:
                 hint.cancel()
             screen = self._screen = self._screen or self._stack.enter_context(ReplyScreen(Console()))
-            async for update in reply.updates(drafts=screen.shows_drafts):
-                if update.final:
-                    self._first_s = self._first_s or time.monotonic() - self._began
-                    parts.append(settled.feed(update.final))
-                    screen.add(parts[-1])
-                    if client.primary and [client.primary] != self._servers[-1:]:
-                        self._servers.append(client.primary)
-                screen.show(settled.preview(update.draft))
+            try:
+                async for update in reply.updates(drafts=screen.shows_drafts):
+                    if update.final:
+                        self._first_s = self._first_s or time.monotonic() - self._began
+                        parts.append(settled.feed(update.final))
+                        screen.add(parts[-1])
+                        if client.primary and [client.primary] != self._servers[-1:]:
+                            self._servers.append(client.primary)
+                    screen.show(settled.preview(update.draft))
+            except RequestError as error:  # it was admitted, so a shorter history is no cure, and text may be showing
+                raise ClientError(str(error)) from error
         count, self._finish = len(reply.tokens), reply.finish
         self._tokens += count
         if not (crowded := reply.finish == Finish.LENGTH and count < max_tokens):  # or it may end in half a character
