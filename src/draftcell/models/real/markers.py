@@ -7,6 +7,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Container, Sequence
 from functools import cached_property
 from operator import itemgetter
+from typing import Any
 
 from tokenizers import AddedToken, Tokenizer
 from tokenizers.models import WordLevel
@@ -31,6 +32,12 @@ class Markers:
             number: token
             for number, token in tokenizer.get_added_tokens_decoder().items()
             if token.special or _BRACKETED.fullmatch(token.content) or _spelled_by(template, token.content)
+        }
+        # The vocabulary proper may list a marker too, and then finds it in plain text, however that was normalised.
+        self._listed = {
+            token.content: number
+            for number, token in self._markers.items()
+            if len(token.content) > 1 and [each.id for each in tokenizer.model.tokenize(token.content)] == [number]
         }
         self._nonce = secrets.token_hex(16)
         # It has the added tokens and no vocabulary, so it only searches.
@@ -60,8 +67,9 @@ class Markers:
 
         An escaped spelling is split as ordinary text, and all else as the library would split it.
         """
-        tokenizer, true_ids = self._aliased if ESCAPE in prompt else (self._tokenizer, {})
-        if ESCAPE in prompt:
+        aliased = ESCAPE in prompt or self._listed
+        tokenizer, true_ids = self._aliased if aliased else (self._tokenizer, {})
+        if aliased:
             prompt, places = self._with_aliases(prompt, places)
         [encoding] = tokenizer.encode_batch([prompt], add_special_tokens=False)  # which lets other threads run
         offsets = encoding.offsets if places else []
@@ -96,6 +104,7 @@ class Markers:
     def _aliased(self) -> tuple[Tokenizer, dict[int, int]]:
         """A tokenizer that knows each marker only by a name that nobody can guess, and the true id of each new one."""
         definition = json.loads(self._tokenizer.to_str())
+        _rename(definition["model"], {spelling: self._alias(number) for spelling, number in self._listed.items()})
         true_ids = {}
         for token in definition["added_tokens"]:
             if token["id"] in self._markers:
@@ -103,6 +112,18 @@ class Markers:
             true_ids[token["content"]] = token["id"]
         tokenizer = Tokenizer.from_str(json.dumps(definition))
         return tokenizer, {new: true_ids[token.content] for new, token in tokenizer.get_added_tokens_decoder().items()}
+
+
+def _rename(model: dict[str, Any], names: dict[str, str]) -> None:
+    """A Unigram model lists its vocabulary with scores, and the others map it to ids."""
+    if isinstance(vocabulary := model["vocab"], list):
+        model["vocab"] = [[names.get(spelling, spelling), score] for spelling, score in vocabulary]
+    else:
+        model["vocab"] = {names.get(spelling, spelling): number for spelling, number in vocabulary.items()}
+    if "merges" in model:
+        model["merges"] = [pair for pair in model["merges"] if names.keys().isdisjoint((*pair, "".join(pair)))]
+    if model.get("unk_token") in names:
+        model["unk_token"] = names[model["unk_token"]]
 
 
 def _spelled_by(template: str, spelling: str) -> bool:

@@ -10,18 +10,20 @@ from pathlib import Path
 from typing import Any
 
 from jinja2 import TemplateError
-from tokenizers import Tokenizer, decoders
+from tokenizers import Tokenizer
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
 from transformers.convert_slow_tokenizer import bytes_to_unicode
 
 from draftcell.errors import UserError
 from draftcell.models.real.files import ModelFiles
 from draftcell.models.real.markers import Markers
-from draftcell.models.text import ChatMessage, Tool, ToolCall
+from draftcell.models.text import ChatMessage, Tool, ToolCall, reply_text
 from draftcell.models.tools import call_text, described, spelled_out
 
 # A prompt that begins with this noncharacter gets no opening token, as when a chat template has none.
 NO_OPENING = "\ufdd1"
+
+CHECKED_PIECES = 4000
 
 _BYTE_OF = {char: byte for byte, char in bytes_to_unicode().items()}
 
@@ -52,10 +54,12 @@ class RealText:
 
         added = core.get_added_tokens_decoder()
         vocabulary = sorted(core.get_vocab().items())
-        byte_level = isinstance(core.decoder, decoders.ByteLevel)
+        byte_level = _is_byte_level(definition["decoder"] or {})
         self._pieces = {
             number: _bytes_of(spelling, byte_level and number not in added) for spelling, number in vocabulary
         }
+        if core.decoder is not None:
+            self._check_pieces([number for _, number in vocabulary if number not in added])
         # Many fine-tuned models do not mark their end token as special.
         silent = {number for number, token in added.items() if token.special} | (self.end_tokens & self._pieces.keys())
         spellings = {number: self._pieces.pop(number).decode(errors="replace") for number in sorted(silent)}
@@ -109,6 +113,17 @@ class RealText:
         tokens = opening + tokens or [self._blank]
         return tokens, [min(len(opening) + cut, len(tokens) - 1) for cut in cuts]
 
+    def _check_pieces(self, tokens: list[int]) -> None:
+        """A reply is shown, cut and constrained token by token, which gives the library's text only for some decoders.
+
+        Decoders treat a text's first token apart, so that one is left out of the comparison.
+        """
+        whole = [token for token in tokens if self.piece(token).decode(errors="ignore").encode() == self.piece(token)]
+        sample = whole[:: len(whole) // CHECKED_PIECES + 1]
+        first, text = (self._core.decode(each, skip_special_tokens=False) for each in (sample[:1], sample))
+        if text != first + reply_text(self, sample[1:]):
+            raise UserError(f"model {self._name}: its tokenizer's decoder must be byte-level or like SentencePiece's")
+
     @cached_property
     def _template_has_tools(self) -> bool:
         """Whether it shows tools and their results, and writes a call just as `tool_grammar` would have it."""
@@ -153,6 +168,10 @@ def _read(path: Path) -> Any:
 
 def _listed(value: Any) -> list[Any]:
     return value if isinstance(value, list) else [] if value is None else [value]
+
+
+def _is_byte_level(decoder: dict[str, Any]) -> bool:
+    return decoder.get("type") == "ByteLevel" or any(map(_is_byte_level, decoder.get("decoders", ())))
 
 
 def _bytes_of(spelling: str, byte_level: bool) -> bytes:
