@@ -3,11 +3,14 @@
 import asyncio
 import re
 import secrets
+import signal
+import subprocess
 import time
 from contextlib import closing, contextmanager
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 from real_fleet import RealFleet, real_fleet, until
 from uplink.namespaces import BRIDGE, STATION, rates_bit_s, run, station
 
@@ -137,6 +140,29 @@ def test_classes_follow_the_shares_and_the_addresses(tmp_path):
         assert "dcell0" not in run("ip link") + run(f"tc filter show dev {BRIDGE} ingress")
         missing = fleet.run("enforce", "--device", "wlan9")
         assert (missing.returncode, missing.stderr.count("\n"), "wlan9" in missing.stderr) == (2, 1, True)
+
+
+def test_the_rules_come_back_with_a_device_that_is_made_anew(tmp_path):
+    with station(0), enforcer_alone(tmp_path) as (fleet, _):
+        asyncio.run(tell(({"a": 500_000}, {"a": "198.18.1.9"})))
+        run(f"ip link del {BRIDGE}")
+        until(lambda: "does not exist" in fleet.log("enforcer"))
+        assert BRIDGE in asyncio.run(tell(({"a": 500_000}, {}))).refusal
+        run(f"ip link add name {BRIDGE} up type bridge")
+        until(lambda: "in force again" in fleet.log("enforcer"))
+        assert "dcell0" in run(f"tc filter show dev {BRIDGE} ingress")
+        assert rates_bit_s() == {"198.18.1.9": sure(500_000)}
+
+
+def test_a_reload_takes_a_new_capacity_and_refuses_a_new_address(tmp_path):
+    with station(0), enforcer_alone(tmp_path) as (fleet, enforcer):
+        fleet.write(Fleet(servers=SERVERS, cells=(replace(CELLS[0], shaper="127.0.0.1:7404"),)))
+        enforcer.process.send_signal(signal.SIGHUP)
+        until(lambda: "nothing was reloaded: shaper" in fleet.log("enforcer"))
+        fleet.write(Fleet(servers=SERVERS, cells=(replace(CELLS[0], capacity_mbit_s=2),)))
+        enforcer.process.send_signal(signal.SIGHUP)
+        show = ["tc", "class", "show", "dev", "dcell0"]  # which fails while the device is being made again
+        until(lambda: b"rate 2Mbit" in subprocess.run(show, capture_output=True, check=False).stdout)
 
 
 def test_a_rider_is_served_beside_a_flood_through_restarts_of_the_enforcer_and_the_primary(tmp_path):

@@ -10,7 +10,7 @@ from pathlib import Path
 import uvloop
 
 from draftcell.enforcer.gateway import Gateway
-from draftcell.enforcer.listener import ControlListener
+from draftcell.enforcer.listener import ControlListener, shaped_cell
 from draftcell.errors import UserError
 from draftcell.net.process import prepare, stop_signal
 from draftcell.settings import CellSettings, Fleet, load_fleet
@@ -23,7 +23,7 @@ def enforce(*, fleet: Path, device: str, cell: int = 0, listen: str | None = Non
     """Hold a cell's real phones to their uplink shares with `tc`, on the Linux gateway that they enter by.
 
     It needs CAP_NET_ADMIN, and removes its rules when it stops.
-    SIGHUP reads the servers, secrets and certificates again.
+    SIGHUP reads the servers, the capacity, secrets and certificates again.
 
     Example: `draftcell enforce --fleet fleet.toml --cell 0 --device wlan0`
 
@@ -51,9 +51,12 @@ async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
             hangup.clear()
             try:
                 fleet = load_fleet(path)
-                servers = await asyncio.to_thread(_phone_ports, fleet, listener.settings)  # shares go on meanwhile
+                settings = shaped_cell(fleet, cell)
+                if settings.shaper != listener.settings.shaper:
+                    raise UserError(f"shaper: it is now {settings.shaper}, so start this process again")
+                servers = await asyncio.to_thread(_phone_ports, fleet, settings)  # shares go on meanwhile
                 listener.reload(fleet)
-                gateway.serve(servers)
+                gateway.serve(settings, servers)
             except UserError as error:
                 log.warning("nothing was reloaded: %s", error)
 
@@ -64,7 +67,7 @@ async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
             await gateway.set_up()
             log.info("cell %d shapes %s, and takes shares on %s", cell, device, listener.settings.shaper)
             async with asyncio.TaskGroup() as group:
-                tasks = group.create_task(gateway.follow()), group.create_task(reload_at(hangup))
+                tasks = [group.create_task(each) for each in (gateway.follow(), gateway.watch(), reload_at(hangup))]
                 await stop.wait()
                 for task in tasks:
                     task.cancel()
@@ -73,8 +76,6 @@ async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
 
 
 def _phone_ports(fleet: Fleet, cell: CellSettings) -> set[tuple[str, int]]:
-    if fleet.server(cell.home) is None:
-        raise UserError(f"servers: {cell.home} was the home of cell {cell.id}, so start this process again")
     ports = set()
     for server in filter(None, map(fleet.server, fleet.candidates(cell))):
         try:

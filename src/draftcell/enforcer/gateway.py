@@ -17,6 +17,7 @@ from draftcell.settings import CellSettings
 
 PREFERENCE = 7403  # of its filters on the phones' device, which may have others
 FOR_JOINING = 0.25  # of each share above the floor; or one phone that filled the uplink would keep all others out
+LOOK_EVERY_S = 1.0  # at the phones' device, which loses its filters if it is made anew
 QUEUE_PACKETS = 8  # in each of a phone's queues, which a thin share takes seconds to empty
 
 log = logging.getLogger(__name__)
@@ -36,6 +37,7 @@ class Gateway:
         self._placed: dict[str, str] = {}  # a phone with a share keeps its last address while it dials again
         self._waiting: list[Callable[[str], object]] = []
         self._news = asyncio.Event()
+        self._working = asyncio.Lock()
         self._changed = self._broken = False
 
     def set_shares(self, changes: dict[str, int]) -> None:
@@ -61,10 +63,23 @@ class Gateway:
         self._waiting.append(callback)
         self._news.set()
 
-    def serve(self, servers: Iterable[tuple[str, int]]) -> None:
-        """Shape the traffic to these servers instead."""
-        if (servers := sorted(servers)) != self.servers:
-            self.servers, self._broken = servers, True
+    def serve(self, cell: CellSettings, servers: Iterable[tuple[str, int]]) -> None:
+        """Shape the traffic to these servers instead, and to that cell's capacity."""
+        if (servers := sorted(servers), cell.capacity_mbit_s) != (self.servers, self._cell.capacity_mbit_s):
+            self.servers, self._cell, self._broken = servers, cell, True
+            self._news.set()
+
+    async def watch(self) -> NoReturn:
+        """The classes outlive the phones' device, so no change to them would fail when they have ceased to bind."""
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            async with self._working:
+                filters = ""
+                with suppress(UserError):
+                    filters = await _run("tc", "filter", "show", "dev", self._device, "ingress")
+                if f"pref {PREFERENCE} " not in filters:
+                    self._broken = True
+                    self._news.set()
 
     async def set_up(self) -> None:
         """Replaces whatever an earlier process left."""
@@ -95,7 +110,8 @@ class Gateway:
             self._news.clear()
             waiting, self._waiting, before = self._waiting, [], trouble
             try:
-                await self._apply()
+                async with self._working:
+                    await self._apply()
                 trouble = ""
             except UserError as error:
                 self._broken, trouble = True, str(error)

@@ -6,22 +6,25 @@ from functools import partial
 from draftcell.errors import UserError
 from draftcell.net import websocket
 from draftcell.net.security import Security
-from draftcell.settings import Fleet
+from draftcell.settings import CellSettings, Fleet
 from draftcell.uplink.control_port import ControlPort
 
 MOST_CONTROL_BYTES = 1 << 20
+
+
+def shaped_cell(fleet: Fleet, cell: int) -> CellSettings:
+    shaped = {settings.id: settings for settings in fleet.cells if settings.shaper}
+    if cell not in shaped:
+        raise UserError(f"--cell: must be one of the fleet's cells that name a shaper, {list(shaped)}")
+    return shaped[cell]
 
 
 class ControlListener:
     """Owns the port's address, secrets and certificates."""
 
     def __init__(self, fleet: Fleet, cell: int) -> None:
-        settings = next((settings for settings in fleet.cells if settings.id == cell), None)
-        if settings is None or settings.shaper is None:
-            shaped = [settings.id for settings in fleet.cells if settings.shaper]
-            raise UserError(f"--cell: must be one of the fleet's cells that name a shaper, {shaped}")
-        self.settings = settings
-        self.host, _, port = settings.shaper.rpartition(":")
+        self.settings = shaped_cell(fleet, cell)
+        self.host, _, port = str(self.settings.shaper).rpartition(":")
         self.port = int(port)
         self.security = Security(fleet)
 
