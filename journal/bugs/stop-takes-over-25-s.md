@@ -1,15 +1,25 @@
-# A server that cannot hand over stops just after its 25 s
+# A server that cannot hand over stopped just after its 25 s
 
-State: open
+State: fixed
 
 Found by: both [checks of the promises](../promise-checks.md)
 
-## How it shows
+## How it showed
 
-All three servers get SIGTERM at once, under load. The last one exits after 25.2 to 25.5 s, where the manual promises 25 s. Each exits with 0, and nothing is lost.
+All three servers got SIGTERM at once, under load. The last one exited after 25.2 to 25.5 s, where the manual promises 25 s. Each exited with 0, and nothing was lost.
 
-## What causes it
+## What caused it
 
-Nobody can take the cell, so the drain runs to its deadline. `DRAIN_WITHIN_S` is the whole 25 s, and leaves no time for the exit itself.
+Nobody could take the cell, so the drain ran to its deadline. That was the whole 25 s, and left no time for the exit itself.
 
-No fix was tried, and no test shows it.
+## The fix
+
+The drain is given up after 23 s (`server/stopping.py`).
+
+## The test
+
+`test_a_drain_that_cannot_end_is_given_up_in_time_to_exit_within_25_s` in `tests/sim/test_stopping.py`.
+
+## What it cost
+
+A drain that goes ahead regardless, after 15 s, has 8 s to finish where it had 10.

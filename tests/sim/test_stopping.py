@@ -32,3 +32,13 @@ def test_a_cold_standby_that_turns_up_just_before_the_deadline_is_warmed_first()
     spare.start(sim.fleet)
     sim.run_until(lambda: sim.primary() is spare, 20, "a handover")
     assert sim.conclude().waits.longest_s[0] < 1.5
+
+
+def test_a_drain_that_cannot_end_is_given_up_in_time_to_exit_within_25_s():
+    sim = running()
+    for machine in sim.machines.values():
+        sim.call(machine, machine.node.drain)
+    node = sim.primary().node
+    stopping = Stopping(node, sim.now_s)
+    sim.run_until(lambda: stopping.overdue(sim.now_s), 24, "the drain to be given up, with a second left to exit")
+    assert not node.drained()
