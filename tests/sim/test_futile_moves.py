@@ -157,3 +157,16 @@ def test_a_verifier_that_was_slow_from_its_start_holds_up_no_drain_once_it_is_qu
         machine.verifier.slow_to(120)
     old.node.drain()
     sim.run_until(lambda: sim.primary() is not old, 10, "a handover")
+
+
+def test_riders_who_hang_up_while_a_return_home_is_held_are_not_taken_for_phones_that_reach_only_the_home():
+    sim = running({"count": 9, "reply_tokens": 3000})
+    home = sim.primary()
+    sim.faults.inject("kill")()
+    sim.run_until(lambda: home.process.alive, 1, "a restart", step_s=0.001)
+    home.node.cells[0]._get_ready = lambda *_: "its verifier is slow"
+    sim.run_for(8)
+    for phone in range(5):
+        sim.riders[phone].phone.links.close()
+    sim.run_for(6)
+    assert epochs(sim) == 2

@@ -32,6 +32,7 @@ class Successor:
     answered_at: float = -inf
     waiting_for: str = ""
     reached_from: float = inf  # since when its answers have kept saying that the phones reach it
+    missed_from: float = inf  # since when it has been asked about phones that the primary does not hear
     passed_over_at: float = -inf
 
     @property
@@ -44,8 +45,12 @@ class Successor:
         return median(self.gaps_s)
 
     def reached(self, now: float) -> bool:
-        """The phones have been answering it for a while, so they are not just coming back to every server together."""
-        return now - self.answered_at < ABSENT_S and self.answered_at - self.reached_from >= LATE_S
+        """The silent phones have answered it for a while, so they are not just coming back to every server together.
+
+        What it said earlier, for a planned move, was about the others.
+        """
+        since = max(self.reached_from, self.missed_from + self.round_trip_s)
+        return now - self.answered_at < ABSENT_S and self.answered_at - since >= LATE_S
 
     def unready(self, sessions: int, now: float) -> str:
         """What it still lacks for a planned handover, if anything."""
@@ -75,6 +80,7 @@ class Successors:
                 continue
             self.listed.append(each := before.get(member.name) or Successor(follower, said, now, (0, now)))
             each.follower, each.condition, each.round_trip_s = follower, said, self._context.round_trip_s(member.name)
+            each.missed_from = min(each.missed_from, now) if plight.unreached else inf
             if said.phones + phones > each.most_links[0]:
                 each.most_links = said.phones + phones, now
             patience_s = STRAGGLERS_S + (0 if said.phones else PROMISED_RESUME_S)
