@@ -11,7 +11,12 @@ The network between two stations is cut, and a rider moves from one to the other
 ## Why it is left
 
 Only the old cell knows which tokens were acknowledged, and only it can stop the reply there. Going on from the phone's word could commit a position twice, and with an engine that wavers could [change saved tokens](move-from-a-stale-copy.md).
-No design keeps Saved, Once and the 5 s on both sides of a cut, so the wait gives way. The app may ask again with a new seed at any time.
+
+No design keeps Once and the 5 s on both sides of a cut. Say that the phone has n tokens, and compare two runs. In the first, the old cell has committed no more. In the second it has saved and acknowledged position n, and
+the ack was lost as the train left. The phone and the new cell see exactly the same in both, whatever the phone carries, so the new cell must do the same in both. If it commits position n, that position is committed twice in the second run.
+If it waits, the first run misses its 5 s. A lease on the session does not help: it stops the old cell later, and does not say what that had committed by then.
+
+So the wait gives way. The app may ask again with a new seed at any time.
 
 ## The test
 
