@@ -1,6 +1,6 @@
-# A cell that recovers on a slow verifier stays there
+# A cell that recovers on a slow verifier stayed there
 
-State: open
+State: fixed
 
 Found by: `chaos`, seed 700015 at 906c325
 
@@ -14,15 +14,17 @@ for as long as the verifier was slow, while both standbys had room. No token is 
 A verifier counts as slow only against its own past, and this one has no quicker past. An unplanned handover needs a delay that is the machine's own, and a crowd is not one.
 A recovery ranks the servers before they have measured their verifiers.
 
-## What might fix it
+## The fix
 
-Hand over when the primary has more sessions than it can serve in time, and a standby has room for all of them. That was not tried.
+A cell also moves when a wait has passed 1.5 s, one turn for each of its verifier's sessions takes over 2 s, and a standby has room for all of the cell's (`overfull` in `cell/handover/rule.py`).
+Such a crowd does not go with the cell. The usual cooldown applies.
 
-## The test
+## The tests
 
-`tests/sim/test_slow_from_the_start.py`, which is expected to fail.
+The first in `tests/sim/test_slow_from_the_start.py`, and `test_a_verifier_with_too_few_turns` in `tests/core/test_handover_rule.py`.
 
-## A similar case
+## What it cost
 
-In seed 100071 at 0b0a28a, a cell moved to a slow verifier "as phones do not reach" its primary, although every phone that was there had tokens. One then waited 3.1 s. Five riders had left
-just before the previous handover, and their kept seats may have been taken for silent phones. That was not confirmed, and has no test.
+The move is unplanned, so with caches its sessions may wait for a prefill once more. It is made only where the 2 s would be broken in every round.
+
+A second case in the same batch of seeds had [another cause](riders-who-hang-up-move-a-cell.md).

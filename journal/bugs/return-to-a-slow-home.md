@@ -1,6 +1,6 @@
 # A cell went home to a verifier that had no room for it
 
-State: partly fixed
+State: fixed
 
 Found by: `chaos`, once it drew slow verifiers that outlast a storm
 
@@ -27,8 +27,9 @@ that even when it has no room.
 
 Such a cell stays away from home until the home has room.
 
-## What is left
+## A home that had become quick
 
-A home that was slow from its start, and then has no work, never learns that it has become quick. It goes on reporting no room, so the cell stays where it is, and is served in time there,
-until the home is restarted. `chaos` found that in seed 900051 at 6852cd5. The second test in `tests/sim/test_slow_from_the_start.py` shows it, and is expected to fail.
-Running the trial batches again on an idle home should mend it, but was not tried.
+A home that was slow from its start, and then had no work, never learnt that it had become quick. It went on reporting no room, so the cell stayed away until the home was restarted. `chaos` found that in seed 900051 at 6852cd5.
+
+An idle server that is asked to get ready, and has no room for the cell's phones, now runs its trial batches again every 2 s. They count towards its costs, unless they take over twice as long as was predicted.
+The second test in `tests/sim/test_slow_from_the_start.py` shows it.

@@ -3,7 +3,7 @@
 import pytest
 
 from draftcell.cell.handover.lag import Stalls
-from draftcell.cell.handover.rule import Plight, next_cooldown_s, should_move
+from draftcell.cell.handover.rule import Load, Plight, next_cooldown_s, should_move
 from draftcell.protocol.peer import Condition
 
 
@@ -30,6 +30,22 @@ from draftcell.protocol.peer import Condition
 def test_the_rule(case, wait_s, delay_s, lag_s, their_lag_s, room, cooling, moves):
     successor = Condition(True, False, 0, 100, room, lag_s=their_lag_s)
     assert should_move(Plight(100, wait_s, delay_s, lag_s), successor, False, cooling) == moves, case
+
+
+@pytest.mark.parametrize(
+    ("case", "wait_s", "batch_s", "room", "draining", "cooling", "moves"),
+    [
+        ("a round takes 2.4 s", 1.6, 0.6, 100, False, False, True),
+        ("no wait shows it", 1.4, 0.6, 100, False, False, False),
+        ("a cold cache, and a round that fits", 4.0, 0.45, 100, False, False, False),
+        ("the successor has no room", 1.6, 0.6, 99, False, False, False),
+        ("the successor is leaving", 1.6, 0.6, 100, True, False, False),
+        ("the last move has yet to help", 1.6, 0.6, 100, False, True, False),
+    ],
+)
+def test_a_verifier_with_too_few_turns(case, wait_s, batch_s, room, draining, cooling, moves):
+    own = Plight(100, wait_s, load=Load(32, batch_s, 100, 100))
+    assert should_move(own, Condition(True, draining, 0, 100, room), False, cooling) == moves, case
 
 
 @pytest.mark.parametrize(

@@ -1,10 +1,8 @@
 """A verifier that is slow from its start has no quicker past to be compared with."""
 
-import pytest
 from simulated import longest_gap_s, running
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/recovery-on-a-slow-verifier.md")
 def test_a_cell_that_recovers_on_a_verifier_with_no_room_moves_to_one_that_has():
     sim = running({"count": 6, "reply_tokens": 3000}, max_batch=1, fixed_ms=10)
     home = sim.primary()
@@ -17,7 +15,6 @@ def test_a_cell_that_recovers_on_a_verifier_with_no_room_moves_to_one_that_has()
     assert longest_gap_s(sim, since_s) < 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/return-to-a-slow-home.md")
 def test_a_cell_returns_to_a_home_that_started_slow_and_is_now_quick():
     sim = running(14, max_batch=1, fixed_ms=10)
     home = sim.primary()

@@ -215,8 +215,9 @@ class Cell:
         The primary asks ten times a second for as long as it wants to hand over, and goes ahead once nothing is.
         """
         role, runner = self.replica.role, self._resources.loop.runner
+        if self.condition().lacks(len(self.connections)) or runner.slow:
+            runner.probe_again(now)  # with no work, it would never learn that it has become quick
         if runner.slow:
-            runner.probe_again(now)
             return "its verifier is slow"
         guest = self._resources.lender.texts.cells[self.settings.id]
         if not guest.may_take_over(self._resources.prefill.pace.tokens_s(0) * MOVE_S / 2, now):

@@ -55,7 +55,7 @@ class BatchRunner:
         return median(self._recent) > SLOW
 
     def probe_again(self, now: float) -> None:
-        """See whether an idle verifier is still slow. These batches leave the fit alone, or slow would become usual."""
+        """Measure an idle verifier again. Slow batches among these leave the fit alone, or slow would become usual."""
         if self.idle and now > self._probed_at + PROBE_AGAIN_S:
             self._probes, self._probing_again = probes(self._verifier, self._prefill, now), True
             self._probe(None)
@@ -93,7 +93,8 @@ class BatchRunner:
                     self._late_at = -inf
                 elif self.slow:
                     self._late_at = verified.end
-            if self._warmed_up and verified.typical and not self._probing_again:
+            passing = self._probing_again and verified.end - verified.start > SLOW * predicted_s
+            if self._warmed_up and verified.typical and not passing:
                 self._cost.observe(len(jobs), drafted, verified.end - verified.start, prefilled)
             self._warmed_up = True
             if self._prefill.needed:

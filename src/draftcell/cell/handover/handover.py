@@ -24,6 +24,7 @@ PATIENCE_S = 3 * PROMISED_RESUME_S  # before a drain goes ahead regardless, or a
 SPARES_WITHIN_S = 8.0  # of its first token, a weak phone has a spare link to each of two standbys
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
+OVERFULL = "its verifier has too few turns for its sessions"
 UNREACHED = "phones do not reach it"
 
 
@@ -70,8 +71,12 @@ class Handover:
             if plight.unreached:
                 self._poll(successor, planned=False)
             if rule.should_move(plight, successor.condition, reached := successor.reached(now), now < self._cool_at):
-                reason, lag_s = (UNREACHED, 0.0) if plight.unreached and reached else (plight.reason, plight.lag_s)
-                self._ask(successor, reason, lag_s, now)
+                if plight.unreached and reached:
+                    self._ask(successor, UNREACHED, 0.0, now)
+                elif rule.lagging(plight, successor.condition):
+                    self._ask(successor, plight.reason, plight.lag_s, now)
+                else:
+                    self._ask(successor, OVERFULL, 0.0, now)
                 return True
         return False
 

@@ -3,9 +3,11 @@
 A cell moves when its deadlines are being missed or are about to be, and the successor passes the admission test and
 would do better. Long waits alone prove nothing: a crowd, a cold cache or a fault that every server shares would go with
 the cell. So both servers are judged by their **lag**, which is what the machine adds to a wait, whatever its load.
+The one crowd that would not go with the cell is more than this verifier has turns for, where the successor has them.
 """
 
 from collections.abc import Sequence
+from math import ceil
 from typing import NamedTuple
 
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
@@ -52,9 +54,19 @@ def failing(own: Plight) -> bool:
     return max(own.wait_s, own.delay_s) + own.delay_s > TOO_LONG_S
 
 
+def overfull(own: Plight) -> bool:
+    """The waits are long, and will stay so: one turn for each session takes more than is promised."""
+    slots, batch_s, sessions, every = own.load
+    return sessions > 0 and own.wait_s > TOO_LONG_S and ceil(every / slots) * batch_s > PROMISED_WAIT_S
+
+
 def better(own_lag_s: float, their_lag_s: float) -> bool:
     """By more than the move costs. A standby has less to do than it would as the primary, so its lag counts twice."""
     return own_lag_s > 2 * their_lag_s + ANSWER_S
+
+
+def lagging(own: Plight, successor: Condition) -> bool:
+    return failing(own) and better(own.lag_s, successor.lag_s)
 
 
 def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool) -> bool:
@@ -64,9 +76,8 @@ def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool)
     """
     if own.unreached and reached and not cooling:
         return True
-    stopped = own.delay_s > TOO_LONG_S
-    may = stopped or not (cooling or successor.lacks(own.sessions))
-    return may and failing(own) and better(own.lag_s, successor.lag_s)
+    stopped, roomy = own.delay_s > TOO_LONG_S, not (cooling or successor.lacks(own.sessions))
+    return (roomy and overfull(own) and successor.willing) or ((stopped or roomy) and lagging(own, successor))
 
 
 def next_cooldown_s(cooldown_s: float, led_s: float, doubling: bool) -> float:
