@@ -1,6 +1,6 @@
 # A drained server kept expired text, and a removed cell's text came back
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0.3.0, and for the second case the simulator's random faults
 
@@ -13,19 +13,27 @@ Found by: the review of 0.3.0, and for the second case the simulator's random fa
 
 A spare learns that its copy has expired in the election that it runs while it hears no primary. A primary keeps calling a drained server, so that one ran none.
 
-The servers that dropped a removed cell's copy forgot its sessions, and left no mark to say that they had expired.
+Each server dropped a removed cell's copy on its own timer, and left no sign of it. A server that slept kept its copy, and so did one that restarted, since its timer began again. If that copy was short, a resume got
+`position_not_saved`, or had its tokens made again. `chaos` met that about once in 250 seeds. The same timer let one wrong fleet file delete the last copy of a stopped cell.
 
 ## The fix
 
-A spare that holds sessions runs its election even while it is called. The second case is open, since its fix was undone.
+- A spare that holds sessions runs its election even while it is called.
+- A server whose fleet file lacks a cell asks the record's servers and its own neighbours (`cell/removals.py`). Its timer runs only while most of them have the same cells as it has, and starts again whenever one still holds the cell.
+  If the cell is served without it, the copy goes by the cell's clock, as a spare's does.
+- A copy that is dropped with its cell leaves a note: the epoch and the write up to which it was in step. If a census finds no whole copy that got as far, every session that is left expires. A note is never a mark, so one that
+  comes late deletes nothing.
 
 ## The tests
 
-The tests of a drained server and of one that slept, in `tests/sim/test_expiry_by_line.py`. The second is expected to fail.
+`tests/sim/test_removed_cells.py`, and the tests of a drained server and of one that slept in `tests/sim/test_expiry_by_line.py`.
 
 ## What it cost
 
-A drained server reads the record every 5 s until its copy has gone.
+- A drained server reads the record every 5 s until its copy has gone.
+- A removed cell's text stays while half of the servers that are asked are down, or have other cells in their files. Each is asked once a second until then.
+- Two more fields in a log's entries, and in the answer to a comparison. A server of the last release still drops its copy alone, and leaves no note.
+- If a copy that is whole outlasts the removal, its sessions can be resumed again, as in a cell that was only stopped.
 
 ## The mark that was tried, and undone
 
@@ -35,7 +43,7 @@ A server that dropped a removed cell's copy first moved its mark past all that i
 2. That kept the text for ever where the others went on serving, as the tester of the data folder found. So a call counted only if it needed the copy, or its record counted on it. That part stays.
 3. The last check of the promises then lost replies again, in a stopped cell that had already dropped that server. And a server that hears nobody at all could never have known.
 
-One server that slept through a removal looks just like two that were stopped while a third had a wrong file. Losing saved replies is worse than reviving deleted ones, so a server's own timer now expires nothing
-elsewhere. The tests whose names begin `test_one_servers_wrong_fleet_file` show each step. A sound fix needs the removal written in the record store, or a mark that counts only when most of the record's servers have dropped their copies.
+One server that slept through a removal looks just like two that were stopped while a third had a wrong file, so no server can decide alone. The tests whose names begin `test_one_servers_wrong_fleet_file` show each step.
 
-A server that merely restarts during the removal keeps its copy too, since its timer starts again. If that copy is short, a resume gets `position_not_saved`, or has its tokens made again. `chaos` meets this about once in 250 seeds.
+A mark would not do even with agreement. Two servers that were paused can serve on without the one that dropped its copy, in the very second that its mark covers. Writing the removal to the record store was not built: it needs the
+same agreement first, and a restore would undo it.

@@ -160,7 +160,6 @@ def test_a_drained_server_that_keeps_running_drops_its_text():
     assert holders(sim) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy that is dropped with its cell leaves no mark")
 def test_a_server_that_slept_while_its_cell_was_removed_brings_nothing_back():
     sim = running(1, 1, retention_s=15)
     fleet = sim.fleet

@@ -14,6 +14,7 @@ def test_a_standby_with_a_later_mark_does_not_keep_what_an_older_primary_fills_i
     sim.reload(replace(fleet, cells=fleet.cells[1:]))
     restart = sim.faults.inject("kill", other)
     sim.run_for(18)
+    home.node.copies[0].discard()
     table = home.node.copies[0].table
     table.clock += 2
     table.expire(table.clock)  # as if it had followed a primary that served on

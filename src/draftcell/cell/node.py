@@ -10,6 +10,7 @@ from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.health import concerns
 from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Inbound, Peers
+from draftcell.cell.removals import Removals
 from draftcell.cell.service import Resources
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.lending.lender import Lender
@@ -63,6 +64,7 @@ class Node:
         self.copies = Copies(disk, clock, fleet.retention_s)
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
+        self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
         cost = VerifierCost(slots(verifier))
         prefill = Prefill(verifier, cost)
@@ -214,7 +216,8 @@ class Node:
         self.resources.prefill.tick(now)
         self.lender.texts.tick(now)
         self.resources.loop.tick(now)
-        self.copies.tick(now, elapsed_s, self.cells, self.resources.fleet.retention_s)
+        self._removals.tick(now, elapsed_s, self.cells)
+        self.copies.tick(now, self.resources.fleet.retention_s)
 
     def _calm(self, now: float) -> bool:
         resources = self.resources
@@ -253,9 +256,11 @@ class Node:
             if isinstance(message, peer.Offer | peer.Lent):
                 resources.loop.catch_up()
             cell.receive(sender, message)
+        elif isinstance(message, peer.Witness):
+            self._removals.witnessed(message)
         elif isinstance(message, peer.PreVote | peer.Lead):
-            if isinstance(message, peer.PreVote) or message.needed or self.me.name in message.record.holders:
-                self.copies.asked_for(message.cell)
+            if isinstance(message, peer.Lead) or message.poll:  # a server that lacks the cell probes with 0
+                self._removals.still_held(message.cell)
             # A record may list this server from before the fleet file changed.
             for settings in resources.fleet.cells:
                 if settings.id == message.cell:

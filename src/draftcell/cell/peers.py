@@ -82,6 +82,10 @@ class Peers:
         """Those measured often enough to tell an operator."""
         return {name: min(trips_s) for name, trips_s in self.trips_s.items() if len(trips_s) >= STEADY_TRIPS}
 
+    def shares(self, name: str, part: str) -> bool:
+        """That part of its fleet file is the same as here, by the last echo on a link that is still open."""
+        return name in self.outbound and self.outbound[name].settings.get(part) == self.settings[part]
+
     def objection(self, theirs: peer.Greeting) -> tuple[str, str] | None:
         """Why a server is refused, and the two sides."""
         ours, sender = self.greeting, theirs.sender

@@ -13,6 +13,7 @@ STALLED_S = 1.0  # of a disk, after which its server gives its copy without sync
 NO_PROCESS = 0  # a start that names a disk and no running process
 
 Lines = dict[str, Count]  # by the name of a line of primaries: the second at which it began (`sessions.lines`)
+Progress = tuple[Count, Serial]  # an epoch, and a write of its primary
 
 
 class Member(Struct, array_like=True, frozen=True, gc=False):
@@ -182,6 +183,8 @@ class Holdings(Step):
     hashes: dict[bytes, int] = {}  # of those sessions' replies
     in_step_epoch: Count = 0  # the last in which this copy held all that its primary did
     lines: Lines | None = None
+    in_step_seq: Serial = 0  # up to this write at least
+    removed: Progress | None = None  # how far it had got, if it was dropped with its cell
 
 
 class Fill(Step):

@@ -1,7 +1,5 @@
 """All of a server's copies, including those of cells that have left its fleet file."""
 
-from collections.abc import Container
-
 from draftcell.ports import Clock, Disk, Stored
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.timing import AUDIT_S
@@ -9,14 +7,13 @@ from draftcell.sessions.lines import followed_unnamed
 
 
 class Copies(dict[int, SessionLog]):
-    """Owns the copies in one data folder, and sees that text which no cell expires still leaves it."""
+    """Owns the copies in one data folder, and the sweeps of its files."""
 
     def __init__(self, disk: Disk, clock: Clock, retention_s: int) -> None:
         super().__init__({cell: SessionLog(cell, disk, clock, log, retention_s) for cell, log in disk.load().items()})
         self._disk = disk
         self._clock = clock
         self._retention_s = retention_s
-        self._unheld_s: dict[int, float] = {}
         self._sweep_at = 0.0
         self._sweeping = False
         self._purges_asked = self.purges_done = 0
@@ -27,13 +24,10 @@ class Copies(dict[int, SessionLog]):
     def __missing__(self, cell: int) -> SessionLog:
         return self.setdefault(cell, SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s))
 
-    def tick(self, now: float, elapsed_s: float, held: Container[int], retention_s: int) -> None:
+    def tick(self, now: float, retention_s: int) -> None:
         self._retention_s = retention_s
-        self._unheld_s = {cell: self._unheld_s.get(cell, 0.0) + elapsed_s for cell in self if cell not in held}
-        for cell, copy in self.items():
+        for copy in self.values():
             copy.retention_s = retention_s
-            if self._unheld_s.get(cell, 0.0) > retention_s and copy.table:
-                copy.discard()  # with no mark: this file may be the only one that lacks the cell, which may be stopped
         if self._sweeping:
             return
         if self._purges_asked > self.purges_done and not any(copy.purging for copy in self.values()):
@@ -41,10 +35,6 @@ class Copies(dict[int, SessionLog]):
         elif now >= self._sweep_at:
             self._sweep_at = now + AUDIT_S
             self._sweep(retention_s, self.purges_done)
-
-    def asked_for(self, cell: int) -> None:
-        """Another server still has the cell in its fleet file, and may be waiting for this copy."""
-        self._unheld_s.pop(cell, None)
 
     def purge(self) -> int:
         """No file has a trace of what was erased or discarded so far, once `purges_done` reaches the result."""

@@ -3,9 +3,12 @@
 A write is on every member of the record, or on all but one standby and on the reserve. Only a process that has run
 since the record listed it knows that it has forgotten nothing. So a listed process may go on alone where acks never
 skip, and otherwise once it has merged one more such process. Any other primary needs a census.
+
+Copies that were dropped with a removed cell leave only a note of how far they had got. If a census finds none left that
+got as far, the rest may be short, so their sessions expire too.
 """
 
-from draftcell.protocol.peer import Member, Record
+from draftcell.protocol.peer import Holdings, Lines, Member, Progress, Record
 from draftcell.replication.context import Context
 from draftcell.replication.timing import LATE_S
 from draftcell.sessions import lines
@@ -25,15 +28,24 @@ class Inheritance:
         self._listed = not record.quorum and not record.unmerged
         self._vouched = self._listed and not record.skips
         self._merged: set[str] = set()
+        copy = context.copy
+        self._furthest = copy.progress if copy.whole else (0, 0)  # of the copies that are left
+        self._dropped: list[tuple[Progress, Lines]] = [(copy.removed, copy.table.lines)] if copy.removed else []
 
     @property
     def awaited(self) -> list[str]:
         unmerged = [member.name for member in self._record.backers if member.name not in self._merged]
         return unmerged if self._listed and not (self._vouched or self.complete) else []
 
-    def merged(self, member: Member, whole: bool) -> None:
+    def merged(self, member: Member, theirs: Holdings) -> None:
         self._merged.add(member.name)
+        whole = theirs.whole
         self._vouched |= self._listed and whole and member in self._record.backers
+        if theirs.removed:
+            self._dropped.append((theirs.removed, theirs.lines or {}))
+        elif whole:  # the last release does not say how far it got, so it may be the furthest
+            progress = (self._record.epoch if theirs.lines is None else theirs.in_step_epoch), theirs.in_step_seq
+            self._furthest = max(self._furthest, progress)
 
     def needs_census(self, now: float) -> bool:
         """A takeover first has the time that it usually takes, so that it seldom troubles the other candidates."""
@@ -47,6 +59,16 @@ class Inheritance:
             self.complete, copy.whole, self.written = True, True, copy.written
             if census_at >= self.began_at:
                 self._context.log("merged the copy of every server that may hold the cell")
+                self._expire_if_short()
             if census_at >= self.began_at or self._record.version == FOUNDING:
                 lines.begin(copy.table, self._record.epoch, self._context.me.start)
         return self.complete
+
+    def _expire_if_short(self) -> None:
+        """A dropped copy that lacks one of our lines says nothing of what that line served."""
+        table = self._context.copy.table
+        further = (known for progress, known in self._dropped if progress > self._furthest)
+        if not self._vouched and any(table.lines.keys() <= known.keys() for known in further):
+            self._context.log("the cell was out of the fleet file for too long, so the sessions that are left expire")
+            table.clock += lines.AHEAD_S
+            table.expire(table.clock)

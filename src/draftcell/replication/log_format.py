@@ -3,7 +3,7 @@
 import msgspec
 from msgspec import Struct
 
-from draftcell.protocol.peer import Lines, Piece, Record
+from draftcell.protocol.peer import Lines, Piece, Progress, Record
 from draftcell.sessions.archive import Sums, Totals
 from draftcell.sessions.table import Erasures
 
@@ -28,6 +28,8 @@ class Entry(Struct, array_like=True, omit_defaults=True, gc=False):
     checkpoint: Checkpoint | None = None
     in_step_epoch: int = 0
     lines: Lines | None = None  # with a checkpoint, and when they have changed
+    in_step_seq: int = 0
+    removed: Progress | None = None
 
 
 entries = msgspec.msgpack.Decoder(Entry)

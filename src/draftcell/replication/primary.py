@@ -232,7 +232,7 @@ class Primary:
         self._context.log(f"met a copy that ran on: the clock and {len(pieces)} sessions move {table.clock - clock} s")
 
     def merged(self, member: Member, holdings: peer.Holdings) -> None:
-        self._inheritance.merged(member, holdings.whole)
+        self._inheritance.merged(member, holdings)
         self.census.merged(member)
         self._expire(holdings.mark)
         self.write([])

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from draftcell.ports import Clock, Compaction, Disk, Stored
 from draftcell.protocol.limits import SEAT_KEPT_S
-from draftcell.protocol.peer import Lines, Piece, Record, encode
+from draftcell.protocol.peer import Lines, Piece, Progress, Record, encode
 from draftcell.replication.log_format import Checkpoint, Entry, entries
 from draftcell.replication.timing import LIVE_S
 from draftcell.sessions import texts
@@ -41,6 +41,8 @@ class SessionLog:
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence
         self.whole = False  # it once completed a catch-up
         self.in_step_epoch = 0  # the last in which it held all that its primary did
+        self.in_step_seq = 0  # and up to which write. It is saved only along with other changes.
+        self.removed: Progress | None = None  # how far it had got when it was dropped with its cell, until it is whole
         self.discarded = False  # by this process, which a record may still list
         self.retention_s = retention_s
         self.written = 0
@@ -71,6 +73,14 @@ class SessionLog:
         """Text that has been dropped from the table may still be in a log."""
         return self._purge or self._scrub or self.synced < self._scrub_write
 
+    @property
+    def progress(self) -> Progress:
+        return self.in_step_epoch, self.in_step_seq
+
+    def in_step(self, epoch: int, seq: int) -> None:
+        """It now has all that this primary had, up to that write."""
+        self.whole, self.in_step_epoch, self.in_step_seq, self.removed = True, epoch, seq, None
+
     def save(self, pieces: list[Piece]) -> int:
         """Write pieces that the table already holds. They are on disk once `synced` reaches the number returned."""
         if self.table.mark > self._purged_mark:
@@ -93,11 +103,13 @@ class SessionLog:
             self._erased, self._purge = [*(self._erased or []), *(session.id for session in gone)], True
         return gone
 
-    def discard(self) -> None:
-        """Drop the sessions of a cell that has long been held by others. The epoch stays."""
+    def discard(self, removed: bool = False) -> None:
+        """Drop the sessions of a cell that has long been held by others, or `removed`. The epoch stays."""
+        self.removed = self.removed or (self.progress if removed else None)
         self.table.clear()
         self.table.archive.clearings += 1
-        self.whole, self.in_step_epoch, self.discarded, self._purge, self._to_rewrite = False, 0, True, True, None
+        self.whole, self.in_step_epoch, self.in_step_seq = False, 0, 0
+        self.discarded, self._purge, self._to_rewrite = True, True, None
         self._compact([], clear=True)
 
     def remnant(self) -> bytes:
@@ -111,7 +123,8 @@ class SessionLog:
             blocks |= used
         checkpoint = Checkpoint([], {}, table.erasures, False)
         standing = self.record, False, table.clock, table.mark
-        return encode(Entry(*standing, pieces, blocks, checkpoint, self.in_step_epoch, table.lines))
+        later = self.in_step_epoch, table.lines, self.in_step_seq, self.removed
+        return encode(Entry(*standing, pieces, blocks, checkpoint, *later))
 
     def stalled_s(self, now: float) -> float:
         """How long the oldest write has been waiting for the disk."""
@@ -132,6 +145,7 @@ class SessionLog:
                 continue
             self.record, self.whole, table.clock, mark = entry.record, entry.whole, entry.clock, entry.mark
             self.in_step_epoch, table.lines = entry.in_step_epoch, entry.lines or table.lines
+            self.in_step_seq, self.removed = entry.in_step_seq, entry.removed
             known_texts |= entry.texts
             if (checkpoint := entry.checkpoint) is not None:
                 totals |= checkpoint.totals
@@ -177,7 +191,8 @@ class SessionLog:
         ]
         lines = self.table.lines if checkpoint or self.table.lines is not self._standing[-1] else None
         self._standing = self._standing_now()
-        entry = encode(Entry(*self._standing[:4], kept, new_texts, checkpoint, self.in_step_epoch, lines))
+        later = self.in_step_epoch, lines, self.in_step_seq, self.removed
+        entry = encode(Entry(*self._standing[:4], kept, new_texts, checkpoint, *later))
         self._log_bytes += len(entry)
         return entry
 

@@ -99,12 +99,17 @@ class Standby:
         self._seq, self.in_step = None, False
         if isinstance(message, peer.Compare):
             self._meet(_summary(message))
-            context.send(sender.name, catch_up.holdings(table, self._copy.whole, self._copy.in_step_epoch, message))
+            context.send(sender.name, self._holdings(message))
         elif isinstance(message, peer.Fill) and not message.pieces:
             context.send(sender.name, peer.Filled(message.cell, *attempt, catch_up.wanted_pieces(table, message)))
         elif isinstance(message, peer.Fill) or message.pieces or self._replies:
             self._replies.clear()  # they would wait for the disk, so the primary must start again
             self._decline(sender, message)
+
+    def _holdings(self, compare: peer.Compare) -> peer.Holdings:
+        copy = self._copy
+        holdings = catch_up.holdings(copy.table, copy.whole, copy.in_step_epoch, compare)
+        return replace(holdings, in_step_seq=copy.in_step_seq, removed=copy.removed)
 
     def _heard(self, message: peer.Lead | peer.Write) -> None:
         if message.record.newer_than(self._copy.record):
@@ -128,8 +133,9 @@ class Standby:
             self._copy.erase(message.erasures)
         else:  # the answer makes it do so and call again, and nothing more of this attempt may be taken
             self._following, self._seq, self.in_step = (message.epoch, message.sync + 1), None, False
-        holdings = catch_up.holdings(table, self._copy.whole, self._copy.in_step_epoch, message)
-        self._reply(sender, [], replace(holdings, lines=known))  # so that the primary sees which it lacked
+        self._reply(
+            sender, [], replace(self._holdings(message), lines=known)
+        )  # so that the primary sees which it lacked
         return True
 
     def _write(self, sender: Member, write: peer.Write) -> bool:
@@ -155,9 +161,8 @@ class Standby:
                 return False
             # Before this, a session here may look expired only because its news is still to come.
             table.expire(write.mark)
-            self.in_step = self._copy.whole = True
-            self._needed = False
-            self._copy.in_step_epoch = write.epoch
+            self.in_step, self._needed = True, False
+            self._copy.in_step(write.epoch, write.seq)
         standing = self._context.condition(), self._context.stored.doubted_version
         confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, *standing)
         self._reply(sender, merged, confirm)

@@ -41,6 +41,8 @@ class Streams:
     def write(self, pieces: list[Piece], record: Record, deaf: bool, now: float) -> None:
         context, table = self._context, self._table
         self.seq += 1
+        if context.copy.in_step_epoch == self._primary.epoch:
+            context.copy.in_step_seq = self.seq
         news = self.erasures, None if table.lines is self._told_lines else table.lines
         self.erasures, self._told_lines = {}, table.lines
         for follower in self._in_sync.followers.values():
@@ -71,7 +73,7 @@ class Streams:
 
     def promote(self, now: float) -> bool:
         """From the next write on, tell those who have been filled that they have everything. True if there are any."""
-        self._context.copy.in_step_epoch = self._primary.epoch
+        self._context.copy.in_step(self._primary.epoch, self.seq)
         if self._disputes.inherit():
             for follower in self._in_sync.followers.values():
                 follower.restart(now)

@@ -1,0 +1,70 @@
+"""When a server drops its copy of a cell that its fleet file lacks.
+
+Its own file may be the only one that lacks the cell, and its copy may be the last, so it asks the others:
+
+- If the cell is served without it, the copy goes once the cell's clock has expired all of it, as a spare's does.
+- If most of them have the same cells as it has for `retention_s`, and none still holds this one, the cell was removed.
+  The copy then leaves a note of how far it had got, since a server that was away keeps a shorter one.
+"""
+
+from collections.abc import Container
+from dataclasses import dataclass
+from math import inf
+
+from draftcell.cell.peers import Peers
+from draftcell.protocol.peer import PreVote, Record, Witness
+from draftcell.replication.claims import newest_of
+from draftcell.replication.copies import Copies
+from draftcell.replication.timing import ABSENT_S
+
+
+@dataclass
+class Absence:
+    """Of one cell from this server's fleet file."""
+
+    record: Record | None  # the newest that has been heard of
+    seconds: float = 0.0
+    agreed_s: float = 0.0
+    asked_at: float = -inf
+
+
+class Removals:
+    """Owns the timers of the copies that no cell of this server looks after."""
+
+    def __init__(self, name: str, copies: Copies, peers: Peers) -> None:
+        self._name = name
+        self._copies = copies
+        self._peers = peers
+        self._absences: dict[int, Absence] = {}
+
+    def tick(self, now: float, elapsed_s: float, held: Container[int]) -> None:
+        copies, peers = self._copies, self._peers
+        unheld = [cell for cell, copy in copies.items() if cell not in held and copy.table]
+        self._absences = {cell: self._absences.get(cell) or Absence(copies[cell].record) for cell in unheld}
+        for cell, absence in self._absences.items():
+            holders = filter(peers.fleet.server, absence.record.holders if absence.record else ())
+            others = sorted({*holders, *peers.fleet.neighbours(self._name)} - {self._name})
+            if now >= absence.asked_at + ABSENT_S:
+                absence.asked_at = now
+                for name in others:
+                    peers.send(name, PreVote(cell, 0))
+            absence.seconds += elapsed_s
+            agreeing = sum(peers.shares(name, "cells") for name in others)
+            if agreeing and 2 * (agreeing + 1) > len(others) + 1:
+                absence.agreed_s += elapsed_s
+            if absence.agreed_s > copies[cell].retention_s:
+                copies[cell].discard(removed=True)
+
+    def still_held(self, cell: int) -> None:
+        """Another server has the cell in its fleet file, and may be waiting for this copy."""
+        if (absence := self._absences.get(cell)) is not None:
+            absence.agreed_s = 0.0
+
+    def witnessed(self, theirs: Witness) -> None:
+        if (absence := self._absences.get(theirs.cell)) is None:
+            return
+        self.still_held(theirs.cell)
+        copy, record = self._copies[theirs.cell], newest_of(absence.record, theirs.known)
+        absence.record, counted = record, record is not None and self._name in record.holders
+        if not counted and copy.table and min(absence.seconds, theirs.clock - copy.table.clock) > copy.retention_s:
+            copy.discard()

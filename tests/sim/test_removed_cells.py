@@ -1,0 +1,80 @@
+"""A cell that is put back into the fleet file has each session whole, or not at all."""
+
+import pytest
+from msgspec.structs import replace
+from sim.test_expiry_by_line import ask_and_leave, holders, resumable
+from simulated import Probe, running
+
+from draftcell.protocol import phone as wire
+
+LONG = wire.Request("All the stops, please", seed=5, max_tokens=900)
+
+
+def without_the_cell(fleet):
+    return replace(fleet, cells=fleet.cells[1:])
+
+
+def shown_without(sim, name):
+    """That server is paused in mid-reply, and the reply goes on. Returns what wakes it."""
+    probe = Probe(sim)
+    probe.ask(LONG)
+    sim.run_for(1)
+    wake = sim.faults.inject("pause", sim.machines[name])
+    sim.run_for(3)
+    probe.link.close()
+    return wake
+
+
+@pytest.mark.parametrize("away", ["s0", "s2"])
+@pytest.mark.parametrize("then", ["", "restart", "wipe"])
+def test_the_short_copy_of_a_server_that_was_away_expires_with_the_others(away, then):
+    sim = running(1, 1, retention_s=15)
+    fleet, wake = sim.fleet, shown_without(sim, away)
+    sim.reload(without_the_cell(fleet))
+    sim.run_for(20)
+    assert holders(sim, LONG) == [away]
+    if then:
+        sim.faults.inject("power_cut" if then == "restart" else then, sim.machines["s1"])()
+    sim.reload(fleet)
+    wake()
+    sim.run_until(sim.serving, 8, "the cell to be served")
+    probe = Probe(sim)
+    probe.resume(LONG, 0)
+    sim.run_for(3)
+    assert [error.code for error in probe.all(wire.Error)] == ["unknown_session"]
+    assert holders(sim, LONG) == []
+
+
+def test_one_wrong_fleet_file_drops_no_copy_of_a_stopped_cell():
+    sim = running(1, 1, retention_s=15)
+    ask_and_leave(sim)
+    starts = [sim.faults.inject("wipe", sim.machines[name]) for name in ("s0", "s1")]
+    odd = sim.machines["s2"]
+    odd.node.reload(without_the_cell(sim.fleet))
+    sim.run_for(25)
+    for start in starts:
+        start()
+    odd.node.reload(sim.fleet)
+    sim.run_until(sim.serving, 8, "the cell to be served")
+    assert resumable(sim)
+
+
+def test_a_dropped_copy_expires_nothing_once_others_have_served_on():
+    sim = running(1, 1, servers=5, retention_s=15)
+    fleet, dropping = sim.fleet, sim.machines["s2"]
+    wakes = [sim.faults.inject("pause", sim.machines[name]) for name in ("s0", "s1")]
+    sim.reload(without_the_cell(fleet))
+    sim.run_for(1)
+    dropping.node.copies[0].discard(removed=True)
+    sim.run_for(1)
+    start = sim.faults.kill(dropping)
+    sim.reload(fleet)
+    for wake in wakes:
+        wake()
+    sim.run_until(sim.serving, 8, "the cell to be served")
+    ask_and_leave(sim)
+    for each in [start, *(sim.faults.kill(each) for each in sim.machines.values() if each.process.alive)]:
+        each()
+    sim.run_for(1)
+    sim.run_until(sim.serving, 8, "a recovery")
+    assert resumable(sim)
