@@ -30,4 +30,5 @@ One more `stat` for each read of the archive, and two for each write.
 ## What is left
 
 A cut that lands inside one of the server's own calls into SQLite still kills it, as a crash would. Closing that needs an index in private memory, which SQLite offers only to a single process, so the writer
-process would have to go. No test shows this, since it cannot be timed from outside the call.
+process would have to go. A handler for SIGBUS could grow the index back, but the call would then go on with zeros where it had looked pages up, and a crash is safer than a wrong read.
+The other servers hold the same text, so nothing is lost unless every holder's files are cut inside such a call. The case `inside_a_read` in the same file shows it, and is expected to fail.

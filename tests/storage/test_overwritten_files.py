@@ -1,6 +1,7 @@
 """Files that are cut or overwritten in place must not end a server before it has saved its memory."""
 
 import asyncio
+import faulthandler
 import multiprocessing
 import os
 import signal
@@ -38,6 +39,14 @@ def before_a_read(folder, copy):
         copy.table.archive.reader.find(ARCHIVED.session)
 
 
+def inside_a_read(folder, copy):
+    faulthandler.disable()
+    reader = copy.table.archive.reader
+    reader._db().set_trace_callback(lambda statement: cut_all(folder))  # which SQLite calls as a statement begins
+    with pytest.raises(CorruptError):
+        reader.find(ARCHIVED.session)
+
+
 def while_a_backup_is_copied_in(folder, copy):
     set_aside = data_folder.set_aside
 
@@ -68,10 +77,24 @@ def live(path, disturb):
     asyncio.run(run())
 
 
-@pytest.mark.parametrize("disturb", [before_a_write, during_a_write, before_a_read, while_a_backup_is_copied_in])
+KILLED = pytest.mark.xfail(strict=True, raises=ChildProcessError, reason="SQLite touches the index that it has mapped")
+
+
+@pytest.mark.parametrize(
+    "disturb",
+    [
+        before_a_write,
+        during_a_write,
+        before_a_read,
+        while_a_backup_is_copied_in,
+        pytest.param(inside_a_read, marks=KILLED),
+    ],
+)
 def test_the_running_sessions_are_saved(tmp_path, disturb):
     server = multiprocessing.get_context("fork").Process(target=live, args=(tmp_path, disturb))
     server.start()
     server.join()
+    if server.exitcode == -signal.SIGBUS:
+        raise ChildProcessError("the server died of SIGBUS")
     assert server.exitcode == 0
     assert reopened(tmp_path).items() >= {each.session: each for each in RUNNING}.items()
