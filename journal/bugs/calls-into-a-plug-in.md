@@ -38,13 +38,16 @@ it. It is now read and dropped (`test_work_that_a_stop_cuts_short_is_no_internal
 The tester of expiry suspected, and a test showed, that a process which was killed or stopped twice in a row ended a good request, for good. Such an end now counts a quarter, and a server
 forgets its blame after a minute. It cannot count for nothing, since a request can draw the kernel's killer every time. Such a request now costs five restarts.
 
+Other phones then waited for both of a crashing request's restarts in one go: 4.5 s and, on a busy machine, 6.2 s with an engine that loads in 2 s. Now the batch's new requests get no tokens
+for 2 s after the first restart, while the replies under way have their turns (`test_a_reply_under_way_waits_for_one_restart_at_a_time`). An innocent new request in that batch waits those 2 s too.
+
 ## What is left
 
-A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for them: 4.5 s and, on a busy machine, 6.2 s in two runs with an engine that loads in 2 s.
+A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for each. If it does so only in mid-reply, nothing marks it out, and the two come in one wait.
 
 The first cannot be avoided, since only running a request shows that it crashes the engine, and an accelerator has room for one copy of the model. It says only that some job of the batch
 is to blame, or none, as when the kernel killed the process. Each of those jobs must get tokens or a final error. To give an error unproven would end innocent replies, so each runs alone, and
-the guilty one costs the second restart.
+the guilty one costs the second restart. To run every new request alone at first would make the first crash proof, but would add a batch for each request, and still miss a crash in mid-reply.
 
 ## The tests
 

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 
 NO_LIMIT = 2**31
 UNVETTED = "the server could not look at this request just now"  # as an objection, it means that the phone may retry
+CRASHES = "the engine keeps failing on this request, and must be restarted for it"  # an objection too
 
 
 class Part(Struct, frozen=True, gc=False):

@@ -17,7 +17,7 @@ from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verified
 from draftcell.models.plugin import reading
 from draftcell.models.plugin.find import loading
 from draftcell.models.plugin.reader import Reader, ReadError, ReadText
-from draftcell.models.plugin.recovery import Supervisor
+from draftcell.models.plugin.recovery import BLAMED, Supervisor
 from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
 from draftcell.models.plugin.splits import Splits
 from draftcell.models.stops import Stops
@@ -30,7 +30,6 @@ MOST_BLAMED = 256
 BLAMED_FOR_S = 60.0  # the fault may have been the machine's, and the session can be resumed
 LOOK_EVERY_S = 1.0
 GRAMMAR_WITHIN_S = 10.0
-BLAMED = "the engine keeps failing on this request, and answers others"
 UNREADABLE = "the engine cannot read this request"
 
 T = TypeVar("T")
@@ -46,7 +45,7 @@ class PluginVerifier:
 
     def __init__(self, settings: ModelSettings, clock: Clock, forgiving: bool = True) -> None:
         self._closed = Event()
-        self._blamed: dict[Request, float] = {}  # and since when
+        self._blamed: dict[Request, tuple[str, float]] = {}  # why, and since when
         self._blaming = Lock()
         with ExitStack() as stack, loading(settings.name):
             self._new_reader = partial(Reader, settings.name, self._closed)
@@ -161,7 +160,7 @@ class PluginVerifier:
 
     def _read(self, request: Request, objection: Callable[[], str]) -> str:
         try:
-            return BLAMED if request in self._blamed else objection()
+            return blame[0] if (blame := self._blamed.get(request)) else objection()
         except ReadError as error:
             log.warning("%s: %s", UNREADABLE, error)
             return UNREADABLE
@@ -223,11 +222,11 @@ class PluginVerifier:
     def _forgive(self) -> None:
         with self._blaming:
             since = time.monotonic() - BLAMED_FOR_S
-            self._blamed = {request: at for request, at in self._blamed.items() if at > since}
+            self._blamed = {request: blame for request, blame in self._blamed.items() if blame[1] > since}
 
-    def _blame(self, request: Request) -> None:
+    def _blame(self, request: Request, reason: str = BLAMED) -> None:
         with self._blaming:
-            self._blamed[request] = time.monotonic()
+            self._blamed.setdefault(request, (reason, time.monotonic()))
             if len(self._blamed) > MOST_BLAMED:
                 del self._blamed[next(iter(self._blamed))]
 
