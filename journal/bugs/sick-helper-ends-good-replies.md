@@ -19,16 +19,20 @@ The primary took one helper's objection as final. An empty verdict without one a
 A helper's objection bars that helper from the session, which is placed again by the usual rule. Once two have objected, only the primary's verifier is left, so a request that crashes
 engines does not go round the pool. Only that verifier ends a request. A helper that had the text and was only late says so, and the turn is just given again.
 
+The first fix still ended a reply that only the primary's own engine failed on. Such a reply is now passed to a helper (`Placement.pass_on`), and kept from home while a helper will have it.
+It ends if that helper objects too, or if none takes it for 5 s. A request that has crashed a freshly started engine all by itself is not passed on.
+That was tried: one such request in a fleet of three then cost six restarts, and every server's riders waited for them.
+
 ## What is left
 
-If the primary's own engine fails on a request three times and answers a harmless one, the reply ends, even if another server could go on. Its tokens stay saved, and it can be resumed
-after a minute or a failover. Without lending there is no other engine to ask. To hand the cell over instead would let any request that fails everywhere depose each primary in turn.
+With `lend = false` no other engine may be asked, so the reply ends. Its tokens stay saved, and it can be resumed after a minute or a failover.
+To hand the cell over instead would let any request that fails everywhere depose each primary in turn.
 
 ## The tests
 
 In `tests/sim/test_prefill.py`: `test_a_reply_that_its_helper_fails_on_goes_on_elsewhere`, `test_a_lender_that_fails_on_every_request_ends_no_reply`,
 `test_a_request_that_no_engine_can_answer_is_soon_ended_by_the_primarys_own` and `test_a_helpers_late_mask_costs_one_turn_and_moves_no_text`.
-`test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_elsewhere` is expected to fail.
+Then `test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_elsewhere` and the two that follow it. `test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_without_lending` is expected to fail.
 
 ## What it cost
 

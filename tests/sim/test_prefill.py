@@ -13,7 +13,7 @@ from draftcell.engine.lending.lender import Lender
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
-from draftcell.models.base import Verdict
+from draftcell.models.base import CRASHES, Verdict
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
 
@@ -347,12 +347,62 @@ def test_a_lender_that_fails_on_every_request_ends_no_reply():
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the primary asks no other engine before it ends a reply")
-def test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_elsewhere():
-    sim = simulated.running({"count": 6, "reply_tokens": [2000, 3000]}, lend=True)
-    errors = errors_of(sim)
-    fail_on(sim.primary())
+def with_one_sick_reply(cache, policy="flow", lend=True):
+    if cache:
+        sim = running(6, lend=lend, for_s=6, policy=policy, group={"reply_tokens": 3000})
+    else:
+        control = ControlSettings(policy=policy)
+        sim = simulated.running({"count": 6, "reply_tokens": [2000, 3000]}, lend=lend, control=control)
+    seat = next(seat for seat in service(sim).scheduler.seats.by_number.values() if seat.running)
+    return sim, errors_of(sim), seat.session.head.request
+
+
+@pytest.mark.parametrize("every", [False, True], ids=["one reply", "every reply"])
+@pytest.mark.parametrize("policy", ["flow", "fifo", "lockstep"])
+@pytest.mark.parametrize("cache", [False, True])
+def test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_elsewhere(cache, policy, every):
+    sim, errors, request = with_one_sick_reply(cache, policy)
+    failed = fail_on(sim.primary(), None if every else request)
+    sim.run_for(10)
+    assert errors == []
+    assert set(Counter(failed).values()) == {1}
+    assert len(simulated.flowing(sim)) == 6
+    sim.conclude()
+
+
+@pytest.mark.parametrize("cache", [False, True])
+def test_a_reply_that_was_passed_on_outlasts_its_helper(cache):
+    sim, errors, request = with_one_sick_reply(cache)
+    fail_on(sim.primary(), request)
     sim.run_for(4)
+    sim.faults.kill(max(sim.machines.values(), key=lambda machine: machine.node.lender.sequences))
+    sim.run_for(8)
+    assert (errors, len(simulated.flowing(sim))) == ([], 6)
+
+
+@pytest.mark.parametrize("lend", [False, True])
+@pytest.mark.parametrize("cache", [False, True])
+def test_a_reply_that_every_engine_fails_on_is_tried_on_one_other_at_most(cache, lend):
+    sim, errors, request = with_one_sick_reply(cache, lend=lend)
+    failed = [fail_on(machine, request) for machine in sim.machines.values()]
+    sim.run_for(7)
+    assert errors == [("bad_request", sim.primary().name)]
+    assert sum(map(bool, failed)) == 1 + lend
+
+
+def test_a_reply_that_crashes_the_primarys_engine_is_given_to_no_other():
+    sim, errors, request = with_one_sick_reply(cache=False)
+    fail_on(sim.primary(), request)
+    sim.primary().verifier.objection = lambda asked: CRASHES * (asked == request)
+    sim.run_for(1)
+    assert errors == [("bad_request", CRASHES)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without lending, no other engine may be asked")
+def test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_without_lending():
+    sim, errors, request = with_one_sick_reply(cache=False, lend=False)
+    fail_on(sim.primary(), request)
+    sim.run_for(7)
     assert errors == []
 
 

@@ -73,7 +73,7 @@ class BatchLoop:
     def lent(self, scheduler: CellScheduler, turns: list[Turn], verdicts: list[Verdict], due: bool) -> None:
         """Another verifier has checked these turns. Due ones come from many, so they share the next write."""
         self._borrowing_until = self._clock.time() + LONGEST_WAIT_S  # a turn may now be given at any moment
-        self._commit([(scheduler, turns)], verdicts)
+        self._commit([(scheduler, turns)], verdicts, at_home=False)
         if not due:
             scheduler.save(self._clock.time())
 
@@ -96,7 +96,7 @@ class BatchLoop:
         if idle := self.runner.idle:
             self.catch_up()
         now = self._clock.time()
-        for_guests = self._commit(batch.cells, verified.verdicts[batch.prefills :])
+        for_guests = self._commit(batch.cells, verified.verdicts[batch.prefills :], at_home=True)
         self.wake()
         if not idle:
             self._lookahead.before(self.runner.due_at)  # before the save, in case it is overdue
@@ -107,11 +107,13 @@ class BatchLoop:
             for scheduler in self.schedulers:
                 scheduler.save(now)
 
-    def _commit(self, cells: list[tuple[CellScheduler, list[Turn]]], verdicts: list[Verdict]) -> list[Verdict]:
+    def _commit(
+        self, cells: list[tuple[CellScheduler, list[Turn]]], verdicts: list[Verdict], at_home: bool
+    ) -> list[Verdict]:
         """Returns the verdicts that are left over."""
         now = self._clock.time()
         for scheduler, turns in cells:
             if scheduler in self.schedulers:
-                scheduler.commit(now, turns, verdicts[: len(turns)])
+                scheduler.commit(now, turns, verdicts[: len(turns)], at_home)
             verdicts = verdicts[len(turns) :]
         return verdicts

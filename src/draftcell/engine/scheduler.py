@@ -132,7 +132,7 @@ class CellScheduler:
     def checkable(self) -> Flags | None:
         """The seats that the policy may choose for a turn at home, or None for all."""
         if not self.placement.prefill.needed:
-            return None
+            return self.placement.ready_at_home()
         growing = self.placement.may_grow()
         return self.placement.ready if growing is None else self.placement.ready & growing
 
@@ -163,7 +163,7 @@ class CellScheduler:
             turns.append((seat, job))
         return turns
 
-    def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict]) -> None:
+    def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict], at_home: bool) -> None:
         """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""
         outcomes, gained, finished, empty = [], [], [], turns[len(verdicts) :]
         clock, add_piece, drafts = self.primary.table.clock, self.outbox.add_piece, self.controller.drafts
@@ -199,7 +199,7 @@ class CellScheduler:
             self._finish(seat, session, now)
         if empty:
             self._give_back(now, empty)
-            for seat, job in empty:
+            for seat, job in empty if at_home else ():
                 self._reject_if_hopeless(seat, job, now)
 
     def save(self, now: float) -> None:
@@ -239,7 +239,9 @@ class CellScheduler:
         """A verifier that cannot get past one request must not be given it for ever. Its tokens stay saved."""
         connection, session = seat.connection, seat.session
         waiting = seat.state is READY and session is not None and session.id == job.session
-        if waiting and connection is not None and (reason := self.verifier.objection(job.request)):
+        if not (waiting and session and connection and (reason := self.verifier.objection(job.request))):
+            return
+        if not self.placement.pass_on(seat.number, session, reason, now):
             self._acks.write(seat, NO_DRAFT, now, stamp(now))
             self.outbox.add_message(connection, Error(seat.ticket, "bad_request", reason))
             self.stop(seat, now)

@@ -21,7 +21,7 @@ from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.recovery.bounds import hosting
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Verdict
-from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Borrow, Lent, Need, Offer
 from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
@@ -87,6 +87,8 @@ class Borrower:
             for name in self._asked:
                 self._context.send(name, Need(self._context.cell))
         placement, most = self._scheduler.placement, max(max_batch // 2, 1)
+        if self._helpers.passed_on and not placement.prefill.needed:
+            self._send_passed_on(most, now)
         if placement.spilled:
             for helper, turns in self._overflow.due(elapsed_s, most):
                 self._lend(helper, Room(turns, helper.number, 0, self._overflow.seats.get(helper), due=True), now)
@@ -109,6 +111,19 @@ class Borrower:
     def lent(self, lent: Lent) -> None:
         if (out := self._out.get(lent.serial)) is not None:
             self._settle(lent.serial, believed(out.hashes, lent), lent.objections)
+
+    def _send_passed_on(self, most: int, now: float) -> None:
+        """With no caches, any helper may check them. One that no helper has taken for too long is left to its home."""
+        placement, helpers, seats = self._scheduler.placement, self._helpers, self._scheduler.seats.running()
+        after_s, _ = hosting(placement.prefill.pace.batch_s, 0.0)
+        due = placement.passed_on() & (self._scheduler.controller.waits_s(now) > after_s)
+        able = [h for h in helpers.up() if h.stock.hashes and now >= self._shunned_until.get(h.name, 0.0)]
+        for helper in sorted(able, key=lambda helper: helper.stock.leaving) if due.any() else ():
+            self._lend(helper, Room(most, helper.number, NO_LIMIT, due, due=True), now)
+        served_at = self._scheduler.controller.served_at
+        helpers.passed_on = {
+            key: at for key, at in helpers.passed_on.items() if now < max(at, served_at[seats[key]]) + PROMISED_RESUME_S
+        }
 
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""

@@ -122,6 +122,7 @@ class Helpers:
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
         self.objectors: dict[bytes, set[str]] = {}  # by session: those whose engines have failed on it
+        self.passed_on: dict[bytes, float] = {}  # those that the engine at home has failed on, and when
         self._context = context
         self._polls = epoch << 32
         self._followed: dict[str, Helper] = {}

@@ -41,7 +41,9 @@ class Overflow:
     def review(self, own: Stock, lenders: list[str], origins: dict[int, str], running: int, now: float) -> int:
         """Returns how many of the cell's sessions are now counted as checked elsewhere. `origins` goes by seat."""
         overfull = running and own.sessions > ROUND_S * own.turns_s
-        self._helpers.follow([*(lenders if overfull else ()), *origins.values()], now)
+        if not lenders:
+            self._helpers.passed_on.clear()
+        self._helpers.follow([*(lenders if overfull or self._helpers.passed_on else ()), *origins.values()], now)
         pool = [helper for helper in self._helpers.up() if helper.stock.hashes and not helper.stock.leaving]
         loads = np.array([(stock.sessions, stock.turns_s) for stock in (own, *(helper.stock for helper in pool))])
         taken, self._round_s = spill(loads[:, 0], loads[:, 1])

@@ -23,7 +23,8 @@ NEVER = 1e6
 def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     seats, host, cold, pace = holdings.seats, holdings.host, holdings.cold, placement.prefill.pace
     little = np.minimum(pace.top_up, holdings.whole - 1)  # one that has none of a text may lack its prefix too
-    copied = (host != 0) & (cold[0] <= little)
+    passed_on = placement.passed_on()[seats]
+    copied = (host != 0) & (cold[0] <= little) & ~passed_on
     for column in np.flatnonzero(copied & ~holdings.leaving[0]).tolist():
         if placement.at_home < placement.most_at_home and placement.nearly_home(int(seats[column])):
             placement.assign(int(seats[column]), None)
@@ -55,6 +56,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     favour[0, ~holdings.admitted & ~holdings.leaving[0]] = -3 * NEVER  # nothing says that its copies would suffice
     if cold[0, loose].sum() <= MOVE_S / 2 * holdings.rates[0] and not (holdings.leaving[0] or holdings.urgent[0]):
         favour[0] -= 1 + queued[0] / holdings.rates[0] + WORK_WEIGHT * MOVE_S / 2 * ~drawn  # not worth a loan
+    favour[0, passed_on] = np.inf  # it is still the first of equals, if no other may check them
     room, chosen = holdings.room.copy(), np.flatnonzero(loose)
     # By deadline, then those that are warm somewhere, then the longest.
     order = np.lexsort((-holdings.whole[chosen], (nearest > holdings.whole // 2)[chosen], deadlines[chosen]))

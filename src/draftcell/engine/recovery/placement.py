@@ -18,13 +18,14 @@ from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.engine.recovery.bounds import hosting
-from draftcell.models.base import NO_LIMIT, Job
+from draftcell.models.base import CRASHES, NO_LIMIT, Job
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.protocol.peer import Stock
 from draftcell.sessions.table import Session
 
 HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers
 MOST_OBJECTORS = 2
+HERE = ""  # the engine at home, among a session's objectors
 
 
 def _needs(helper: Helper, text: CachedText) -> int:
@@ -213,6 +214,8 @@ class Placement:
 
     def ready_at_home(self) -> Flags | None:
         """None if all are. Of those still in the queue, a few are looked at in turn, in case they now lack little."""
+        if not self.prefill.needed:
+            return ~self.passed_on() if self._helpers.passed_on else None
         queued, done, self._prefilled = self._queued, self._prefilled, []
         most = max(self.prefill.pace.with_checks - self.with_checks, 0) if queued else 0
         for seat in (*done, *islice(queued, self.prefill.max_batch)):
@@ -283,6 +286,35 @@ class Placement:
         if seat in self.texts and self.host[seat] == helper.number:
             self._unhost(seat)
 
+    def pass_on(self, seat: int, session: Session, reason: str, now: float) -> bool:
+        """The engine at home has failed on the session. False if that is the end of it, as no other is left to ask.
+
+        A request that has crashed a fresh engine all by itself would likely crash the next, so that is not put at risk.
+        """
+        helpers = self._helpers
+        if helpers.objectors.pop(session.id, None) or reason == CRASHES:
+            helpers.passed_on.pop(session.id, None)
+            return False
+        helpers.objectors[session.id], helpers.passed_on[session.id] = {HERE}, now
+        if seat in self.texts:
+            self._unhost(seat)
+        return True
+
+    def passed_on(self) -> Flags:
+        """The seats that are kept from the engine at home, while another will have them."""
+        flags = np.zeros(MAX_SEATS, dtype=bool)
+        if self._helpers.passed_on:
+            seats = self._objected()
+            flags[[seats[key] for key in self._helpers.passed_on]] = True
+        return flags
+
+    def _objected(self) -> Mapping[bytes, int]:
+        """Forget the objections to sessions that have gone, and return the seats of all."""
+        helpers, seats = self._helpers, self.seats if self.prefill.needed else self._running()
+        left = helpers.objectors = {key: names for key, names in helpers.objectors.items() if key in seats}
+        helpers.passed_on = {key: at for key, at in helpers.passed_on.items() if left.get(key) == {HERE}}
+        return seats
+
     def barred(self, helper: Helper) -> list[int]:
         """The seats that it may not check. The fault may be a helper's own, so only the engine at home ends a request.
 
@@ -290,8 +322,7 @@ class Placement:
         """
         if not self._helpers.objectors:
             return []
-        seats = self.seats if self.prefill.needed else self._running()
-        left = self._helpers.objectors = {key: names for key, names in self._helpers.objectors.items() if key in seats}
+        seats, left = self._objected(), self._helpers.objectors
         return [seats[key] for key, names in left.items() if helper.name in names or len(names) >= MOST_OBJECTORS]
 
     def checked_on(self, helper: Helper, seats: list[int]) -> None:
