@@ -20,6 +20,11 @@ Only a request that was not admitted is asked again. An error after that ends th
 
 `test_a_reply_that_fails_after_its_admission_is_not_asked_again_with_less_history` in `tests/client/test_chat.py`.
 
+## Also found
+
+On a terminal, a space just past the right margin was dropped, so `22 24` showed as `2224`. The screen kept the wrapped line, from which the wrap cuts such blanks. It now puts them back
+(`test_a_space_just_past_the_margin_still_parts_two_words`).
+
 ## What it cost
 
 Nothing.

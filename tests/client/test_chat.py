@@ -33,6 +33,11 @@ def test_a_draft_is_dim_and_is_gone_at_the_end():
     assert output.rpartition("\x1b[2K")[2].startswith("Platform two\n")
 
 
+def test_a_space_just_past_the_margin_still_parts_two_words():
+    output = shown(True, ("10 12 14 16 18 20 22", ""), (" ", ""), ("24", ""))
+    assert "24" in output and "2224" not in output
+
+
 def test_a_pipe_gets_only_final_text():
     assert shown(False, ("Platform", " nine"), (" two", "")) == "Platform two\n"
 

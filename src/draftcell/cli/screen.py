@@ -41,8 +41,10 @@ class ReplyScreen:
             self._line = final or self._line
             print(printable(final), end="", file=self._console.file, flush=True)
             return
-        *whole, last = Text(self._line + printable(final)).wrap(self._console, self._console.width)
-        self._line = last.plain
+        text = self._line + printable(final)
+        *whole, last = Text(text).wrap(self._console, self._console.width)
+        blanks = text[len(text.rstrip()) :].rpartition("\n")[2]  # which the wrap cuts off at the margin
+        self._line = last.plain.rstrip() + blanks
         if whole:
             self._live.update(last)
             self._console.print(*whole, sep="\n")
