@@ -1,6 +1,6 @@
 # A phone that lied about its wait got four times the tokens
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the core's promises
 
@@ -16,10 +16,17 @@ The controller lets no claimed wait reach back beyond the seat's last turn. But 
 
 The claim is cut to the seat's last turn before either sees it (`Starts._start`).
 
+That left a phone which stayed away until its seat was freed, about 0.4 s. It came back with no last turn and was served soon, which gave it 1.64 tokens/s against 1.3 with no lie.
+A primary now remembers when such a phone was last served. If its reply resumes within 2 s of that, it starts only after those who have waited longer, and earns no haste from its wait.
+
 ## The test
 
-`test_a_phone_that_lies_about_its_wait_gets_no_more_turns` in `tests/sim/test_kept_seats.py`.
+`test_a_phone_that_lies_about_its_wait_gets_no_more_turns` and `test_a_phone_that_gives_up_its_seat_after_each_token_gets_no_more_turns` in `tests/sim/test_kept_seats.py`.
 
 ## What it cost
 
-Nothing. A phone that stays away until its seat is freed, about 0.4 s, comes back with no last turn and is served soon. The tester measured 1.64 tokens/s for that against 1.3, with no lie, and that is unchanged. A test in the same file shows it, and is expected to fail.
+In a full cell, a phone that leaves in mid-reply and resumes at once may wait up to a round of turns for its admission. In the simulator it got 35 tokens in 30 s, and the others 40 each.
+
+## What failed
+
+To drop only its claim to haste passed the test as it was, which ran for 12 s. But after the first seconds the phone had a turn every 0.6 s and the others every 0.75 s, since a fresh seat bids high. The test now runs for 30 s.

@@ -76,18 +76,18 @@ def test_a_silent_crowds_seats_do_not_keep_its_text_beyond_the_retention():
     assert sim.primary().node.stored(0) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a freed seat forgets when its phone was last served")
 def test_a_phone_that_gives_up_its_seat_after_each_token_gets_no_more_turns():
     sim = running({"count": 60, "reply_tokens": 3000, "agreement": 0.01}, max_batch=8, fixed_ms=100, for_s=3)
     leaver = Probe(sim)
     session, held, since_s = leaver.ask(LONG), 0, sim.now_s
-    while sim.now_s < since_s + 12:
+    while sim.now_s < since_s + 30:
         sim.run_for(0.02)
         if (tokens := len(leaver.tokens())) > held:
             held = tokens
             leaver.send(wire.Leave())
             sim.run_for(0.42)
             leaver.send(wire.Resume(1, session, held, waited_ms=420))
+    assert 0.5 * sum(len(row["tokens"]) for row in events(sim, "ack", since_s)) / 60 < held
     assert held < 1.1 * sum(len(row["tokens"]) for row in events(sim, "ack", since_s)) / 60
 
 

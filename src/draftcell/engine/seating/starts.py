@@ -3,6 +3,7 @@
 A session is owed a turn soon after its first ack, so all of that waiting comes first.
 """
 
+from math import inf
 from typing import NamedTuple
 
 import numpy as np
@@ -23,6 +24,7 @@ class Start(NamedTuple):
     since: float
     shaper_until: float  # after that, it starts although its share is not known to be in force
     least_excused_s: float | None  # of its wait, which is excused whole; None if the 2 s cover all of it
+    served_at: float  # in a seat that its phone has left. Those who have waited since before then go first.
 
 
 class Starts:
@@ -39,16 +41,20 @@ class Starts:
         self._starting = np.zeros(MAX_SEATS, dtype=bool)
         self._lacked: dict[bytes, int] = {}  # by each of their texts, at the last look
         self._look_at = 0.0
+        self._served_at: dict[str, float] = {}  # by phone, as it last left a seat in mid-reply, which may be freed
 
     def prepare(self, seat: Seat, waited_s: float, resumes: bool, now: float) -> Start:
         """Before the seat is vacated. A fault or a move earns a session more time for its first turn here."""
         expected = seat.lost_at is not None
+        served_at = self._served_at.pop(seat.phone, -inf) if seat.session is None else -inf
+        if now < served_at + PROMISED_WAIT_S:
+            waited_s = 0.0  # no seat is freed so soon unless its phone leaves, so that wait was of its own making
         if seat.session is not None or not waited_s:
             excused_s = None if seat.running else 0.0
         else:
             excused_s = None if self._planned and expected else PROMISED_WAIT_S
         # Shares stay in force through a failover, so a phone that is expected back need hardly wait for its own.
-        return Start(now - waited_s, now + (RESERVE_S / 2 if expected and resumes else ABSENT_S), excused_s)
+        return Start(now - waited_s, now + (RESERVE_S / 2 if expected and resumes else ABSENT_S), excused_s, served_at)
 
     def begin(self, seat: Seat, start: Start, now: float) -> None:
         if not self._start(seat, start, now) and seat.session is not None:
@@ -58,6 +64,10 @@ class Starts:
                 text.deadline = start.since + LONGEST_WAIT_S + (start.least_excused_s or 0.0)  # as for its turn
 
     def cancel(self, seat: Seat) -> None:
+        if seat.session is not None and not seat.session.finish:
+            self._served_at[seat.phone] = float(self._scheduler.controller.served_at[seat.number])
+            if len(self._served_at) > MAX_SEATS:
+                del self._served_at[next(iter(self._served_at))]
         if self._starts.pop(seat, None) is not None:
             self._starting[seat.number] = False
 
@@ -101,12 +111,15 @@ class Starts:
         if seat.share_serial > self._seats.table.applied and now <= start.shaper_until:
             return False
         begun = seat.session is not None and len(seat.session.tokens) > 0
+        controller = self._scheduler.controller
+        if begun and now < start.served_at + LONGEST_WAIT_S and (controller.waits_s(now) > now - start.served_at).any():
+            return False
         if not ((begun or self._capacity.in_time(len(self._seats), now)) and self._guard.admit(seat.number, now)):
             return False
         self.cancel(seat)
         seat.until = self._seats.served_s + SEAT_KEPT_S
         # The wait is the phone's word, so it cannot reach back beyond a turn that this server gave it.
-        since = max(start.since, float(self._scheduler.controller.served_at[seat.number]))
+        since = max(start.since, float(controller.served_at[seat.number]))
         waited_s, least_s = now - since, start.least_excused_s
         if least_s and seat.session is not None and seat.sent < len(seat.session.tokens):
             waited_s = least_s = 0.0  # tokens that were merged meanwhile end its wait, and the next has only the 2 s
