@@ -12,6 +12,7 @@ from functools import partial
 
 import psutil
 import pytest
+from msgspec.structs import replace
 from real_fleet import until
 
 from draftcell.control.estimates.cost import VerifierCost
@@ -26,7 +27,7 @@ from draftcell.models.text import reply_text
 from draftcell.net.clock import RealClock
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.peer import Excerpt
-from draftcell.protocol.phone import Decoding, Finish, Request
+from draftcell.protocol.phone import Decoding, Finish, Layout, Request
 from draftcell.settings import ModelSettings
 
 pytestmark = pytest.mark.cluster
@@ -208,14 +209,7 @@ def test_a_reply_under_way_waits_for_one_restart_at_a_time(engine, fault):
 SLOW_TO_READ = Request("parts is slow" + " and long" * 1000, 0, 9)
 
 
-@pytest.mark.parametrize(
-    "learns",
-    [
-        "by vetting",
-        "as a guest",
-        pytest.param("at a takeover", marks=pytest.mark.xfail(strict=True, reason="the loop waits for the tokenizer")),
-    ],
-)
+@pytest.mark.parametrize("learns", ["by vetting", "as a guest"])
 def test_the_loop_does_not_wait_for_a_long_prompt_to_be_counted(engine, learns):
     """A count on the loop would wait for the orders to change, and so fail."""
 
@@ -231,6 +225,16 @@ def test_the_loop_does_not_wait_for_a_long_prompt_to_be_counted(engine, learns):
             await asyncio.to_thread(until, extend)
             engine.order("parts waits")
         assert verifier.parts(b"session", SLOW_TO_READ)[-1] == Part(b"session", len(SLOW_TO_READ.prompt))
+
+    engine.run(script)
+
+
+def test_a_vetted_prompt_is_not_counted_again_for_a_job_that_has_it_as_it_was_saved(engine):
+    async def script(verifier):
+        saved = replace(SLOW_TO_READ, layout=Layout((5,), 0))
+        assert await vet(verifier, saved.laid_out()) == ""
+        engine.order("parts waits")
+        assert sum(part.tokens for part in verifier.parts(b"session", saved)) == len(saved.prompt)
 
     engine.run(script)
 

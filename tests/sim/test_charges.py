@@ -99,6 +99,31 @@ def test_a_dear_grammar_holds_back_the_next_session_and_not_the_one_in_the_seat(
     Probe(sim, name="other").ask(wire.Request("cheap", 1, 1))
 
 
+def test_a_dear_grammar_does_not_hold_back_a_resume_that_needs_a_new_seat(dear):
+    probe, request = Probe(sim := cached.running(2)), wire.Request("dear", 2**40, 3000)
+    probe.ask(request)
+    sim.run_for(0.5)
+    probe.send(wire.Leave())
+    sim.run_for(1)
+    again = Probe(sim)
+    again.resume(request, len(probe.tokens()))
+    again.wait_for(wire.Admit)
+    assert not again.all(wire.Refuse)
+
+
+def test_a_request_that_was_dear_to_vet_does_not_hold_back_its_own_resume(monkeypatch):
+    monkeypatch.setattr(Accelerator, "vet", lambda verifier, request, done: done("", request.prompt == "dear"))
+    probe, request = Probe(sim := running(2)), wire.Request("dear", 2**40, 3000)
+    probe.ask(request)
+    probe.link.close()
+    again = Probe(sim)
+    again.resume(request, len(probe.tokens()))
+    again.wait_for(wire.Admit)
+    assert not again.all(wire.Refuse)
+    again.send(wire.Ask(2, wire.Request("cheap", 1, 1)))
+    assert again.wait_for(wire.Refuse).reason == TOO_OFTEN
+
+
 def test_hanging_up_before_the_verdict_does_not_escape_the_charge():
     accounts = Accounts()
     accounts.followed("ada", 1.0, now=100)

@@ -44,7 +44,8 @@ class Audit:
             return True
         if not agreement.in_doubt or agreement.refuted or not (sample := self._sample()):
             return False
-        if runner.measured and not runner.batches:
+        at_hand = [self._resources.verifier.at_hand(session.head.request.laid_out()) for session in sample]
+        if runner.measured and not runner.batches and all(at_hand):
             self._submit_next(self._check(sample))
         return True
 

@@ -2,7 +2,7 @@
 
 A phone earns a part of the server's time, and a part of the verifier's for prefill. Once it has run ahead of either,
 its requests are refused until it has caught up, so it slows only itself. Its running reply is never held back.
-A debt for a grammar holds back only sessions that the verifier must take in, so a reply outlasts a change of link.
+A debt for vetting a request or following a grammar holds back only new sessions, and never a resume.
 Work on the loop is priced by its size and not timed, so that a pause of the server is charged to nobody.
 """
 
@@ -52,7 +52,7 @@ class Account:
     """Owns the times at which one phone will have paid for its work so far."""
 
     def __init__(self) -> None:
-        self.paid_at = self.prefill_paid_at = self.grammar_paid_at = 0.0
+        self.paid_at = self.prefill_paid_at = self.grammar_paid_at = self._vetting_paid_at = 0.0
         self.answer_at = 0.0  # its next request waits until then
         self.vetting = False  # and until the verifier has looked at its last one
         self.links = 0
@@ -62,14 +62,17 @@ class Account:
 
     @property
     def clear_at(self) -> float:
-        return max(self.paid_at, self.prefill_paid_at, self.grammar_paid_at)
+        return max(self.paid_at, self.prefill_paid_at, self.grammar_paid_at, self._vetting_paid_at)
 
     def charge(self, server_s: float, now: float) -> None:
         self.paid_at = (self.paid_at if self.paid_at > now else now) + server_s / SERVER_PART
 
-    def request(self, size_bytes: int, now: float) -> float:
+    def vetted(self, seconds: float, now: float) -> None:
+        self._vetting_paid_at = max(self._vetting_paid_at, now) + seconds / SERVER_PART
+
+    def request(self, size_bytes: int, now: float, vetted: bool = False) -> float:
         """Charge for a request and return 0, or return how long the phone must wait before it asks again."""
-        if (wait_s := self.paid_at - now - AHEAD_S) > 0:
+        if (wait_s := max(self.paid_at, self._vetting_paid_at * vetted) - now - AHEAD_S) > 0:
             return wait_s + REQUEST_S / SERVER_PART
         self.charge(REQUEST_S + size_bytes * STORED_BYTE_S, now)
         return 0.0
@@ -87,7 +90,7 @@ class Account:
         """How long a session that needs this prefill must wait for a seat. It is charged if it is seated."""
         self._price_s = verifier_s / max(1 / (1 + others), LEAST_VERIFIER_PART)
         wait_s = prefill_wait_s(self.prefill_paid_at - now, self._price_s, now - self._prefilled_at, resumed)
-        return max(wait_s, self.grammar_paid_at - now - AHEAD_S) if verifier_s else wait_s
+        return max(wait_s, self.grammar_paid_at - now - AHEAD_S) if verifier_s and not resumed else wait_s
 
     def refused(self, retry_s: float, now: float) -> None:
         self.answer_at = now + min(retry_s, REFUSE_EVERY_S)

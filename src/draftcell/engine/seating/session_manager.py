@@ -1,5 +1,6 @@
 """A primary's answers to asks and resumes, and the life of the seats that they take."""
 
+from collections.abc import Callable
 from functools import partial
 from math import inf
 
@@ -65,6 +66,7 @@ class SessionManager:
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
+        self._unread: dict[PhoneConnection, Callable[[float], None]] = {}  # resumes that wait for the tokenizer
         self._vetting = Vetting(scheduler.verifier)
         self._closing = False
         self._review_at = 0.0
@@ -120,6 +122,9 @@ class SessionManager:
         seats.tick(now, elapsed_s, self._scheduler.primary.retention_s)
         seats.table.tick(now)
         self._seat_vetted(now)
+        unread, self._unread = self._unread, {}
+        for retry in unread.values():
+            retry(now)
         deferred, self._deferred = self._deferred, {}
         for connection, message in deferred.items():
             self._request(connection, message, now)
@@ -216,7 +221,7 @@ class SessionManager:
                 seat.lost_at, seat.share_serial = now, seats.table.serial + 1
                 seat.inherited_reply = bool(session.tokens) and not session.finish
                 seat.inherited_end = bool(session.finish)
-                if not session.finish:  # one with no tokens may never have been admitted
+                if not session.finish and self._at_hand(session):  # one with no tokens may never have been admitted
                     self._scheduler.expect(seat, session, now, new=not session.tokens)
                     self._scheduler.placement.await_phone(seat.number, now)
         self._scheduler.placement.prefill.budget.refresh(now)  # before any new session is measured against it
@@ -239,7 +244,7 @@ class SessionManager:
             self._deferred[connection] = message
         elif self._table.erased(connection.phone, self._table.clock):
             self._refuse(connection, message.ticket, (RETRY_S, "this phone's sessions are being erased"), now)
-        elif wait_s := connection.account.request(len(encode(message)), now):
+        elif wait_s := connection.account.request(len(encode(message)), now, vetted=isinstance(message, Ask)):
             self._refuse(connection, message.ticket, (wait_s, TOO_OFTEN), now)
         elif isinstance(message, Ask):
             self._ask(connection, message, now)
@@ -288,6 +293,9 @@ class SessionManager:
         session = self._composer.owned(connection.phone, resume.session)
         if session is not None and session.begins_with(resume.position, resume.text_hash):
             request, ticket = session.head.request, resume.ticket
+            if not self._at_hand(session):
+                self._unread[connection] = partial(self._resume, connection, resume, new=new)
+                return
             if self._contested(connection, ticket) or self._overdrawn(connection, ticket, session.id, request, now):
                 return
             seat = self._seats.by_phone.get(connection.phone)
@@ -304,6 +312,10 @@ class SessionManager:
                 self._seat(connection, resume, session, now, new)
         else:
             self._scheduler.outbox.post(connection, _missing(resume, session))
+
+    def _at_hand(self, session: Session) -> bool:
+        """Whether the session's size is known. If not, it is counted off the loop, and only its own phone waits."""
+        return bool(session.finish) or self._scheduler.verifier.at_hand(session.head.request.laid_out())
 
     def _make_room(self, session: Session, now: float, new: bool) -> bool:
         """A session that has been admitted takes the cache from requests that have not, the latest first.
@@ -383,6 +395,7 @@ class SessionManager:
         if (seat := self._uploading.pop(connection, None)) is not None:
             self._seats.end_request(seat)
         self._deferred.pop(connection, None)
+        self._unread.pop(connection, None)
         self._vetting.asks.pop(connection, None)
         self._migrations.cancel(connection)
 

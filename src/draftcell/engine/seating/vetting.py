@@ -33,7 +33,7 @@ class Vetting:
         """The others are told what is wrong with them."""
         while self._finished:
             connection, ask, request, reason, seconds = self._finished.popleft()
-            connection.account.charge(seconds, now)
+            connection.account.vetted(seconds, now)
             if self.asks.get(connection) is ask:
                 del self.asks[connection]
                 if reason == UNVETTED:

@@ -25,6 +25,7 @@ class Splits:
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """Blocks if they are not at hand, and may raise `ReadError`."""
+        request = request.laid_out()  # as it was vetted
         split = self._kept.get(request) or self._reader.call(reading.parts, b"", request)
         self.keep(request, split)
         return *split[:-1], Part(session, split[-1].tokens)
