@@ -44,6 +44,7 @@ for 2 s after the first restart, while the replies under way have their turns (`
 ## What is left
 
 A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for each. If it does so only in mid-reply, nothing marks it out, and the two come in one wait.
+In a fleet of three whose engine loads in 2 s, one such request cost six restarts in all, and 40 other phones waited up to 5.0 s.
 
 The first cannot be avoided, since only running a request shows that it crashes the engine, and an accelerator has room for one copy of the model. It says only that some job of the batch
 is to blame, or none, as when the kernel killed the process. Each of those jobs must get tokens or a final error. To give an error unproven would end innocent replies, so each runs alone, and

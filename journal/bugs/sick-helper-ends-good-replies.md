@@ -20,12 +20,12 @@ A helper's objection bars that helper from the session, which is placed again by
 engines does not go round the pool. Only that verifier ends a request. A helper that had the text and was only late says so, and the turn is just given again.
 
 The first fix still ended a reply that only the primary's own engine failed on. Such a reply is now passed to a helper (`Placement.pass_on`), and kept from home while a helper will have it.
-It ends if that helper objects too, or if none takes it for 5 s. A request that has crashed a freshly started engine all by itself is not passed on.
-That was tried: one such request in a fleet of three then cost six restarts, and every server's riders waited for them.
+It ends if that helper objects too, or if none takes it for 5 s. A request that has crashed a freshly started engine all by itself is not passed on,
+since it would most likely cost the helper's riders two restarts too.
 
 ## What is left
 
-With `lend = false` no other engine may be asked, so the reply ends. Its tokens stay saved, and it can be resumed after a minute or a failover.
+With `lend = false` no other engine may be asked, so the reply ends. So does one that crashes only the primary's engine. Its tokens stay saved, and it can be resumed after a minute or a failover.
 To hand the cell over instead would let any request that fails everywhere depose each primary in turn.
 
 ## The tests
