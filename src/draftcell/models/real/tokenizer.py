@@ -176,8 +176,8 @@ def _is_byte_level(decoder: dict[str, Any]) -> bool:
 
 def _bytes_of(spelling: str, byte_level: bool) -> bytes:
     """Vocabularies spell bytes in one of two ways: GPT-2's printable alphabet, or SentencePiece's."""
-    if byte_level and _BYTE_OF.keys() >= set(spelling):
-        return bytes(_BYTE_OF[char] for char in spelling)
+    if byte_level:
+        return bytes(_BYTE_OF[char] for char in spelling) if _BYTE_OF.keys() >= set(spelling) else spelling.encode()
     if byte := re.fullmatch(r"<0x([0-9A-F]{2})>", spelling):
         return bytes.fromhex(byte[1])
     return spelling.replace("▁", " ").encode()
