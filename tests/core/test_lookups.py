@@ -124,25 +124,29 @@ async def test_a_command_reaches_a_server_beside_many_whose_names_hang(zone):
 
 
 @in_loop
-async def test_an_enforcer_goes_on_while_its_reload_waits_for_a_name(zone, port, monkeypatch, tmp_path):
-    commands, file, host = [], tmp_path / "fleet.toml", zone.name(["127.0.8.1"])
+async def test_an_enforcer_starts_and_reloads_with_names_that_fail_or_hang(zone, port, monkeypatch, tmp_path):
+    commands, file = [], tmp_path / "fleet.toml"
 
     async def run(*command, script=""):
-        commands.append(command)
+        commands.append(" ".join(command) + script)
         return ""
+
+    async def shapes(server):
+        while not any(f"dport {server.port} " in command for command in commands):
+            assert not enforcing.done(), enforcing.exception()
+            await asyncio.sleep(0.01)
 
     monkeypatch.setattr("draftcell.enforcer.gateway._run", run)
     monkeypatch.setattr(socket, "gethostbyname", lambda name: zone.look_up(name, 0)[0][4][0])
-    servers = ServerSettings(name="a", host=host), ServerSettings(name="b")
-    save_fleet(file, Fleet(servers=servers, cells=(CellSettings(id=0, home="a", shaper=f"127.0.8.4:{port}"),)))
+    servers = ServerSettings(name="a", host=zone.name(socket.EAI_NONAME)), ServerSettings(name="b")
+    cells = (CellSettings(id=0, home="a", shaper=f"127.0.8.4:{port}"),)
+    save_fleet(file, Fleet(servers=servers, cells=cells))
     enforcing = asyncio.create_task(enforce._run(file, "eth0", 0, None))
-    while not commands:
-        await asyncio.sleep(0.01)
-    zone[host] = None
+    await shapes(servers[0])
+    added = ServerSettings(name="c", host=zone.name(None), port=7500)
+    save_fleet(file, Fleet(servers=(*servers, added), cells=cells))
     signal.raise_signal(signal.SIGHUP)
-    while len(zone.asked) < 2:
-        await asyncio.sleep(0.01)
+    await asyncio.wait_for(shapes(added), 30)
     assert not zone.released.is_set()  # which the watchdog does, if the loop stands still
-    zone.released.set()
     signal.raise_signal(signal.SIGTERM)
     await enforcing

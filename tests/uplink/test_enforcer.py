@@ -4,6 +4,8 @@ import asyncio
 import re
 import secrets
 import signal
+import socket
+import struct
 import subprocess
 import time
 from contextlib import closing, contextmanager
@@ -12,7 +14,7 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 from real_fleet import RealFleet, real_fleet, until
-from uplink.namespaces import BRIDGE, STATION, rates_bit_s, run, station
+from uplink.namespaces import BRIDGE, STATION, inside, rates_bit_s, run, station
 
 from draftcell.client import Request
 from draftcell.lab.check.target import target_reply
@@ -46,10 +48,10 @@ def start_enforcer(fleet, name="enforcer"):
 
 
 @contextmanager
-def enforcer_alone(folder):
+def enforcer_alone(folder, servers=SERVERS):
     with closing(Children(folder / "logs")) as children:
         fleet = RealFleet(folder, children, None)
-        fleet.write(Fleet(servers=SERVERS, cells=CELLS))
+        fleet.write(Fleet(servers=servers, cells=CELLS))
         yield fleet, start_enforcer(fleet)
 
 
@@ -128,7 +130,7 @@ def test_classes_follow_the_shares_and_the_addresses(tmp_path):
         asyncio.run(tell(({"b": 300_000}, {})))
         assert rates_bit_s() == {two: sure(300_000)}
 
-        run("ip link del dcell0")
+        run("tc qdisc replace dev dcell0 root handle 5: htb")  # which only the next change can notice
         assert "tc -batch" in asyncio.run(tell(({"b": 400_000}, {}))).refusal
         assert not asyncio.run(tell(({"b": 400_000}, {}))).refusal
         assert rates_bit_s() == {two: sure(400_000)}
@@ -152,6 +154,54 @@ def test_the_rules_come_back_with_a_device_that_is_made_anew(tmp_path):
         until(lambda: "in force again" in fleet.log("enforcer"))
         assert "dcell0" in run(f"tc filter show dev {BRIDGE} ingress")
         assert rates_bit_s() == {"198.18.1.9": sure(500_000)}
+
+
+@pytest.mark.parametrize("damage", ["ip link set dcell0 down", "ip link del dcell0", "tc qdisc del dev dcell0 root"])
+def test_its_own_device_is_mended_though_no_share_changes(tmp_path, damage):
+    with station(1) as (handset,), enforcer_alone(tmp_path):
+        asyncio.run(tell(({"a": 500_000}, {"a": handset.address})))
+        run(damage)
+        show = ["tc", "filter", "show", "dev", BRIDGE, "ingress"]
+        until(lambda: b"dcell0" in subprocess.check_output(show) and "htb state UNKNOWN" in run("ip link"))
+        assert not asyncio.run(tell(({"a": 500_000}, {}))).refusal
+        assert rates_bit_s() == {handset.address: sure(500_000)}
+        assert is_shaped(handset, SERVERS[0].port)
+
+
+def is_shaped(handset, port, options=b"", fragment=0):
+    """Whether a TCP packet with this header goes through the classes on its way to the station."""
+    source, station = socket.inet_aton(handset.address), socket.inet_aton(STATION)
+    header = struct.pack("!BxxxxxHBBxx4s4s", 0x45 + len(options) // 4, fragment, 64, 6, source, station)
+
+    def shaped():
+        return sum(map(int, re.findall(r"Sent \d+ bytes (\d+) pkt", run(f"tc -s filter show dev {BRIDGE} ingress"))))
+
+    with inside(handset.namespace):
+        raw = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW)
+        after = socket.socket(type=socket.SOCK_DGRAM)
+    with raw, after, socket.socket(type=socket.SOCK_DGRAM) as arrivals:
+        arrivals.bind((STATION, 0))
+        arrivals.settimeout(30)
+        before = shaped()
+        raw.sendto(header + options + struct.pack("!HH20x", 9, port), (STATION, 0))
+        after.sendto(b"after", arrivals.getsockname())
+        assert arrivals.recv(8) == b"after"
+    return shaped() > before
+
+
+def test_no_header_takes_a_packet_past_the_classes(tmp_path):
+    with station(1) as (handset,), enforcer_alone(tmp_path):
+        port = SERVERS[0].port
+        assert (is_shaped(handset, port), is_shaped(handset, 80)) == (True, False)
+        assert not is_shaped(handset, 80, fragment=0x4000)  # "do not fragment"
+        assert [words for words in range(1, 11) if not is_shaped(handset, port, b"\1" * 4 * words)] == []
+        assert [bit for bit in range(14) if not is_shaped(handset, 80, fragment=1 << bit)] == []
+
+
+@pytest.mark.parametrize("host", ["localhost", "198.18.0.2"])
+def test_a_server_is_shaped_at_an_address_that_the_gateway_does_not_know_it_by(tmp_path, host):
+    with station(1) as (handset,), enforcer_alone(tmp_path, tuple(replace(each, host=host) for each in SERVERS)):
+        assert is_shaped(handset, SERVERS[0].port)
 
 
 def test_a_reload_takes_a_new_capacity_and_refuses_a_new_address(tmp_path):

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import signal
-import socket
 from contextlib import closing
 from pathlib import Path
 
@@ -54,9 +53,8 @@ async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
                 settings = shaped_cell(fleet, cell)
                 if settings.shaper != listener.settings.shaper:
                     raise UserError(f"shaper: it is now {settings.shaper}, so start this process again")
-                servers = await asyncio.to_thread(_phone_ports, fleet, settings)  # shares go on meanwhile
                 listener.reload(fleet)
-                gateway.serve(settings, servers)
+                gateway.serve(settings, _phone_ports(fleet, settings))
             except UserError as error:
                 log.warning("nothing was reloaded: %s", error)
 
@@ -75,11 +73,5 @@ async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
             await gateway.take_down()
 
 
-def _phone_ports(fleet: Fleet, cell: CellSettings) -> set[tuple[str, int]]:
-    ports = set()
-    for server in filter(None, map(fleet.server, fleet.candidates(cell))):
-        try:
-            ports.add((socket.gethostbyname(server.host), server.port))
-        except (OSError, UnicodeError) as error:
-            raise UserError(f"servers: cannot find the address of {server.host}: {error}") from None
-    return ports
+def _phone_ports(fleet: Fleet, cell: CellSettings) -> set[int]:
+    return {server.port for server in filter(None, map(fleet.server, fleet.candidates(cell)))}

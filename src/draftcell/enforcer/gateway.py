@@ -17,8 +17,11 @@ from draftcell.settings import CellSettings
 
 PREFERENCE = 7403  # of its filters on the phones' device, which may have others
 FOR_JOINING = 0.25  # of each share above the floor; or one phone that filled the uplink would keep all others out
-LOOK_EVERY_S = 1.0  # at the phones' device, which loses its filters if it is made anew
+LOOK_EVERY_S = 1.0
 QUEUE_PACKETS = 8  # in each of a phone's queues, which a thin share takes seconds to empty
+# u32 looks for the port at a fixed place. It is not there if the header is longer than five words, and a fragment may
+# have none. So a packet with any of these bits is shaped whatever its port.
+PORT_HIDDEN = ("u8 8 8 at 0", "u8 2 2 at 0", *(f"u16 {1 << bit:#x} {1 << bit:#x} at 6" for bit in range(14)))
 
 log = logging.getLogger(__name__)
 
@@ -26,8 +29,8 @@ log = logging.getLogger(__name__)
 class Gateway:
     """Owns one cell's rules in the kernel. Changes that come while `tc` is running are applied together afterwards."""
 
-    def __init__(self, cell: CellSettings, device: str, servers: Iterable[tuple[str, int]]) -> None:
-        self.servers = sorted(servers)  # the IPv4 address and phone port of each
+    def __init__(self, cell: CellSettings, device: str, ports: Iterable[int]) -> None:
+        self._ports = set(ports)  # at any address, since only the phones know by which they reach a server
         self._cell = cell
         self._device = device
         self._ifb = f"dcell{cell.id}"
@@ -63,21 +66,22 @@ class Gateway:
         self._waiting.append(callback)
         self._news.set()
 
-    def serve(self, cell: CellSettings, servers: Iterable[tuple[str, int]]) -> None:
-        """Shape the traffic to these servers instead, and to that cell's capacity."""
-        if (servers := sorted(servers), cell.capacity_mbit_s) != (self.servers, self._cell.capacity_mbit_s):
-            self.servers, self._cell, self._broken = servers, cell, True
+    def serve(self, cell: CellSettings, ports: Iterable[int]) -> None:
+        """Shape the traffic to these ports instead, and to that cell's capacity."""
+        if (ports := set(ports), cell.capacity_mbit_s) != (self._ports, self._cell.capacity_mbit_s):
+            self._ports, self._cell, self._broken = ports, cell, True
             self._news.set()
 
     async def watch(self) -> NoReturn:
-        """The classes outlive the phones' device, so no change to them would fail when they have ceased to bind."""
+        """Without the filters no share binds, and without the IFB device no phone gets in. Neither fails a change."""
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
             async with self._working:
-                filters = ""
+                filters = ifb = ""
                 with suppress(UserError):
                     filters = await _run("tc", "filter", "show", "dev", self._device, "ingress")
-                if f"pref {PREFERENCE} " not in filters:
+                    ifb = await _run("ip", "link", "show", "dev", self._ifb, "up")
+                if f"pref {PREFERENCE} " not in filters or "qdisc htb" not in ifb:
                     self._broken = True
                     self._news.set()
 
@@ -91,10 +95,9 @@ class Gateway:
         await _batch(self._classes.set_up())
         if not await _run("tc", "qdisc", "show", "dev", device, "ingress"):
             await _run("tc", "qdisc", "add", "dev", device, "ingress")
-        for host, port in self.servers:
-            match = f"match ip dst {host}/32 match ip protocol 6 0xff match ip dport {port} 0xffff"
-            rule = f"ingress protocol ip prio {PREFERENCE} u32 {match} action mirred egress redirect dev {ifb}"
-            await _run("tc", "filter", "add", "dev", device, *rule.split())
+        tcp = f"filter add dev {device} ingress protocol ip prio {PREFERENCE} u32 match ip protocol 6 0xff"
+        matches = (*(f"ip dport {port} 0xffff" for port in sorted(self._ports)), *PORT_HIDDEN)
+        await _batch(f"{tcp} match {match} action mirred egress redirect dev {ifb}" for match in matches)
 
     async def take_down(self) -> None:
         with suppress(UserError):
