@@ -75,6 +75,7 @@ export class Quoter {
 
   #passages(blocks, names, earlier) {
     const passages = [];
+    const replies = this.#decode ? earlier.map(({ id, tokens }) => ({ id, reply: this.#textOf(tokens) })) : [];
     for (let place = 0, quotes = 0; place < blocks.length;) {
       if (place > 0) passages.push(null);
       const sessions = quotes < MOST_QUOTES ? earlier : [];
@@ -85,7 +86,7 @@ export class Quoter {
         [place, quotes] = [place + run.count, quotes + 1];
         continue;
       }
-      const [before, said, after] = this.#said(blocks[place++], sessions);
+      const [before, said, after] = this.#said(blocks[place++], quotes < MOST_QUOTES ? replies : []);
       passages.push(...named(before, names));
       if (!said) continue;
       passages.push(said, ...named(after, names));
@@ -104,9 +105,8 @@ export class Quoter {
   }
 
   /** Apps trim and cut replies, so this looks for a reply's start and takes as much as matches. */
-  #said(block, sessions) {
-    for (const { id, tokens } of this.#decode ? sessions : []) {
-      const reply = this.#textOf(tokens);
+  #said(block, replies) {
+    for (const { id, reply } of replies) {
       const trimmed = reply.trimStart();
       const at = trimmed.length < LEAST_CHARS ? -1 : block.indexOf(trimmed.slice(0, LEAST_CHARS));
       if (at < 0) continue;

@@ -389,3 +389,12 @@ test("a decode that throws costs only the quotation", () => {
   quoter.remember(new Uint8Array(12), { prefix: [], prompt: "Hi" }, [10]);
   assert.equal(quoter.ask({ prefix: ["Hello"], prompt: "And then?" }, 0).request.prompt, "And then?");
 });
+
+test("an ask decodes each earlier reply once, however many blocks it has", () => {
+  const decoded = [];
+  const quoter = new Quoter(([token]) => decoded.push(token) && `${token}`.repeat(40));
+  for (const token of [1, 2]) quoter.remember(Uint8Array.of(token), { prefix: [], prompt: "Hi" }, [token]);
+  const { passages } = quoter.ask({ prefix: ["one", "two", "1".repeat(40)], prompt: "And then?" }, 0);
+  assert.deepEqual(passages.find(Array.isArray).slice(1, 4), [Uint8Array.of(1), 0, 40]);
+  assert.deepEqual(decoded, [2, 1]);
+});

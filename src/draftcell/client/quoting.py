@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Iterator, Sequence
+from itertools import accumulate
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -55,6 +56,7 @@ class Quoter:
 
     def _passages(self, blocks: tuple[str, ...], names: dict[str, str], earlier: list[Earlier]) -> Iterator[Passage]:
         place, quotes = 0, 0
+        replies = [] if self._text is None else [(each.id, reply_text(self._text, each.tokens)) for each in earlier]
         while place < len(blocks):
             if place:
                 yield None
@@ -65,7 +67,7 @@ class Quoter:
                 yield run
                 place, quotes = place + run.count, quotes + 1
                 continue
-            before, said, after = self._said(blocks[place], sessions)
+            before, said, after = _said(blocks[place], replies if sessions else [])
             yield from _named(before, names)
             if said is not None:
                 yield said
@@ -73,19 +75,17 @@ class Quoter:
                 quotes += 1
             place += 1
 
-    def _said(self, block: str, sessions: list[Earlier]) -> tuple[str, Said | None, str]:
-        """Apps trim and cut replies, so this looks for a reply's start and takes as much as matches."""
-        if self._text is None:
-            return block, None, ""
-        for earlier in sessions:
-            reply = reply_text(self._text, earlier.tokens)
-            said = reply.lstrip()
-            if len(said) >= LEAST_CHARS and (at := block.find(said[:LEAST_CHARS])) >= 0:
-                start = len(reply[: len(reply) - len(said)].encode())
-                said = said[: common_length(said, block[at:])]
-                quote = Said(earlier.id, start, len(said.encode()), zlib.crc32(said.encode()))
-                return block[:at], quote, block[at + len(said) :]
-        return block, None, ""
+
+def _said(block: str, replies: list[tuple[bytes, str]]) -> tuple[str, Said | None, str]:
+    """Apps trim and cut replies, so this looks for a reply's start and takes as much as matches."""
+    for session, reply in replies:
+        said = reply.lstrip()
+        if len(said) >= LEAST_CHARS and (at := block.find(said[:LEAST_CHARS])) >= 0:
+            start = len(reply[: len(reply) - len(said)].encode())
+            said = said[: common_length(said, block[at:])]
+            quote = Said(session, start, len(said.encode()), zlib.crc32(said.encode()))
+            return block[:at], quote, block[at + len(said) :]
+    return block, None, ""
 
 
 def _size_at_start(blocks: tuple[str, ...], text: str) -> int:
@@ -99,14 +99,18 @@ def _size_at_start(blocks: tuple[str, ...], text: str) -> int:
 
 
 def _longest_run(blocks: tuple[str, ...], sessions: list[Earlier]) -> Blocks | None:
+    """Only runs that are worth a quote are measured, since a chat of short turns has very many others."""
+    least = next((count for count, size in enumerate(accumulate(map(len, blocks)), 1) if size >= LEAST_CHARS), None)
+    if least is None:
+        return None
+    start = blocks[:least]
     runs = [
         Blocks(earlier.id, first, common_length(blocks, earlier.blocks[first:]))
         for earlier in sessions
         for first, block in enumerate(earlier.blocks)
-        if block == blocks[0]
+        if block == blocks[0] and earlier.blocks[first : first + least] == start
     ]
-    run = max(runs, key=lambda run: run.count, default=None)
-    return run if run is not None and sum(map(len, blocks[: run.count])) >= LEAST_CHARS else None
+    return max(runs, key=lambda run: run.count, default=None)
 
 
 def _named(text: str, names: dict[str, str]) -> list[Passage]:
