@@ -134,3 +134,25 @@ def test_generated_patterns_take_what_javascript_takes():
     judged = subprocess.run(["node", "-e", JUDGE], input=json.dumps([patterns, texts]).encode(), stdout=subprocess.PIPE)
     expected = dict(zip(patterns, json.loads(judged.stdout), strict=True))
     assert [pattern for pattern in patterns if strings({"pattern": pattern}, texts) != expected[pattern]] == []
+
+
+def test_two_spellings_of_one_key_pattern_are_refused():
+    keyed = {"^a.$": {"type": "boolean"}, r"^a[^\n\r\u2028\u2029]$": {"type": "integer"}}
+    with pytest.raises(UserError, match=r"^patternProperties: "):
+        json_grammar({"patternProperties": keyed})
+
+
+@pytest.mark.parametrize(
+    "place", ["properties/b/default", "properties/b/%64efault", "properties/b/examples/0", "components/enum", "$defs"]
+)
+def test_a_reference_to_what_is_not_read_as_a_schema_is_refused(place):
+    day = {"type": "string", "format": "date"}
+    properties = {"a": {"$ref": f"#/{place}"}, "b": {"default": day, "examples": [day]}}
+    with pytest.raises(UserError, match=r"^properties\.a\.\$ref: "):
+        json_grammar({"properties": properties, "components": {"enum": day}, "$defs": day})
+
+
+@pytest.mark.parametrize("name", ["default", "properties"])
+def test_a_definition_may_have_a_keywords_name(name):
+    schema = {"$ref": f"#/$defs/{name}", "$defs": {name: {"format": "date"}}}
+    assert strings(schema, ["2027-02-28", "2027-02-29"]) == ["2027-02-28"]

@@ -5,6 +5,7 @@ import re
 from collections.abc import Callable, Iterator
 from decimal import Decimal
 from typing import Any
+from urllib.parse import unquote
 
 from draftcell.models import patterns
 
@@ -75,6 +76,14 @@ def _why_misread(keyword: str, part: Schema) -> str:
     value = part[keyword]
     if keyword in ("const", "enum") and not _is_exact(value):
         return "a number has more digits than a grammar keeps; make it a string"
+    if keyword == "$ref" and not _is_read_as_schema(str(value)):
+        return "it leads to a place for values or names; move its target to $defs"
+    if (
+        keyword == "patternProperties"
+        and isinstance(value, dict)
+        and len(set(map(patterns.translated, value))) < len(value)
+    ):
+        return "two of its patterns mean the same"
     if keyword in ("pattern", "patternProperties") and isinstance(value, str | dict):
         ambiguous = any(map(patterns.has_two_meanings, [value] if isinstance(value, str) else value))
         return "a class is empty, or has [, &&, -- or ~~ with no backslash" * ambiguous
@@ -85,6 +94,16 @@ def _why_misread(keyword: str, part: Schema) -> str:
     if keyword == "multipleOf" and max(abs(value), _digits(value)) > LARGEST_STEP:
         return "it has too many digits"
     return "it leaves only numbers beyond 10^18" * (value * _SIDES.get(keyword, 0) < -LARGEST)
+
+
+def _is_read_as_schema(reference: str) -> bool:
+    """Whether `_with_inner` gets to the place. Anywhere else, a schema would be neither checked nor translated."""
+    is_name = False
+    for step in unquote(reference.partition("#")[2]).split("/")[1:]:
+        if not is_name and step in _VALUES:
+            return False
+        is_name = not is_name and step in _BY_NAME
+    return not is_name
 
 
 def _narrowed(keyword: str, bound: Any) -> Any:
