@@ -13,6 +13,7 @@ class StubCell:
         self.stall_at = None  # no token from this position on is sent
         self.answer = None  # takes a ticket, and gives what to send in place of an admission
         self.denial = None
+        self.revoked = set()
         self.heard, self.urls, self.peers = [], [], []
         self._listeners = []
 
@@ -62,6 +63,8 @@ class Peer:
         if isinstance(message, wire.Hello):
             if self.cell.denial:
                 self.link.close(wire.DENIED + self.cell.denial)
+            elif message.credential in self.cell.revoked:
+                self.link.close(wire.DENIED + "the token has been revoked")
             self.status()
         elif isinstance(message, wire.Ask | wire.Resume):
             self.closed("")

@@ -14,7 +14,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
-from draftcell.client import ClientError, RefusedError, RequestError, UnavailableError
+from draftcell.client import ClientError, DeniedError, RefusedError, RequestError, UnavailableError
 from draftcell.client.patience import awake_timeout
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
@@ -173,12 +173,14 @@ class Gateway:
         data = await http.read()
         reader = self._readers[len(data) > SHORT_BODY_BYTES]
         body, request, prompt_tokens = await asyncio.get_running_loop().run_in_executor(reader, self._read, kind, data)
-        until = time.monotonic() + SEAT_WITHIN_S
+        until, denied = time.monotonic() + SEAT_WITHIN_S, False
         while True:
             try:
                 return await self._ask(http, body, request, prompt_tokens)
-            except RefusedError as refusal:
-                if time.monotonic() > until or not self._pool.has_another(refusal):
+            except (RefusedError, DeniedError) as error:
+                if isinstance(error, DeniedError) and not denied:  # a silent server delays it for the whole patience
+                    until, denied = time.monotonic() + SEAT_WITHIN_S, True
+                if time.monotonic() > until or not self._pool.has_another(error):
                     raise
 
     async def _ask(self, http: web.Request, body: Body, request: Request, prompt_tokens: int) -> web.StreamResponse:

@@ -6,12 +6,14 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from http import HTTPStatus
 
-from draftcell.client import Client, RefusedError, UnavailableError
+from draftcell.client import Client, DeniedError, RefusedError, UnavailableError
 from draftcell.client.patience import awake_timeout
+from draftcell.client.phone import TOKEN_DENIED
 from draftcell.gateway.errors import ApiError
 from draftcell.protocol.limits import TOO_OFTEN
 
 RETRY_BUSY_S = 1.0
+DENIED_REST_S = 5.0
 
 
 class Pool:
@@ -24,6 +26,7 @@ class Pool:
         # Among equals, the phone used last goes first: its links are open and it may still have its seat.
         self._idle = list(self._clients)
         self._overdrawn_until: dict[Client, float] = {}
+        self._denied: set[Client] = set()  # for their tokens, with no reply since; they are taken last
         self._size = size
         self._free = asyncio.Semaphore(size)
         self._most_waiting = most_waiting
@@ -44,24 +47,34 @@ class Pool:
         finally:
             self._waiting -= 1
         try:
-            if not self._solvent() and len(self._clients) < self._size:
-                self._idle.append(self._add())
-            client = max(reversed(self._solvent() or self._idle), key=lambda idle: idle.known_chars(text))
-            self._idle.remove(client)
-            try:
-                yield client
-            except RefusedError as error:
-                if TOO_OFTEN in str(error):
-                    self._overdrawn_until[client] = time.monotonic() + error.retry_s
-                raise
-            finally:
-                self._idle.append(client)
-        finally:
+            client = self._take(text)
+        except BaseException:
             self._free.release()
+            raise
+        rests = False
+        try:
+            yield client
+            self._denied.discard(client)
+        except RefusedError as error:
+            if TOO_OFTEN in str(error):
+                self._overdrawn_until[client] = time.monotonic() + error.retry_s
+            raise
+        except DeniedError as error:
+            if str(error).startswith(TOKEN_DENIED):
+                self._denied.add(client)
+                rests = self.has_another(error)
+            raise
+        finally:
+            if rests:  # so that requests queue for the good phones, and do not keep failing on this one
+                asyncio.get_running_loop().call_later(DENIED_REST_S, self._give_back, client)
+            else:
+                self._give_back(client)
 
-    def has_another(self, refusal: RefusedError) -> bool:
-        """Whether a different phone could make the request, since one caller's long prompt must not delay the next."""
-        return TOO_OFTEN in str(refusal) and (bool(self._solvent()) or len(self._clients) < self._size)
+    def has_another(self, error: RefusedError | DeniedError) -> bool:
+        """Whether another phone could make the request. One long prompt or bad token must cost no other caller."""
+        if isinstance(error, DeniedError):
+            return str(error).startswith(TOKEN_DENIED) and len(self._denied) < self._size
+        return TOO_OFTEN in str(error) and (bool(self._solvent()) or len(self._clients) < self._size)
 
     def move(self, servers: Sequence[str], cell: int) -> None:
         """Replies under way continue in that cell."""
@@ -73,6 +86,19 @@ class Pool:
         self._closed = True
         for client in self._clients:
             client.close()
+
+    def _take(self, text: str) -> Client:
+        good = [client for client in self._solvent() if client not in self._denied]
+        if not good and len(self._clients) < self._size:
+            return self._add()
+        # Of denied phones, the one that was tried longest ago: its token is the likeliest to have been renewed.
+        client = max(reversed(good or self._solvent()[:1] or self._idle), key=lambda idle: idle.known_chars(text))
+        self._idle.remove(client)
+        return client
+
+    def _give_back(self, client: Client) -> None:
+        self._idle.append(client)
+        self._free.release()
 
     def _solvent(self) -> list[Client]:
         return [client for client in self._idle if self._overdrawn_until.get(client, 0.0) <= time.monotonic()]
