@@ -61,6 +61,17 @@ def test_a_limit_that_shows_only_on_a_long_text_is_refused_at_the_start(runner, 
     assert [within.alone(Request("x" * 80, 0, 12)).tokens] == generate(folder, ["x" * 80], 12)
 
 
+def test_a_model_with_sparse_attention_takes_only_texts_that_it_attends_to_in_full(runner, tmp_path):
+    shape = {"head_dim": 16, "num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 16}
+    layers = {"layer_types": ["sliding_attention", "indexed_attention"], "mlp_only_intermediate_size": 32}
+    index = {"index_topk": 60, "index_num_heads": 2, "index_num_local_tokens": 4, "sliding_window": 20}
+    bench = Bench(runner, folder := save_tiny_model(tmp_path, family="Kolibri1_1", **shape, **layers, **index))
+    prompts = [" ".join(str(n * n) for n in range(size)) for size in (8, 12, 60, 80)]
+    served = [prompt for prompt in prompts if not bench.verifier.objection(Request(prompt, 0, 12))]
+    assert [bench.alone(Request(prompt, 0, 12)).tokens for prompt in served] == generate(folder, served, 12)
+    assert served == prompts[:2]
+
+
 @pytest.fixture(scope="module")
 def wandering(runner, tiny_model):
     """A request whose reply has a control token in its middle, that reply, and the token's place."""

@@ -9,14 +9,18 @@ _TURNING_POINT = re.compile(r"window(_size|_length)?$|chunk_size$|^floor_scale$|
 
 
 def longest_text(config: Any) -> int:
-    """Past this, the model has no positions, or the library rescales those of the whole text as it grows."""
+    """Past this, the model has no positions, or the library rescales those of the whole text as it grows.
+
+    Or it attends only to the best `index_topk` tokens. Our kernel does not, and a trial could miss the weakest ones.
+    """
     text = config.get_text_config()
     rescaled = [
         table.get("original_max_position_embeddings")
         for table in _tables(text.to_dict())
         if table.get("rope_type") == "longrope"
     ]
-    return min(filter(None, [getattr(text, "max_position_embeddings", None), *rescaled]), default=UNSTATED_TOKENS)
+    stated = [getattr(text, name, None) for name in ("max_position_embeddings", "index_topk")]
+    return min(filter(None, [*stated, *rescaled]), default=UNSTATED_TOKENS)
 
 
 def turning_points(config: Any) -> dict[str, int]:
