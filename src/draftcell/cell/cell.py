@@ -261,6 +261,7 @@ class Cell:
     # From the replica.
 
     def _begin(self, primary: Primary) -> Occupant:
+        self.relay.follow(primary.membership.record)  # the last primary's acks may have skipped this disk
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
         for phone in self.connections:
