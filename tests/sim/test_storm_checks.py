@@ -104,6 +104,23 @@ def test_a_server_that_gives_up_a_last_copy_on_the_word_of_a_rolled_back_record_
     assert discarded == [machine.node]
 
 
+@pytest.mark.parametrize("completes", [True, False])
+def test_a_cell_that_is_changing_primaries_has_the_usual_wait_to_serve_again(completes):
+    sim = running(servers=4)
+    lasting = Lasting(sim, "full_disk", sim.machines["s3"], print)
+    old = sim.primary().node
+    old.drain()
+    sim.run_until(lambda: not old.cells[0].serving, 5, "the handover", step_s=0.0005)
+    assert not sim.serving()
+    if completes:
+        lasting.judge_waiting()
+        return
+    for machine in sim.machines.values():
+        sim.faults.partition(machine)
+    with pytest.raises(ViolationError, match="stood still"):
+        lasting.judge_waiting()
+
+
 def test_a_cell_that_waits_must_say_for_whom(monkeypatch):
     sim = running()
     lasting = Lasting(sim, "kill", sim.machines["s2"], print)

@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable
 
+from draftcell.lab.check.waits import LONGEST_WAIT_S
 from draftcell.lab.sim.faults import Repair
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import Trial
@@ -60,14 +61,24 @@ class Lasting:
         return intact and not (store_troubled or trial.store.tampered or any(record.quorum for record in records))
 
     def judge_waiting(self) -> None:
-        """A cell that is not served must say that it awaits this server, and no other."""
-        trial, name = self._trial, self._machine.name
-        others = [each for each in trial.machines.values() if each is not self._machine or self.kind in AILMENTS]
-        for cell in (cell for cell in trial.scenario.cells if cell in trial.store.values):
-            rows = [row for each in others if (row := each.status(cell))]
-            if not any(row.serving or (list(row.awaited) == [name] and name in row.waiting_for) for row in rows):
-                what = f"cell {cell} stood still, and did not say that it awaited {name}"
-                raise ViolationError(f"at {trial.now_s:.3f} s, {what}: {trial.describe()}")
+        """A cell that is not served must say that it awaits this server, and no other.
+
+        One that was served a moment ago may be changing primaries, which has the usual wait.
+        """
+        trial, served, now = self._trial, self._trial.ledger.served, self._trial.world.now
+        unexplained = [cell for cell in trial.scenario.cells if cell in trial.store.values and not self._explains(cell)]
+        for cell in unexplained:
+            while not self._explains(cell):
+                if served.seconds(cell, now) <= served.seconds(cell, trial.world.now - LONGEST_WAIT_S):
+                    what = f"cell {cell} stood still, and did not say that it awaited {self._machine.name}"
+                    raise ViolationError(f"at {trial.now_s:.3f} s, {what}: {trial.describe()}")
+                trial.run_for(LOOK_EVERY_S)
+
+    def _explains(self, cell: int) -> bool:
+        name, machines = self._machine.name, self._trial.machines.values()
+        others = [each for each in machines if each is not self._machine or self.kind in AILMENTS]
+        rows = [row for each in others if (row := each.status(cell))]
+        return any(row.serving or (list(row.awaited) == [name] and name in row.waiting_for) for row in rows)
 
 
 def draw_lasting(trial: Trial, rng: random.Random, within_s: float, say: Callable[[str], object]) -> Lasting | None:
