@@ -67,6 +67,14 @@ def test_a_reply_in_progress_ends_and_other_riders_go_on():
     assert_erased(sim)
 
 
+def test_a_phone_that_missed_the_news_is_told_at_its_first_resume():
+    sim, _ = shared(with_sessions)
+    erase(sim, sim.primary())
+    probe = Probe(sim)
+    probe.resume(RUNNING, 0)
+    assert probe.wait_for(wire.Error).code == "unknown_session"
+
+
 def test_the_rider_can_ask_again_and_that_session_is_kept():
     sim, _ = shared(with_sessions)
     erase(sim, sim.primary())

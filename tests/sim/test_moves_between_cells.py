@@ -214,6 +214,18 @@ def test_a_move_from_a_removed_cell_fails_only_once_its_copies_have_been_deleted
     assert moved.all(wire.Error)[0].code == "unknown_session"
 
 
+def test_a_reply_that_its_last_cell_no_longer_has_is_unknown_though_this_cell_has_its_start():
+    sim = fleet()
+    early = leave(sim, begin(sim))
+    away = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(1)
+    shown = early + leave(sim, away)
+    sim.watch.erased.add(SESSION)
+    sim.primary(4).node.copies[4].table.clear()  # as when it has expired, while this cell was stopped
+    assert resume(Probe(sim), shown, from_cell=4).wait_for(wire.Error).code == "unknown_session"
+    assert resume(Probe(sim), shown).wait_for(wire.Error).code == "position_not_saved"
+
+
 def test_a_rider_can_leave_a_cell_whose_primary_is_no_longer_one_of_its_candidates():
     cells = [{"cell": cell, "count": 1} for cell in (0, 4)]
     sim = WaveringTrial(scenario(*cells, servers=10), ControlSettings(), Hardware(), seed=1)

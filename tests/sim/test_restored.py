@@ -181,7 +181,6 @@ def test_an_outdated_server_restarts_alone_and_the_others_follow(outdated, misse
     sim.conclude(waits_from_s=sim.now_s)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shaper remembers a later epoch than any disk does")
 def test_the_shaper_takes_shares_after_the_store_and_every_disk_have_gone_back():
     sim = running(1)
     snapshot, folders = dict(sim.store.values), {name: each.folder.copy() for name, each in sim.machines.items()}

@@ -18,8 +18,9 @@ class Shares(Struct, array_like=True):
 class Applied(Struct, array_like=True):
     serial: int
     refusal: str = ""  # why nothing was applied
-    before: dict[str, int] = {}  # the shares that an epoch's first table replaced
+    before: dict[str, int] = {}  # the shares that a new epoch's message found, even if it was refused
     unbound: list[str] = []  # of the message's addresses, the phones whose traffic does not pass this shaper
+    later: int = 0  # the epoch of a later table, if that is why nothing was applied
 
 
 shares_decoder = msgspec.msgpack.Decoder(Shares)

@@ -1,6 +1,7 @@
 """A primary's side of the cell record: what it may say, and the swaps that change that."""
 
 from collections.abc import Callable
+from math import inf
 
 from msgspec.structs import replace
 
@@ -40,6 +41,7 @@ class Membership:
         self._busy = False
         self._retry_at = 0.0
         self._audit_at = context.clock.time() + AUDIT_S
+        self._asked_at = self._found_at = -inf  # when the last read began, and the last that found no successor
 
     @property
     def binding(self) -> list[Record]:
@@ -57,6 +59,12 @@ class Membership:
         stored = self._stored
         return self._damaged_at if stored.sure else max(stored.doubted_at, self._damaged_at or stored.doubted_at)
 
+    def unchallenged_since(self, moment: float) -> bool:
+        """Whether a read that began after that moment found no successor. One is made if none has begun."""
+        if self._asked_at <= moment:
+            self._audit_at = moment
+        return self._found_at > moment
+
     def close(self) -> None:
         """An answer that is still on its way must not reach a later epoch."""
         self._changed, self._deposed = lambda: None, lambda reason: None
@@ -70,7 +78,7 @@ class Membership:
             self._marked, self._wanted_marks = (table.erasures, table.lines), self._wanted_marks.updated(table)
         if self._stale or now >= self._audit_at or self._seen != self._stored.reading:
             self._busy = True
-            self._audit_at = now + AUDIT_S
+            self._asked_at, self._audit_at = now, now + AUDIT_S
             self._stored.read(self._read, self._failed)
         elif wanted:
             settled = (self.possible, self._stored.record, self.marks) == ([wanted], wanted, self._wanted_marks)
@@ -110,6 +118,7 @@ class Membership:
                 return
             if record.newer_than(self.record):
                 self.record, self.possible, self.trouble = record, [record, *self.possible], ""
+        self._found_at = self._asked_at
         if record == self.record:
             self._damaged_at = None
             self.read_back |= self._stored.sure and self._stored.reading.era == self._claimed_in

@@ -30,7 +30,7 @@ class ControlPort:
 
     def __init__(self, cell: int, radio: Radio, on_shares: OnShares) -> None:
         self.shares: dict[str, int] = {}
-        self._cell = cell
+        self.cell = cell
         self._radio = radio
         self._on_shares = on_shares
         self.epoch = self._serial = 0
@@ -41,14 +41,12 @@ class ControlPort:
 
     def apply(self, message: Shares, link: Link) -> str:
         """Take the change whole, or say why none of it was taken."""
-        if message.cell != self._cell:
-            return f"this is the shaper of cell {self._cell}"
-        if message.epoch < self.epoch:
-            return f"epoch {self.epoch} has begun"
-        continues = message.epoch == self.epoch and link is self._author
-        if not continues and (message.epoch, message.serial) < (self.epoch, self._serial):
-            return "a later table has come on another link"
-        if not continues and not message.whole:
+        if message.cell != self.cell:
+            return f"this is the shaper of cell {self.cell}"
+        if self.outdated(message, link):
+            same = message.epoch == self.epoch
+            return "a later table has come on another link" if same else f"epoch {self.epoch} has begun"
+        if not message.whole and not self._continues(message, link):
             return "each epoch and each link must start with a whole table"
         if any(share < 0 for share in message.shares.values()):
             return "a share cannot be negative"
@@ -66,6 +64,14 @@ class ControlPort:
             self._on_shares(message.epoch, fractions, message.whole)
         return ""
 
+    def outdated(self, message: Shares, link: Link) -> bool:
+        """It is from before the table that is in force."""
+        earlier = (message.epoch, message.serial) < (self.epoch, self._serial)
+        return earlier and message.cell == self.cell and not self._continues(message, link)
+
+    def _continues(self, message: Shares, link: Link) -> bool:
+        return message.epoch == self.epoch and link is self._author
+
 
 class _Control:
     def __init__(self, table: ControlPort, radio: Radio, link: Link) -> None:
@@ -80,12 +86,13 @@ class _Control:
             self._link.close(f"not a share change: {error}")
             return
         table = self._table
-        before = table.shares if message.epoch > table.epoch and message.whole else {}
+        before = table.shares if message.epoch > table.epoch and message.cell == table.cell else {}
+        later = table.epoch if table.outdated(message, self._link) else 0
         refusal = table.apply(message, self._link)
         unbound = [] if refusal else self._radio.locate(message.addresses, message.whole)
 
         def answer(failure: str) -> None:
-            applied = Applied(message.serial, refusal or failure, {} if refusal else before, unbound)
+            applied = Applied(message.serial, refusal or failure, before, unbound, later)
             self._link.send(msgspec.msgpack.encode(applied))
 
         self._radio.when_in_force(answer)

@@ -1,4 +1,8 @@
-"""The uplink shares of one epoch, and the link on which the shaper is told of them."""
+"""The uplink shares of one epoch, and the link on which the shaper is told of them.
+
+A shaper refuses epochs below the highest that it has seen, which keeps a deposed primary out. But it may remember one
+that the store and every disk have lost. So a primary that still leads after such a refusal numbers its shares above it.
+"""
 
 from collections.abc import Callable, Mapping
 
@@ -9,6 +13,7 @@ from draftcell.protocol.limits import FLOOR_SHARE, WHOLE_UPLINK
 from draftcell.protocol.phone import encode
 from draftcell.protocol.shaper import Shares, applied_decoder
 from draftcell.replication.context import Context
+from draftcell.replication.primary import Primary
 
 RETURNING_SHARE = WHOLE_UPLINK // 50  # the largest boost that a phone is given to reconnect with
 HEADROOM_SEATS = 4  # left free after a squeeze, so that the next joins do not change every share
@@ -16,6 +21,7 @@ DELAY_CREEP_S = 0.002  # the most that one slow answer adds to the measured dela
 REDIAL_S = 0.1
 PING_EVERY_S = 0.5
 ANSWER_WITHIN_S = 2.5
+LAST_EPOCH = 2**63  # a shaper that names one above this is broken
 
 
 def allot(wishes: Mapping[str, float], returning: list[str], capacity: int = WHOLE_UPLINK) -> dict[str, int]:
@@ -36,6 +42,11 @@ def _fit(extras: dict[str, int], spare: int) -> dict[str, int]:
     return {phone: FLOOR_SHARE + extra * spare // wished for phone, extra in extras.items()}
 
 
+def _leads_since(primary: Primary, moment: float) -> bool:
+    """A successor sends shares only after it has claimed the record and fenced this primary's writes."""
+    return primary.membership.unchallenged_since(moment) and primary.fresh_at > moment
+
+
 class ShareTable:
     """Owns the shares in force, and the link to the shaper."""
 
@@ -51,9 +62,12 @@ class ShareTable:
         self.heard_at = context.clock.time()
         self.url = url
         self._context = context
-        self._epoch = epoch
+        self._epoch = epoch  # as the shaper is told
+        self._later: tuple[int, float] | None = None  # an epoch that the shaper has named, and when
+        self._asking = False  # for the last primary's shares, and sending none until they have come
         self._network = network
         self._on_applied = on_applied
+        self._on_inherited: Callable[[float], object] | None = None
         self._link: Link | None = None
         self._dialled_at = self._sent_at = -float("inf")
         self._addresses: dict[str, str] = {}  # of the phones that have links
@@ -75,6 +89,10 @@ class ShareTable:
             del self._addresses[phone]
         if self._link is not None:
             self._send({}, {phone: address})
+
+    def ask_first(self, on_inherited: Callable[[float], object]) -> None:
+        """Call before the first tick. No table is sent until the shaper has been asked for the last primary's."""
+        self._asking, self._on_inherited = self.url is not None, on_inherited
 
     def close(self) -> None:
         if self._link is not None:
@@ -100,15 +118,21 @@ class ShareTable:
         if changes := changes | dict.fromkeys(sorted(before.keys() - shares.keys()), 0):
             self._send(changes)
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, primary: Primary) -> None:
         if self.url is None:
             return
         if now - max(self.heard_at, self._dialled_at) > ANSWER_WITHIN_S:
             self.close()
+        if self._later is not None and _leads_since(primary, self._later[1]):
+            self._context.log(f"the shaper has seen epoch {self._later[0]}, which nobody leads, so shares go above it")
+            self.close()
+            self._epoch, self._later, self._dialled_at = self._later[0] + 1, None, -float("inf")
         if self._link is None and now - self._dialled_at >= REDIAL_S:
             self._dialled_at = now
             self._link = self._network.dial(self.url, self)
             self._unbound.clear()
+            if self._asking:  # an amendment, which changes nothing as it is refused
+                self._link.send(encode(Shares(self._context.cell, self._epoch, self.serial, False, {})))
             self._send(self.shares, self._addresses, whole=True)
         elif now - self._sent_at >= PING_EVERY_S:
             self._send({})
@@ -121,14 +145,20 @@ class ShareTable:
             self.closed("what answers at its address is not a shaper")
             return
         self.heard_at = self._context.clock.time()
-        if applied.refusal:
+        if self._asking and not applied.later:
+            self._inherit(applied.before)
+            self._asking = False
+            self._send(self.shares, self._addresses, whole=True)
+        elif applied.refusal:
+            if self._epoch <= applied.later < LAST_EPOCH and self._later is None:
+                self._later = applied.later, self.heard_at
             self.close()
             self.closed(applied.refusal)
         else:
             self.applied, self.trouble = applied.serial, ""
             if applied.serial == self._timed[0]:
                 self.delay_s = min((self.heard_at - self._timed[1]) / 2, self.delay_s + DELAY_CREEP_S)
-            self.inherited = applied.before or self.inherited
+            self._inherit(applied.before)
             self._unbound.update(phone for phone in applied.unbound if phone in self._addresses)
             self._on_applied()
 
@@ -137,12 +167,20 @@ class ShareTable:
             self._context.log(f"the shaper is not taking shares: {reason}")
         self._link, self.trouble = None, reason or "no reason given"
 
+    def _inherit(self, before: dict[str, int]) -> None:
+        """A shaper of the last release gives these only in answer to the first table."""
+        if before:
+            self.inherited = before
+            on_inherited, self._on_inherited = self._on_inherited, None
+            if on_inherited is not None:
+                on_inherited(self.heard_at)
+
     def _send(self, shares: dict[str, int], addresses: dict[str, str] | None = None, whole: bool = False) -> None:
         self.serial += 1
         self._sent_at = self._context.clock.time()
         if self.url is None:
             self.applied = self.serial
-        elif self._link is not None:
+        elif self._link is not None and not self._asking:
             if whole or self.applied >= self._timed[0]:
                 self._timed = self.serial, self._sent_at
             self._link.send(

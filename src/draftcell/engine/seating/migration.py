@@ -49,10 +49,13 @@ class Migrations:
         self._migrations: dict[int, Migration] = {}
         self._by_connection: dict[PhoneConnection, Migration] = {}
 
+    def origin(self, resume: Resume) -> int | None:
+        """The other cell that last served it, if one did."""
+        return None if resume.from_cell == self._cell else resume.from_cell
+
     def fetch(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
         """False if there is no other cell to ask. One that the fleet file lacks may return, until its copies go."""
-        origin = resume.from_cell
-        if origin is None or origin == self._cell:
+        if (origin := self.origin(resume)) is None:
             return False
         holders = self._holders(origin)
         connection.origin_missed_at = inf if holders else min(connection.origin_missed_at, now)

@@ -102,6 +102,17 @@ class Seats:
             self._uploading.remove(seat)
             self.controller.asking(seat.number, False)
 
+    def came_back(self, seat: Seat) -> None:
+        """One with no share takes that of an inherited seat whose phone is not known to have been admitted."""
+        if seat.phone in self._unshared:
+            guessed = (each for each in self.by_phone.values() if each.session is None and each.lost_at is not None)
+            for other in guessed:
+                if other.phone not in self._unshared and other.phone not in self.table.inherited:
+                    self._unshared[other.phone] = other
+                    self.table.remove(other.phone)
+                    self._give_floor(self._unshared.pop(seat.phone).phone)
+                    return
+
     def _give_floor(self, phone: str) -> None:
         if not self.table.add(phone):
             self.share_out(WHOLE_UPLINK - HEADROOM_SEATS * FLOOR_SHARE)
@@ -126,18 +137,21 @@ class Seats:
             self._crowd_back_at = now  # the radio is back, so the others' time starts now
         due_s = now - PROMISED_RESUME_S  # a phone that has lost its link gets the spare uplink for so long
         returning = [seat.phone for seat, lost_at in self._lost.items() if max(lost_at, self._crowd_back_at) > due_s]
-        if self._unshared and self._inherited is not self.table.inherited:
-            self._return_shares(self.table.inherited)
         if returning != self._returning or self._inherited is not self.table.inherited:
             self._returning, self._inherited = returning, self.table.inherited
             self.share_out()
         due = [seat for seat in seats if seat.until <= self.served_s]
         return [seat for seat in due if seat.until + self._excused_s(seat) <= self.served_s]
 
-    def _return_shares(self, before: Mapping[str, int]) -> None:
+    def return_shares(self, now: float) -> None:
         """A new primary learns only from the shaper which phones of an overfull cell held its shares."""
-        lacking = sorted(self.by_phone, key=lambda phone: (phone in before, phone not in self._unshared))
-        self._unshared = {phone: self.by_phone[phone] for phone in lacking[: len(self._unshared)]}
+
+        def claim(seat: Seat) -> tuple[bool, ...]:
+            return seat.phone in self.table.inherited, seat.connection is not None, seat.phone not in self._unshared
+
+        lacking = sorted(self.by_phone.values(), key=claim)[: max(len(self) - MAX_ADMITTED, 0)]
+        self._unshared = {seat.phone: seat for seat in reversed(lacking)}
+        self.review(now)
 
     def follow_controller(self) -> None:
         if (wishes := self.controller.shares()) is not None:

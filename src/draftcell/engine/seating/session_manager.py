@@ -120,7 +120,7 @@ class SessionManager:
         if not self.inherited:
             self._inherit(now)
         seats.tick(now, elapsed_s, self._scheduler.primary.retention_s)
-        seats.table.tick(now)
+        seats.table.tick(now, self._scheduler.primary)
         self._seat_vetted(now)
         unread, self._unread = self._unread, {}
         for retry in unread.values():
@@ -181,12 +181,12 @@ class SessionManager:
         self.flush()
 
     def moved_away(self, phone: str, session_id: bytes, now: float) -> None:
-        """Another cell is about to go on with the reply. A phone that is still here after all resumes."""
+        """Another cell is about to go on with the reply. A phone that is still here keeps its seat, and resumes."""
         seat = self._seats.by_phone.get(phone)
         if seat is not None and seat.connection is not None and seat.session and seat.session.id == session_id:
             if not seat.session.finish:
                 self._send(seat.connection, Refuse(seat.ticket, int(PHONE_TRIP_S * 1000), OTHER_CELL))
-            self._leave(seat, now)
+            self._vacate(seat, now)
 
     def fetched(self, answer: Fetched, now: float) -> None:
         """Only what the rider's old cell saved is taken, never the phone's word."""
@@ -204,7 +204,7 @@ class SessionManager:
             self.adopted([piece], now)
         if piece is not None and (session := self._table.get(resume.session)) is not None:
             connection.account.stores(session, now)
-        self._resume(connection, resume, now)
+        self._resume(connection, resume, now, gone_there=answer.piece is None)
 
     def _inherit(self, now: float) -> None:
         """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""
@@ -212,20 +212,41 @@ class SessionManager:
         clock, seats = self._table.clock, self._seats
         # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
         recent = self._table.recent(clock - int(SEAT_KEPT_S))
+        left_out: dict[str, bytes] = {}
         for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
             # Most of those phones have given up their seats, and a thin uplink has no shares to spare for them.
             long_over = session.finish and session.touched < clock - LIVE_S
             most_seats = self._reserves.most_seats if long_over else MAX_ADMITTED if session.finish else MAX_SEATS
-            if session.head.phone not in seats.by_phone and len(seats) < most_seats:
-                seat = seats.reserve(session.head.phone, now)
-                seat.lost_at, seat.share_serial = now, seats.table.serial + 1
-                seat.inherited_reply = bool(session.tokens) and not session.finish
-                seat.inherited_end = bool(session.finish)
-                if not session.finish and self._at_hand(session):  # one with no tokens may never have been admitted
-                    self._scheduler.expect(seat, session, now, new=not session.tokens)
-                    self._scheduler.placement.await_phone(seat.number, now)
+            if session.head.phone not in seats.by_phone:
+                if len(seats) < most_seats:
+                    self._keep_seat(session, now)
+                else:
+                    left_out.setdefault(session.head.phone, session.id)
+        if left_out or len(seats) > MAX_ADMITTED:
+            seats.table.ask_first(partial(self._seat_holders, left_out))
         self._scheduler.placement.prefill.budget.refresh(now)  # before any new session is measured against it
         seats.review(now)
+
+    def _seat_holders(self, left_out: dict[str, bytes], now: float) -> None:
+        """Sessions do not show which phones had left. So where not all fit, those that held shares come first."""
+        seats, held = self._seats, self._seats.table.inherited
+        gone = [seat for seat in seats.by_phone.values() if seat.phone not in held and seat.session is None]
+        for phone, name in left_out.items():
+            if phone in held and phone not in seats.by_phone and (session := self._table.get(name)) is not None:
+                if len(seats) == MAX_SEATS and gone:
+                    self._free(gone.pop(), now)
+                if len(seats) < MAX_SEATS:
+                    self._keep_seat(session, now)
+        seats.return_shares(now)
+
+    def _keep_seat(self, session: Session, now: float) -> None:
+        seat = self._seats.reserve(session.head.phone, now)
+        seat.lost_at, seat.share_serial = now, self._seats.table.serial + 1
+        seat.inherited_reply = bool(session.tokens) and not session.finish
+        seat.inherited_end = bool(session.finish)
+        if not session.finish and self._at_hand(session):  # one with no tokens may never have been admitted
+            self._scheduler.expect(seat, session, now, new=not session.tokens)
+            self._scheduler.placement.await_phone(seat.number, now)
 
     def _seat_uploads(self, now: float) -> None:
         """Without a share a phone gets 1% of the uplink at most. On a thin one, a long request would take minutes."""
@@ -240,16 +261,18 @@ class SessionManager:
                 seats.await_request(seat)
 
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
+        moved = isinstance(message, Resume) and self._migrations.origin(message) is not None
+        adds_text = moved or isinstance(message, Ask)
         if not self.open or now < connection.account.answer_at or connection.account.vetting:
             self._deferred[connection] = message
-        elif self._table.erased(connection.phone, self._table.clock):
+        elif adds_text and self._table.erased(connection.phone, self._table.clock):
             self._refuse(connection, message.ticket, (RETRY_S, "this phone's sessions are being erased"), now)
         elif wait_s := connection.account.request(len(encode(message)), now, vetted=isinstance(message, Ask)):
             self._refuse(connection, message.ticket, (wait_s, TOO_OFTEN), now)
         elif isinstance(message, Ask):
             self._ask(connection, message, now)
         elif not self._migrations.fetch(connection, message, now):
-            self._resume(connection, message, now)
+            self._resume(connection, message, now, gone_there=moved)
 
     def _ask(self, connection: PhoneConnection, ask: Ask, now: float) -> None:
         try:
@@ -288,8 +311,13 @@ class SessionManager:
         session = self._table.open(name, Head(connection.phone, request))
         self._seat(connection, Resume(ask.ticket, name, 0), session, now, new=True)
 
-    def _resume(self, connection: PhoneConnection, resume: Resume, now: float, new: bool = False) -> None:
-        """A `new` session is one whose phone is still asking, and so has not been admitted."""
+    def _resume(
+        self, connection: PhoneConnection, resume: Resume, now: float, new: bool = False, gone_there: bool = False
+    ) -> None:
+        """A `new` session is one whose phone is still asking, and so has not been admitted.
+
+        One that is `gone_there` has expired in the cell that it came from. What this cell has is from an earlier visit.
+        """
         session = self._composer.owned(connection.phone, resume.session)
         if session is not None and session.begins_with(resume.position, resume.text_hash):
             request, ticket = session.head.request, resume.ticket
@@ -311,7 +339,7 @@ class SessionManager:
             else:
                 self._seat(connection, resume, session, now, new)
         else:
-            self._scheduler.outbox.post(connection, _missing(resume, session))
+            self._scheduler.outbox.post(connection, _missing(resume, session, gone_there))
 
     def _at_hand(self, session: Session) -> bool:
         """Whether the session's size is known. If not, it is counted off the loop, and only its own phone waits."""
@@ -378,6 +406,7 @@ class SessionManager:
         seats.end_request(seat)  # which another link may have announced
         self._scheduler.meter.phones[seat.number] = seat.phone
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
+        seats.came_back(seat)
         self.starts.begin(seat, start, now)
 
     def _waited_s(self, resume: Resume, session: Session) -> float:
@@ -411,9 +440,9 @@ class SessionManager:
         self._seats.free(seat, now)
 
 
-def _missing(resume: Resume, session: Session | None) -> Error:
+def _missing(resume: Resume, session: Session | None, gone_there: bool) -> Error:
     """These are final, since a primary that serves has every token that was shown."""
-    if session is None:
+    if session is None or (gone_there and resume.position > len(session.tokens)):
         return Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired")
     if resume.position <= len(session.tokens):
         return Error(resume.ticket, "text_differs", OTHER_TEXT)

@@ -1,0 +1,126 @@
+"""An admitted phone has its share at every moment, and the shaper takes shares only from whoever leads the cell."""
+
+import sys
+
+import pytest
+from simulated import LONG, Probe, events, running
+
+from draftcell.protocol import phone as wire
+from draftcell.protocol.limits import WHOLE_UPLINK
+from draftcell.protocol.shaper import Applied
+
+SEATS = 20
+SHORT = wire.Request("And the first train?", 1, 3)
+LONG_REPLIES = {"reply_tokens": 3000}
+
+
+@pytest.fixture
+def few_seats(monkeypatch):
+    limits = {"MAX_ADMITTED": SEATS, "MAX_SEATS": SEATS + 4, "FLOOR_SHARE": WHOLE_UPLINK // SEATS}
+    for module in [module for name, module in sys.modules.items() if name.startswith("draftcell.")]:
+        for name in limits.keys() & vars(module).keys():
+            monkeypatch.setattr(module, name, limits[name])
+
+
+def full_cell(left):
+    """One phone may lack the last ack of its reply. Others have just left theirs, which look no different on disk."""
+    sim = running({"count": SEATS - 2, **LONG_REPLIES}, max_batch=64, for_s=3)
+    Probe(sim, name="ended").ask(SHORT)
+    for number in range(left):
+        probe = Probe(sim, name=f"left{number}")
+        probe.ask(LONG)
+        probe.send(wire.Leave())
+        sim.run_for(0.5)
+    Probe(sim).ask(LONG)
+    sim.run_for(0.2)
+    assert len(sim.stations[0].table.shares) == SEATS
+    return sim, set(sim.stations[0].table.shares)
+
+
+def taken_away(sim, since_s):
+    return {phone for row in events(sim, "shares", since_s) for phone, share in row["set"].items() if not share}
+
+
+@pytest.mark.usefixtures("few_seats")
+@pytest.mark.parametrize("left", [2, 8])
+@pytest.mark.parametrize("fault", ["kill", "power_cut"])
+def test_a_new_primary_of_a_full_cell_takes_no_share_from_a_phone_that_held_one(fault, left):
+    sim, holders = full_cell(left)
+    since_s, epoch = sim.now_s, sim.stations[0].table.epoch
+    sim.faults.inject(fault)()
+    sim.run_for(4)
+    assert sim.stations[0].table.epoch > epoch
+    assert not taken_away(sim, since_s)
+    assert set(sim.stations[0].table.shares) == holders
+
+
+@pytest.mark.usefixtures("few_seats")
+def test_a_shaper_that_tells_its_shares_only_once_they_are_replaced_is_given_them_back(monkeypatch):
+    def as_the_last_release(serial, refusal, before, unbound, *_):
+        return Applied(serial, refusal, {} if refusal else before, unbound)
+
+    monkeypatch.setattr("draftcell.uplink.control_port.Applied", as_the_last_release)
+    sim, holders = full_cell(left=8)
+    table, epoch = sim.stations[0].table, sim.stations[0].table.epoch
+    sim.faults.inject("kill")
+    sim.run_until(lambda: table.epoch > epoch, 3, "the next primary's shares", step_s=0.001)
+    sim.run_for(0.01)
+    assert set(table.shares) == holders
+
+
+@pytest.mark.usefixtures("few_seats")
+def test_if_the_shaper_has_restarted_too_a_phone_has_its_share_once_it_resumes():
+    sim, _ = full_cell(left=4)
+    for repair in [sim.faults.inject(kind) for kind in ("power_cut", "restart_shaper")]:
+        repair()
+    sim.run_for(4)
+    Probe(sim, name="ended").resume(SHORT, 0)
+    sim.run_for(0.2)
+    assert set(sim.stations[0].table.shares) >= {"ended", *map(str, sim.riders)}
+
+
+def test_a_phone_keeps_its_share_when_another_cell_asks_for_its_session_by_an_old_message():
+    sim = running(1, 1)
+    probe = Probe(sim)
+    probe.ask(LONG)
+    since_s = sim.now_s
+    Probe(sim, cell=1).resume(LONG, 0, from_cell=0)
+    probe.wait_for(wire.Refuse)
+    sim.run_for(5)
+    assert "probe" in sim.stations[0].table.shares
+    assert not [row for row in events(sim, "shares", since_s) if row["cell"] == 0 and row["set"].get("probe") == 0]
+
+
+def test_a_shaper_that_has_seen_this_epoch_with_later_serials_takes_shares():
+    sim = running(1)
+    table = sim.stations[0].table
+    table._serial, table._author = 10**6, None
+    Probe(sim).ask(LONG)
+    sim.run_for(2)
+    assert "probe" in table.shares
+
+
+def test_each_later_primary_passes_an_epoch_that_only_the_shaper_remembers():
+    sim = running(LONG_REPLIES | {"count": 2})
+    table = sim.stations[0].table
+    table.epoch = 5000
+    for name in ("first", "second"):
+        sim.faults.inject("kill")()
+        sim.run_for(1)
+        Probe(sim, name=name).ask(LONG)
+        sim.run_for(0.2)
+        assert name in table.shares
+        sim.settle()
+
+
+@pytest.mark.parametrize("fault", ["partition", "cut_from_records"])
+def test_a_primary_that_cannot_show_that_it_still_leads_passes_no_epoch(fault):
+    sim = running(1)
+    table, primary = sim.stations[0].table, sim.primary()
+    sim.faults.inject(fault)
+    for standby in sim.members()[1:]:
+        sim.faults.cut([(standby.name, "shaper0")])
+    table.epoch = 5000
+    sim.run_for(4)
+    assert primary.node.cells[0].service is None or "epoch 5000" in primary.node.cells[0].service.shares.trouble
+    assert table.epoch == 5000
