@@ -1,21 +1,37 @@
-# Admitted phones are left with no share after a change of primary
+# Admitted phones were left with no share after a change of primary
 
-State: open
+State: fixed
 
 Found by: [the last check of the promises](../promise-checks.md)
 
-## How it shows
+## How it showed
 
-1,120 phones want a cell that seats 1,000. After the primary is killed, or the power is cut, the new primary's first shares leave out some admitted phones. Two runs of two showed it, for 34 and 16 phones, and one with 820 phones did not.
-The longest gaps were 0.46 s after a kill, and 5 s after a power cut. No token is lost.
+1,120 phones wanted a cell that seats 1,000. After the primary was killed, or the power was cut, the new primary's first shares left out 34 and 16 admitted phones in two runs, for up to 5 s. No token was lost.
 
-Once, in a small cell, a phone had no share for 0.14 s. Its rider had moved in a train while a server was paused. When that server woke, the phone was told that another cell had asked for its session, and resumed.
+Once, in a small cell, a phone had no share for 0.14 s. Its rider had moved in a train while a server was paused, and that server's question about the session arrived late.
 
-## What causes it
+## What caused it
 
-One phone of each kind was traced in the record.
+- A new primary guessed from the saved sessions which phones were admitted. But a reply that its phone has left looks like one that is running, and a finished reply may still owe its last ack.
+  Where more than 1,000 phones had a recent session, the guess left out some that were admitted. The shaper's table would have told, but it came only in answer to the table that replaced it, and corrected only phones that had been given seats.
+- When another cell asked for a session, the primary told the phone to resume in 0.3 s, and freed its seat in 0.3 s.
 
-- The first had a reply that was finished, but its last ack died with the primary. `SessionManager._inherit` seats finished replies last, and only up to 1,000 seats.
-- The second had an unfinished reply, and had been silent for 5 s. Why it was left out is not known. Sessions that their phones have left also count as recent, so more than 1,000 may compete for the shares.
+## The fix
 
-No fix was tried, and no test shows it.
+- A new primary that cannot give every recent phone a share first asks the shaper for its table, by an amendment that the shaper must refuse. Each phone that held a share and has a recent session gets a seat, and keeps its share.
+- If the shaper has restarted too, nothing is known. A phone that resumes then takes the share of an inherited seat whose phone has not come back.
+- A question from another cell stops the reply, and leaves the seat for as long as any silent phone's. A rider who has really moved has usually said so already.
+
+## The tests
+
+The first four in `tests/sim/test_shares_kept.py`. Three of them use a cell of 20 seats.
+
+## What it cost
+
+In an overfull cell the first shares of an epoch come one round trip to the shaper later. A shaper of 0.3.0 gives no table when it refuses, so there a phone can lack its share for one round trip.
+
+A rider who moves with no word to the old cell keeps a seat there for up to 10 s, where it was 0.3 s.
+
+## What is not known
+
+One traced phone had an unfinished reply, and why that one was left out was never found. The fix does not depend on which of a phone's sessions is looked at.

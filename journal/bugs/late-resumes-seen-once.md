@@ -1,6 +1,6 @@
 # Late resumes and waits that were seen once
 
-State: open
+State: partly fixed
 
 Found by: the review of 0.3.0
 
@@ -13,13 +13,31 @@ These were known from [the independent check](../independent-check.md) and from 
 | A newcomer waits out a drain | The test of a drain among crowded caches, on five more seeds | Met once: no seat in 25 s while the drained server stayed away, though the phone got signs of progress. The heir could not have kept its text recoverable, and new sessions have no promise of time. Not changed. |
 | `faults` takes 7.1 s to resume after a power cut | `faults` three times on real processes, with servers, shaper and 800 phones on four cores of a busy machine | Met: 4.1, 5.8 and 8.8 s. In the slowest the servers took 3.6 s to start. Nothing more was traced. |
 
-## A new one
+## Resumes of 9 to 13 s after every link was cut
 
-In one of those three runs, 338 of the 800 phones took 9 to 13 s to resume after their links had been cut for 1 s. The others were back within 1.6 s.
+In one of those three runs, 338 of the 800 phones took 9 to 13 s to resume after their links had been cut for 1 s. It came again with that scenario's phones and three faults: a partition of the primary
+at 12 s for 7 s, a rollback at 29 s for 3 s, and `drop_phones` at 42 s for 1 s. The late phones had given up dial after dial as not accepted in 0.5, 1 or 2 s.
 
-It comes again with that scenario's phones and three faults: a partition of the primary at 12 s for 7 s, a rollback at 29 s for 3 s, and `drop_phones` at 42 s for 1 s. Of four such runs two took 13 s,
-one with the latest changes to relays and one without. The last release took 17 s in two runs of two. Three more, run at once, were all still late when they ended 8 s after the cut.
+### What caused it
 
-In those three, the late phones that were looked at had given up dial after dial as not accepted in 0.5, 1 or 2 s, and had waited 2.5 s before each next try. In the bench a dial is accepted only once the shaper's process
-has dialled the server, and that process had been half a second late. So the likely cause is that the shaper falls behind, and that the dials which phones give up keep it behind. That was not proven, nor was it tried with more cores.
-No test shows it, since it does not come every time, and the simulator's shaper takes no processor time.
+The bench's shaper, and not a server or the client. It listened through uvloop, which accepts one connection in each turn of its loop ([libuv's change](https://github.com/libuv/libuv/pull/3696)).
+With 800 phones' traffic that was about 600 connections a second, while the process used 60% of a core and its timers were punctual. So dials waited in the kernel's queue, and their phones gave them up.
+
+The guess had been that dials which were given up kept the shaper busy. They did each take a turn, but the process had time to spare.
+
+### The fix
+
+The shaper listens through aiofastnet, which empties the queue in each turn. The servers' ports already did.
+
+The scenario above, on four cores of a busy machine, four runs each:
+
+| | All resumed after the cut | The longest that a dial waited to be accepted |
+| --- | --- | --- |
+| Before | 1.34, 1.35, 1.72 and 5.20 s | 0.5 to 1.33 s |
+| After | 1.04, 1.05, 1.12 and 1.27 s | 0.13 to 0.16 s |
+
+No run before the fix reached 13 s this time. `faults` was not run again, so it is not shown how much of its slow resumes after a power cut had this cause.
+
+### The test
+
+`test_a_crowd_that_dials_at_once_is_accepted_in_a_few_turns_of_the_loop` in `tests/lab/test_shaper.py`. It counts turns, and 19 of its 100 dials were accepted without the fix.
