@@ -48,6 +48,7 @@ class Machine:
         self.process.kill()
         self.on_send: Callable[[Machine, bytes, bytes], object] | None = None  # sees all that is sent to phones
         self.waver: Waver | None = None
+        self._last_verifier: Accelerator | None = None
         self._settings = settings
         self._hardware = hardware
         self._backhaul = backhaul
@@ -67,7 +68,8 @@ class Machine:
         self.member = Member(self.name, world.rng.randrange(1, 2**48))
         self._prefixes = fleet.prefixes
         self.verifier = Accelerator(fleet.model, world, self.name, process, self._batch)
-        self.verifier.waver = self.waver
+        self.verifier.follow(self._last_verifier)
+        self.verifier.waver, self._last_verifier = self.waver, self.verifier
         ports = process, Dialler(backhaul, self.host), self.folder, RecordClient(self._store, self.name, process)
         self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
         self.load_corpus(fleet)

@@ -27,6 +27,11 @@ class Accelerator(HashVerifier):
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         super().submit(jobs, partial(self._ended, jobs, done))
 
+    def follow(self, last: "Accelerator | None") -> None:
+        """Go on with the draws of the server's last process, or a storm's restarts would each repeat the first few."""
+        if last is not None:
+            self._jitter = last._jitter
+
     def slow_to(self, fixed_ms: float) -> None:
         self._settings = replace(self._settings, fixed_ms=fixed_ms)
 
