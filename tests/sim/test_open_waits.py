@@ -52,7 +52,7 @@ def test_turns_go_on_when_a_helper_is_lost_3_s_after_a_failover():
 def test_turns_go_on_through_a_move_home():
     verifier = {"max_batch": 8, "fixed_ms": 300, "prefill_token_ms": 2.5, "cache_tokens": 4875}
     groups = [{"cell": cell, "count": 15, "prompt_bytes": [30, 300]} for cell in range(4)]
-    sim = fleet(verifier, *groups, servers=4, lend=False, seed=3)
+    sim = fleet(verifier, *groups, servers=4, lend=False, seed=18)
     sim.run_for(16)
     repair = sim.faults.inject("pause")
     sim.run_for(8)
