@@ -21,11 +21,14 @@ No rule about hashes can tell which pair has changed. The same messages pass if 
 ## The fix
 
 A server that holds text and has no hash, or that meets a server of 0.3.0 before it has one that goes with text, is in doubt (`cell/agreement.py`). It keeps no hash and lends nothing.
-Before it makes a token, it gives its engine saved replies from each of its cells as drafts (`cell/audit.py`).
+Before it makes a token, it gives its engine saved replies as drafts (`cell/audit.py`).
 
 - If 192 tokens come back the same, its hash goes with the text, and the others take it.
 - If one differs, it makes no tokens, and still holds its copies. That ends when the session expires, so one bad reply cannot stop a fleet for good.
-- With less text than that, it works, and checks again as replies double and whenever it takes a cell over.
+- With less text than that, it works, and checks two more replies each second, and two whenever it takes a cell over.
+
+The first version checked replies until they added up to 192 tokens, all in one go. After a quiet upgrade, the first crowd's replies had one token each, so 60 riders waited 7 s, as the tester of this fix found.
+`test_the_first_crowd_after_a_quiet_upgrade_waits_for_no_long_check` shows that.
 
 ## The tests
 
@@ -33,7 +36,7 @@ In `tests/sim/test_odd_engines.py`: `test_an_upgrade_whose_first_two_servers_com
 
 ## What it cost
 
-Once on each upgraded server, the verifier prefills a few saved prompts and checks their replies before it does other work. An upgraded server with no text lends nothing until it hears one that has settled.
+Once on each upgraded server, the verifier prefills saved prompts and checks their replies, two at a time, while its other work waits. An upgraded server with no text lends nothing until it hears one that has settled.
 The greeting has one more field.
 
 ## What is left

@@ -157,6 +157,20 @@ def test_an_upgrade_that_changes_no_engine_settles_on_its_hash_with_no_late_toke
     sim.conclude()
 
 
+@pytest.mark.parametrize("reply_tokens", [[5, 10], [2000, 3000]])
+def test_the_first_crowd_after_a_quiet_upgrade_waits_for_no_long_check(engines, reply_tokens):
+    engines.last_release = {"s0", "s1", "s2"}
+    crowd = {"count": 60, "join_s": 25, "reply_tokens": reply_tokens}
+    sim = fleet_on({"max_batch": 64, "fixed_ms": 60, "prefill_token_ms": 0.05}, crowd)
+    sim.run_for(3)
+    for name in ("s0", "s1", "s2"):
+        engines.last_release.remove(name)
+        engines.change(sim, name, MODEL_SEED)
+    sim.run_for(25)
+    assert set(engines.kept.values()) == {MODEL_SEED}
+    sim.conclude()
+
+
 def test_odd_servers_with_no_text_lend_nothing_during_an_upgrade(engines):
     engines.last_release = {"s0", "s1", "s2", "s3"}
     engines.seeds = {"s4": ODD, "s5": ODD}

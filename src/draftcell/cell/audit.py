@@ -1,10 +1,11 @@
 """Checking this server's engine against saved text that no hash goes with, as none of the last release's does.
 
-The engine makes no token while such text is still to be checked. One difference bars it, for as long as that session
+The engine makes no token for a cell before some of its text is checked. One difference bars it while that session
 is kept. Once it has reproduced as many tokens as the trial replies have, its hash is the one that goes with the text.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from heapq import nsmallest
 
 from draftcell.cell.agreement import Agreement
 from draftcell.cell.service import Resources
@@ -17,6 +18,8 @@ from draftcell.replication.copies import Copies
 from draftcell.sessions.table import Session
 
 ENOUGH_TOKENS = 192
+AT_ONCE = 2  # replies, since riders wait meanwhile
+REST_S = 1.0  # between such checks
 
 Step = tuple[list[Job], int, Callable[[list[Job], list[Verdict]], object]]  # a batch, and who takes its verdicts
 
@@ -31,7 +34,8 @@ class Audit:
         self._clock = clock
         self._tried: dict[bytes, int] = {}  # each reply's length at the time
         self._matched: dict[bytes, int] = {}
-        self._led: list[CellScheduler] = []
+        self._looked_at: list[CellScheduler] = []  # those of the cells that it leads, whose text has been tried
+        self._next_at = 0.0
         self._running = False
         self._differing = b""
 
@@ -50,25 +54,25 @@ class Audit:
         return True
 
     def _sample(self) -> list[Session]:
-        """From each cell, the replies that show the most for their prefill.
+        """From a cell that this server has begun to lead, at once. From any cell, after a rest.
 
-        One that is growing is checked again when it has doubled, and before this server goes on with it.
+        A reply that is growing is checked again when it has doubled, and at a takeover.
         """
-        if (led := self._resources.loop.schedulers) != self._led:
-            self._led = list(led)
-            self._tried.clear()
-        sample = []
-        for copy in self._copies.values():
-            untried = [s for s in copy.table.recent(0) if len(s.tokens) >= max(2 * self._tried.get(s.id, 0), 1)]
-            wanted = ENOUGH_TOKENS
-            for session in sorted(untried, key=_prompt_per_token):
-                sample.append(session)
-                if (wanted := wanted - len(session.tokens)) <= 0:
-                    break
-        return sample
+        for scheduler in self._resources.loop.schedulers:
+            if scheduler not in self._looked_at and (sample := _best(scheduler.primary.table.recent(0))):
+                return sample
+        if self._clock.time() < self._next_at:
+            return []
+        sessions = (session for copy in self._copies.values() for session in copy.table.recent(0))
+        return _best(session for session in sessions if len(session.tokens) >= 2 * self._tried.get(session.id, 0))
 
     def _check(self, sample: list[Session]) -> Iterator[Step]:
         agreement, verifier, prefill = self._agreement, self._resources.verifier, self._resources.prefill
+        self._looked_at = [
+            scheduler
+            for scheduler in self._resources.loop.schedulers
+            if scheduler in self._looked_at or scheduler.primary.table.get(sample[0].id) is sample[0]
+        ]
         for session in sample:
             self._tried[session.id] = len(session.tokens)
             replay = Replay(verifier, prefill, session, ENOUGH_TOKENS)
@@ -76,9 +80,12 @@ class Audit:
             if replay.differs:
                 logger.warning("this server's engine differs from session %s at %d", session.id.hex(), replay.matched)
                 agreement.refuted, self._differing = True, session.id
-                self._tried, self._matched = {}, {}
+                self._tried, self._matched, self._looked_at = {}, {}, []
                 return
             self._matched[session.id] = replay.matched
+            if replay.matched >= ENOUGH_TOKENS:
+                break
+        self._next_at = self._clock.time() + REST_S
         if matched := sum(self._matched.values()):
             agreement.reproduced(enough=matched >= ENOUGH_TOKENS)
 
@@ -93,6 +100,11 @@ class Audit:
                 self._submit_next(steps)
 
             self._resources.loop.runner.submit(jobs, reserved, then)
+
+
+def _best(sessions: Iterable[Session]) -> list[Session]:
+    """Those that show the most for their prefill."""
+    return nsmallest(AT_ONCE, (session for session in sessions if session.tokens), key=_prompt_per_token)
 
 
 def _prompt_per_token(session: Session) -> float:
