@@ -7,7 +7,7 @@ import pytest
 from draftcell.protocol.peer import Head
 from draftcell.protocol.phone import Request
 from draftcell.sessions import lines
-from draftcell.sessions.lines import MOST_LINES, Shift, Summary, behind
+from draftcell.sessions.lines import MIXED, MOST_LINES, Shift, Summary, behind
 from draftcell.sessions.table import Table, owner
 
 A, B, C = "1.7", "2.7", "3.7"
@@ -27,7 +27,8 @@ FULL = {f"{number}.9": 100 + number for number in range(MOST_LINES)}
         ({A: 0, B: 50}, {A: 0, C: 9}, 1000, Shift({B: 50}, 920)),  # in an unknown order, only the clocks are evened
         ({A: 0, B: 50}, {A: 0, C: 9}, 83, None),
         ({B: 50}, None, 1000, None),  # the last release
-        ({B: 50}, {"2.0": 70}, 1000, None),  # a folder of that release, which followed the line
+        ({B + MIXED: 50}, {"2.0": 70}, 1000, None),  # a folder of that release, which followed the line
+        ({B: 50}, {"2.0": 70}, 1000, Shift({B: 50}, 920)),  # one that cannot be known to have
         ({B: 50}, {"1.0": 1000}, 1000, Shift({B: 50}, 951)),  # and one which had left before it
         ({B: 50}, FULL, 1000, None),  # a line so old that the other may have forgotten it
     ],

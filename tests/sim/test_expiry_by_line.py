@@ -14,6 +14,7 @@ from draftcell.protocol.peer import Head, encode
 from draftcell.replication.catch_up import CHUNK_SESSIONS
 from draftcell.replication.log_format import entries
 from draftcell.replication.primary import Primary
+from draftcell.sessions import lines
 
 SHORT = wire.Request("Which platform?", seed=5, max_tokens=8)
 QUIET = {"count": 1, "reply_tokens": 2, "think_s": 300}
@@ -298,7 +299,8 @@ def test_a_store_that_is_restored_twice_applies_no_other_lines_marks_to_fresh_se
     assert resumable(sim)
 
 
-def test_a_folder_that_followed_a_line_without_its_name_takes_nothing_expired_from_one_that_has_it():
+def test_a_folder_that_followed_a_line_without_its_name_takes_nothing_expired_from_one_that_has_it(monkeypatch):
+    monkeypatch.setattr(lines, "begin", lambda *args, begin=lines.begin: begin(*args[:3], mixed=True))
     sim = running(QUIET, servers=4, retention_s=30)
     ask_and_leave(sim)
     sim.run_for(3)

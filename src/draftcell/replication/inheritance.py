@@ -28,6 +28,7 @@ class Inheritance:
         self._listed = not record.quorum and not record.unmerged
         self._vouched = self._listed and not record.skips
         self._merged: set[str] = set()
+        self._mixed = False  # a server of the last release was among them
         copy = context.copy
         self._furthest = copy.progress if copy.whole else (0, 0)  # of the copies that are left
         self._dropped: list[tuple[Progress, Lines]] = [(copy.removed, copy.table.lines)] if copy.removed else []
@@ -41,6 +42,9 @@ class Inheritance:
         self._merged.add(member.name)
         whole = theirs.whole
         self._vouched |= self._listed and whole and member in self._record.backers
+        self._mixed |= theirs.lines is None
+        if theirs.lines is None and whole and not self.complete:
+            lines.followed_unnamed(self._context.copy.table, self._record.epoch - 1)
         if theirs.removed:
             self._dropped.append((theirs.removed, theirs.lines or {}))
         elif whole:  # the last release does not say how far it got, so it may be the furthest
@@ -61,7 +65,7 @@ class Inheritance:
                 self._context.log("merged the copy of every server that may hold the cell")
                 self._expire_if_short()
             if census_at >= self.began_at or self._record.version == FOUNDING:
-                lines.begin(copy.table, self._record.epoch, self._context.me.start)
+                lines.begin(copy.table, self._record.epoch, self._context.me.start, self._mixed)
         return self.complete
 
     def _expire_if_short(self) -> None:

@@ -45,9 +45,11 @@ class Marks(Struct, frozen=True, omit_defaults=True):
         recorded.lines, recorded.erasures = self.lines, self.erasures
         erased_at = (before - lines.AHEAD_S for before in self.erasures.values())
         recorded.clock = max([self.expired, *erased_at, *self.lines.values()])
-        if (forked := lines.forked(table.lines, self.lines)) and self.expired:
+        if not self.lines and recorded.clock and copy.record is not None:  # the last release records none
+            lines.followed_unnamed(recorded, copy.record.epoch)
+        if (forked := lines.forked(table.lines, recorded.lines)) and self.expired:
             recorded.clock = max(recorded.clock, self.expired + copy.retention_s)  # the clock that made that mark
-        pieces = lines.carry(table, recorded, copy.erase) if self.lines else []  # the last release records none
+        pieces = lines.carry(table, recorded, copy.erase)
         if not forked:
             lines.carry(recorded, table, recorded.erase)
             lines.join(table, recorded.lines)

@@ -10,6 +10,9 @@ another, it carries its lines forward, with their sessions and erasures:
 
 If each has a line that the other lacks, as when the record was lost along with the disks, their order is unknown. The
 one that is behind then catches up with the other's clock. Its sessions keep their age, and no erasure crosses over.
+
+The last release names no lines, so its copies get an entry for all that they may have followed. Epochs and seconds can
+both come twice, so that entry stands only for lines that began beside such a server. With others, the order is unknown.
 """
 
 from collections.abc import Callable
@@ -22,6 +25,8 @@ from draftcell.sessions.table import Erasures, Table, owner
 
 AHEAD_S = 2  # of the cell's clock, that an erasure reaches: a deposed primary's disk may hold the next second
 MOST_LINES = 256
+UNNAMED = f".{NO_PROCESS}"
+MIXED = "+"  # ends the name of a line that began beside a server of the last release
 SLACK_S = PROMISED_RESUME_S  # that a clock may run on while two copies are being compared
 
 
@@ -41,8 +46,8 @@ class Shift(NamedTuple):
     erasures: frozenset[bytes] = frozenset()  # and whose erasures move with them
 
 
-def begin(table: Table, epoch: int, start: int) -> None:
-    join(table, {f"{epoch}.{start}": table.clock})
+def begin(table: Table, epoch: int, start: int, mixed: bool = False) -> None:
+    join(table, {f"{epoch}.{start}{MIXED * mixed}": table.clock})
 
 
 def erasure_second(table: Table) -> int:
@@ -52,7 +57,7 @@ def erasure_second(table: Table) -> int:
 
 def followed_unnamed(table: Table, epoch: int) -> None:
     """The last release names no lines. This entry stands for all that began by that epoch and by this second."""
-    join(table, {f"{epoch}.{NO_PROCESS}": table.clock})
+    join(table, {f"{epoch}{UNNAMED}": table.clock})
 
 
 def join(table: Table, theirs: Lines) -> None:
@@ -62,7 +67,9 @@ def join(table: Table, theirs: Lines) -> None:
 
 
 def forked(ours: Lines, theirs: Lines) -> bool:
-    return bool(_lacking(_named(ours), theirs) and _lacking(_named(theirs), ours))
+    """We have a line that the other lacks, and nothing shows that it is the later."""
+    own = _lacking(_named(ours), theirs)
+    return bool(own and (_lacking(_named(theirs), ours) or _within_unnamed(own, theirs)))
 
 
 def behind(ours: Copy, theirs: Copy) -> Shift | None:
@@ -121,19 +128,19 @@ def _spare(table: Table, theirs: Copy) -> list[Piece]:
 
 
 def _named(lines: Lines) -> Lines:
-    return {line: since for line, since in lines.items() if not line.endswith(f".{NO_PROCESS}")}
+    return {line: since for line, since in lines.items() if not line.endswith(UNNAMED)}
 
 
 def _lacking(ours: Lines, theirs: Lines) -> Lines:
     """Those that the other has neither listed, nor forgotten, nor followed without a name."""
     remembered = min(theirs.values()) if len(theirs) >= MOST_LINES else 0
-    unnamed = [(_epoch(line), theirs[line]) for line in theirs.keys() - _named(theirs).keys()]
-    return {
-        line: since
-        for line, since in ours.items()
-        if line not in theirs and since >= remembered
-        if not any(_epoch(line) <= epoch and since <= second for epoch, second in unnamed)
-    }
+    followed = {line for line in _within_unnamed(ours, theirs) if line.endswith(MIXED)} | theirs.keys()
+    return {line: since for line, since in ours.items() if line not in followed and since >= remembered}
+
+
+def _within_unnamed(ours: Lines, theirs: Lines) -> list[str]:
+    unnamed = [(_epoch(line), second) for line, second in theirs.items() if line.endswith(UNNAMED)]
+    return [line for line in ours if any(_epoch(line) <= epoch and ours[line] <= second for epoch, second in unnamed)]
 
 
 def _epoch(line: str) -> int:
