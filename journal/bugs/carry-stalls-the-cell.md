@@ -1,24 +1,36 @@
-# Moving a line's sessions stalls the cell
+# Moving a line's sessions stalled the cell
 
-State: open
+State: fixed
 
 Found by: the tester of expiry
 
-## How it shows
+## How it showed
 
-A cell is served from old or blank disks, and a copy that had run on returns. With 100,000 retained sessions, 20 riders waited up to 15 s, and the primary changed up to four times. With 30,000 they waited 3.5 s. No token was wrong or lost.
+A cell was served from old or blank disks, and a copy that had run on returned. With 100,000 retained sessions, 20 riders waited up to 15 s, and the primary changed up to four times. With 30,000 they waited 3.5 s. No token was wrong or lost.
 
-## What causes it
+## What caused it
 
-`lines.carry` reads and logs every unexpired session of [the line](clocks-that-meet.md) in one step of the loop, on each copy.
+`lines.carry` read and logged every unexpired session of [the line](clocks-that-meet.md) in one step of the loop, on each copy, and the primary also sent them all.
 
-## What was tried
+## The fix
 
-- Nothing moves if all that the returning copy holds has expired, so a copy that returns after the retention causes no stall. That is kept.
-- Leaving the line in place whenever its clock had overtaken the other's brought erased sessions back in a random test, and was dropped.
+A move is now a note, in the copy's log, of where each second has gone (`sessions/moves.py`). It takes effect at once, since reads of the archive are translated. Compactions then write the rows again, 400 at a time, and a restart goes on
+where they stopped. Each standby moves its own sessions, so nothing is sent, and no other server ever sees a move half done.
 
-Moving a page at a time was not built. The mark would have to stand still meanwhile, and a successor would have to finish a move that was half done. Neither can be saved today.
+With 100,000 short sessions in a real folder, the longest step of the loop fell from 3.7 s to 0.08 s. The rows were all written again after 23 s.
 
-## The test
+## The tests
 
-`test_no_write_of_a_carry_holds_every_session_of_the_line` in `tests/sim/test_expiry_by_line.py`, which is expected to fail.
+`tests/storage/test_moved_seconds.py` compares a real folder with a table in memory, through moves, erasures and restarts. In `tests/sim/test_expiry_by_line.py`, two tests bound what one write holds and what one read returns.
+
+## What it cost
+
+- One more field in a log's checkpoints. The archive's format is the same.
+- Until a second's rows have gone, sessions that belong in that second wait in memory, and text that expires meanwhile stays on the disk.
+- A standby of 0.3.0 moves nothing itself, so it has to catch up again.
+
+## What was tried, and guessed wrong
+
+- Leaving the line in place whenever its clock had overtaken the other's brought erased sessions back in a random test.
+- An offset alone, with no rewriting, leaves no seconds to store the returning copy's sessions under.
+- The first form let a row that had just been erased, but was still on the disk, move past its erasure. The test with a real folder showed that.

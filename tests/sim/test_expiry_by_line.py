@@ -8,9 +8,11 @@ from msgspec.structs import replace
 from simulated import Probe, running
 
 from draftcell.cell.erasure import Erasing
+from draftcell.lab.sim.disk import CellContents
 from draftcell.protocol import phone as wire
 from draftcell.protocol.admin import Erasure
 from draftcell.protocol.peer import Head, encode
+from draftcell.replication import catch_up, session_log
 from draftcell.replication.catch_up import CHUNK_SESSIONS
 from draftcell.replication.log_format import entries
 from draftcell.replication.primary import Primary
@@ -346,7 +348,6 @@ def test_a_copy_that_returns_after_the_record_was_lost_too_brings_back_nothing_t
     assert not resumable(sim)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line's sessions are all moved in one step of the loop")
 def test_no_write_of_a_carry_holds_every_session_of_the_line(monkeypatch):
     sim, start_newer = from_old_disks()
     for rider in range(riders := CHUNK_SESSIONS + 1):
@@ -358,6 +359,29 @@ def test_no_write_of_a_carry_holds_every_session_of_the_line(monkeypatch):
     start_newer()
     sim.run_for(3)
     assert max(sizes) < riders
+
+
+def test_no_copy_reads_a_whole_line_at_once_and_each_moves_all_of_it(monkeypatch):
+    monkeypatch.setattr(session_log, "COMPACT_EVERY_ENTRIES", 5)
+    sim, start_newer = from_old_disks()
+    primary = sim.primary().node.cells[0].replica.role
+    for second in range(20):
+        sessions = [primary.table.open(bytes([second, n] * 6), Head(str(n), SHORT)) for n in range(100)]
+        for session in sessions:
+            session.touched = primary.table.clock
+        primary.write([session.piece(0) for session in sessions])
+        sim.run_for(1)
+    sim.run_for(20)
+    assert primary.table.archive.count >= 2000
+    monkeypatch.setattr(catch_up, "PAGE_SESSIONS", 300)
+    sizes, read = [], CellContents.touched_in
+    monkeypatch.setattr(CellContents, "touched_in", lambda *args: sizes.append(len(rows := read(*args))) or rows)
+    start_newer()
+    sim.run_for(5)
+    assert 0 < max(sizes) <= 500
+    for machine in sim.machines.values():
+        rows = machine.folder.contents[0].archived.values()
+        assert sum(row.touched > primary.table.clock - 60 for row in rows) >= 2000
 
 
 def test_one_servers_wrong_fleet_file_does_not_keep_the_text_of_a_cell_that_others_serve():

@@ -5,6 +5,7 @@ from msgspec import Struct
 
 from draftcell.protocol.peer import Lines, Piece, Progress, Record
 from draftcell.sessions.archive import Sums, Totals
+from draftcell.sessions.moves import Moves
 from draftcell.sessions.table import Erasures
 
 
@@ -16,6 +17,7 @@ class Checkpoint(Struct, array_like=True, gc=False):
     erasures: Erasures
     rewriting: bool  # older logs are still needed
     text_sums: Sums = {}  # for those of the totals that have one
+    moves: Moves = {}  # like `totals`; 0 for a second whose rows have been written again
 
 
 class Entry(Struct, array_like=True, omit_defaults=True, gc=False):

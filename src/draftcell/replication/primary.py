@@ -222,14 +222,14 @@ class Primary:
         self._occupant.adopted(pieces, self._context.clock.time())
 
     def carry(self, theirs: peer.Holdings) -> None:
-        """The new clock, and the sessions and erasures that move with it, are saved in one write."""
+        """The new clock and lines, and the erasures that move, go in one write. A standby then moves its sessions."""
         self._occupant.flush()
         table = self.table
         clock, erasures = table.clock, table.erasures
         pieces = lines.carry(table, theirs, self._copy.erase)
         self._streams.erasures = {name: before for name, before in table.erasures.items() if before != erasures[name]}
         self.write(pieces)
-        self._context.log(f"met a copy that ran on: the clock and {len(pieces)} sessions move {table.clock - clock} s")
+        self._context.log(f"met a copy that ran on: the clock moves {table.clock - clock} s")
 
     def merged(self, member: Member, holdings: peer.Holdings) -> None:
         self._inheritance.merged(member, holdings)

@@ -20,6 +20,7 @@ from draftcell.replication.log_format import Checkpoint, Entry, entries
 from draftcell.replication.timing import LIVE_S
 from draftcell.sessions import texts
 from draftcell.sessions.archive import EVERYTHING, Sums, Totals, Version
+from draftcell.sessions.moves import Moves
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.table import TOKEN_BYTES, Erasures, Session, Table
 
@@ -27,6 +28,7 @@ logger = logging.getLogger("draftcell")
 
 COMPACT_EVERY_ENTRIES = 250
 COMPACT_AT_BYTES = 500_000  # and about as much is moved by one compaction
+MOVED_A_COMPACTION = 400  # sessions, whose rows are written again under their new seconds
 SHORTEST_LOG_BYTES = 1_000_000
 LOG_GROWTH = 3  # a log is replaced at this many times the size of the sessions that it began with
 AT_REST_S = SEAT_KEPT_S + LIVE_S  # for an unfinished session
@@ -64,6 +66,7 @@ class SessionLog:
         self._log_bytes = sum(map(len, stored.entries))
         self._replay(stored.entries)
         self._standing, self._purged_mark = self._standing_now(), self.table.mark
+        self._logged_moves = self.table.archive.moves
         if not stored.intact:
             self.whole = False
             self.save([])
@@ -85,7 +88,7 @@ class SessionLog:
         """Write pieces that the table already holds. They are on disk once `synced` reaches the number returned."""
         if self.table.mark > self._purged_mark:
             self._purge, self._purged_mark = True, self.table.mark
-        if self._erased is not None or (not self._compactions and self._compaction_due()):
+        if self._erased is not None or self.table.moved or (not self._compactions and self._compaction_due()):
             self._compact(pieces)
         elif pieces or self._standing_now() != self._standing:
             entry = self._encode(pieces, None)
@@ -135,6 +138,7 @@ class SessionLog:
         known_texts: dict[str, str] = {}
         totals: Totals = {}
         text_sums: Sums = {}
+        moves: Moves = {}
         erasures: Erasures = {}
         unreadable = 0  # their errors can quote a rider's text, so they are only counted
         for body in stored:
@@ -152,6 +156,7 @@ class SessionLog:
                 for second in checkpoint.totals:
                     text_sums.pop(second, None)
                 text_sums |= checkpoint.text_sums
+                moves |= checkpoint.moves
                 erasures, self._purge = checkpoint.erasures, checkpoint.rewriting
                 for session_id in checkpoint.gone:
                     table.sessions.pop(session_id, None)
@@ -167,7 +172,7 @@ class SessionLog:
             self.whole = False
             logger.error("cell %d: its copy is not whole, as %d log items cannot be read", self._cell, unreadable)
         table.archive.restore(totals, text_sums)
-        table.erasures = erasures
+        table.erasures, table.archive.moves = erasures, {old: new for old, new in moves.items() if new}
         table.expire(mark)
         if table.archive.recount(mark):
             self.whole = False
@@ -211,7 +216,8 @@ class SessionLog:
         return whole
 
     def _compaction_due(self) -> bool:
-        return self._purge or self._entries_since >= COMPACT_EVERY_ENTRIES or self._bytes_since >= COMPACT_AT_BYTES
+        grown = self._entries_since >= COMPACT_EVERY_ENTRIES or self._bytes_since >= COMPACT_AT_BYTES
+        return self._purge or grown or bool(self.table.archive.moves)
 
     def _compact(self, pieces: list[Piece], clear: bool = False) -> None:
         table = self.table
@@ -222,6 +228,11 @@ class SessionLog:
             self._to_rewrite, self._logged_texts = dict(self._logged), set()
             self._scrub, self._purge = self._purge, False
             self._log_bytes = self._rewritten_bytes = 0
+        moved = list(table.sessions.values()) if table.moved else []
+        if not self._compactions:  # or the disk might not show all of a second's rows yet
+            moved += (lifted := table.lift_moved(MOVED_A_COMPACTION))
+            room_bytes += sum(map(_size_bytes, lifted))
+        pieces, table.moved = [*pieces, *(session.piece(len(session.tokens)) for session in moved)], False
         resting, room_bytes = self._archive_resting(room_bytes)
         gone, self._erased = [*(self._erased or []), *(session.id for session in resting)], None
         for session_id in gone:
@@ -234,7 +245,8 @@ class SessionLog:
         rewriting = self._purge or self._to_rewrite is not None
         change, totals = table.archive.take_change(EVERYTHING if clear else table.mark, self.retention_s)
         totals, sums = table.archive.totals | totals if rotate else totals, table.archive.text_sums
-        checkpoint = Checkpoint(gone, totals, table.erasures, rewriting, {s: sums[s] for s in totals if s in sums})
+        sums = {second: sums[second] for second in totals if second in sums}
+        checkpoint = Checkpoint(gone, totals, table.erasures, rewriting, sums, self._moves_to_log(rotate))
         compaction = Compaction(change, rotate, self._encode([*rewritten, *pieces], checkpoint), trim, scrub)
         self._compactions += 1
         self._begin_write()
@@ -243,11 +255,18 @@ class SessionLog:
         more, written = rewriting or room_bytes <= 0, [(session, session.version) for session in resting]
         self._disk.compact(self._cell, compaction, partial(self._compacted, written, clear, more))
 
+    def _moves_to_log(self, whole: bool) -> Moves:
+        before, moves = self._logged_moves, self.table.archive.moves
+        self._logged_moves = moves
+        changed = {old: new for old, new in moves.items() if whole or before.get(old) != new}
+        return dict.fromkeys(before.keys() - moves.keys(), 0) | changed
+
     def _archive_resting(self, room_bytes: int) -> tuple[list[Session], int]:
         """A session from before the mark stays out: a catch-up has brought it, and news of it may be on its way."""
         table, resting = self.table, []
         for session in table.sessions.values():
-            if (session.finish or session.touched < table.clock - AT_REST_S) and session.touched >= table.mark:
+            archivable = session.touched >= table.mark and session.touched not in table.archive.moves
+            if (session.finish or session.touched < table.clock - AT_REST_S) and archivable:
                 resting.append(session)
                 if session.archived != session.version:
                     table.put_in_archive(session)
@@ -269,6 +288,8 @@ class SessionLog:
     def _compacted(self, written: list[tuple[Session, Version]], cleared: bool, more: bool) -> None:
         self._compactions -= 1
         self.table.archive.clearings -= cleared
+        if not self._compactions and self._erased is None:
+            self.table.erased_rows.clear()
         for session, version in written:
             self.table.release(session, version)
         if not self._compactions and (more or self._compaction_due()):

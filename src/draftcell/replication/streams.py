@@ -131,12 +131,13 @@ class Streams:
             follower.restart(now)
             return False
         late = lines.behind(table, theirs)
+        for each in self._in_sync.followers.values() if late else ():
+            # A server of the last release moves no session itself, so a catch-up must.
+            if each.catch_up is not None and (each.stage != Stage.IN_STEP or each.catch_up.holdings.lines is None):
+                each.restart(now)
         if late or lines.forked(table.lines, theirs.lines or {}):
             self._primary.carry(theirs)
         if late:
-            for each in self._in_sync.followers.values():
-                if each.catch_up is not None and each.stage != Stage.IN_STEP:
-                    each.restart(now)
             return False
         lines.join(table, theirs.lines or {})
         return True

@@ -1,9 +1,11 @@
 """A cell's sessions at rest. They are on disk, and memory holds only a count and a checksum for each second."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from draftcell.ports import ArchiveChange, ArchiveReader
 from draftcell.protocol.peer import Head, Piece
+from draftcell.sessions.moves import MovedReader, Moves, in_order
 
 SUM_MODULUS = 2**61 - 1
 SPANS_A_RETENTION = 15
@@ -32,6 +34,7 @@ class Archive:
         self.text_sums: Sums = {}  # of hashes. A second that a release without them wrote to has none.
         self.count = 0
         self.clearings = 0  # that the disk has yet to finish
+        self.moves: Moves = {}  # replaced, and never changed in place
         self._reader = reader
         self._removed: list[tuple[bytes, Head]] = []
         self._added: list[Piece] = []
@@ -44,7 +47,7 @@ class Archive:
     @property
     def reader(self) -> ArchiveReader | None:
         """None while there is nothing to read."""
-        return self._reader if self.count and not self.clearings else None
+        return self._translated() if self.count and not self.clearings else None
 
     def restore(self, totals: Totals, text_sums: Sums) -> None:
         self.totals = {second: total for second, total in totals.items() if total[0]}
@@ -55,11 +58,11 @@ class Archive:
     def recount(self, mark: int) -> bool:
         """Make the totals tell the truth, so that a catch-up fetches what the disk lacks. True if they did not."""
         counts = {second: count for second, (count, _) in self.totals.items()}
-        if self._reader is None or not (seconds := self._reader.miscounted(counts, mark)):
+        if (reader := self._translated()) is None or not (seconds := reader.miscounted(counts, mark)):
             return False
         wrong = set(seconds)
         totals = {second: total for second, total in self.totals.items() if second not in wrong}
-        for session_id, (length, second) in self._reader.listing(seconds).items():
+        for session_id, (length, second) in reader.listing(seconds).items():
             count, total = totals.get(second, (0, 0))
             totals[second] = count + 1, (total + checksum(session_id, length)) % SUM_MODULUS
         self.restore(totals, {second: total for second, total in self.text_sums.items() if second not in wrong})
@@ -90,12 +93,39 @@ class Archive:
         for second in [second for second in self.totals if second < mark]:
             self.count -= self.totals.pop(second)[0]
             self.text_sums.pop(second, None)
+        self.moves = {old: new for old, new in self.moves.items() if new >= mark}
+
+    def move(self, since: int, by_s: int) -> None:
+        """Everything from that second on is now that much later. It reads and writes no session."""
+        moving = [second for second in self.totals if second >= since]
+        stored = {second: second for second in moving} | self.moves
+        self.moves = {old: new + by_s * (new >= since) for old, new in stored.items()}
+        totals = {second + by_s: self.totals.pop(second) for second in moving}
+        self.text_sums = {second + by_s * (second >= since): total for second, total in self.text_sums.items()}
+        self.totals |= totals
+        self._changed |= dict.fromkeys(moving, (0, 0)) | totals
+        self._restored_until = max(self._restored_until, max(self.totals, default=-1) + 1)
+
+    def take_moved(self, most: int) -> list[Piece]:
+        """About that many of the rows that have moved. The next change must remove them."""
+        page: Moves = {}
+        for old in in_order(self.moves):
+            page[old] = self.moves[old]
+            if (most := most - self.totals.get(page[old], (0, 0))[0]) <= 0:
+                break
+        self.moves = {old: new for old, new in self.moves.items() if old not in page}
+        pieces = self._reader.touched_in(page) if self._reader and page else []
+        return [replace(piece, touched=page[piece.touched]) for piece in pieces]
 
     def take_change(self, mark: int, retention_s: int) -> tuple[ArchiveChange, Totals]:
         """What to write, and the totals that it changes."""
+        mark = min([mark, *self.moves])
         taken = ArchiveChange(self._removed, self._added, mark, span_s(retention_s)), self._changed
         self._removed, self._added, self._changed = [], [], {}
         return taken
+
+    def _translated(self) -> ArchiveReader | None:
+        return MovedReader(self._reader, self.moves) if self._reader and self.moves else self._reader
 
     def _tally(self, session_id: bytes, version: Version, sign: int) -> None:
         second, length, text_hash = version

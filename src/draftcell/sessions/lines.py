@@ -101,17 +101,15 @@ def far_behind(ours: Copy, theirs: Copy) -> bool:
 
 
 def carry(table: Table, theirs: Copy, erase: Callable[[Erasures], object]) -> list[Piece]:
-    """Move all that is behind, and return the pieces to save. `erase` applies the erasures that move."""
-    pieces = []
+    """Move all that is behind. `erase` applies the erasures that move.
+
+    Each copy moves its own sessions. The pieces that are returned are of the few others that must be touched.
+    """
     while shift := behind(table, theirs):
-        for session in table.touched_since(min(shift.lines.values())):
-            table.hold(session.id)
-            session.touched += shift.seconds
-            pieces.append(session.piece(len(session.tokens)))
-        table.clock += shift.seconds
+        table.move(min(shift.lines.values()), shift.seconds)
         table.lines = table.lines | {line: second + shift.seconds for line, second in shift.lines.items()}
         erase({name: table.erasures[name] + shift.seconds for name in sorted(shift.erasures)})
-    return pieces + _spare(table, theirs)
+    return _spare(table, theirs)
 
 
 def _spare(table: Table, theirs: Copy) -> list[Piece]:

@@ -96,6 +96,8 @@ class Table:
         self.mark = 0
         self.erasures: Erasures = {}
         self.lines: Lines = {}  # replaced, and never changed in place
+        self.moved = False  # its seconds have, since that was last saved
+        self.erased_rows: set[bytes] = set()  # that the disk may still show. A move could take them past their erasure.
         self._lent: WeakValueDictionary[bytes, Session] = WeakValueDictionary()  # archived, and still referred to
         self._below_mark = False  # a primary whose mark was earlier has given it a session that had expired here
 
@@ -125,6 +127,7 @@ class Table:
         if session.archived is not None:
             self.archive.remove(session.id, session.head, session.archived)
         session.archived = session.version
+        self.erased_rows.discard(session.id)
         self.archive.add(session.piece(0), session.archived)
 
     def release(self, session: Session, version: Version) -> None:
@@ -168,6 +171,25 @@ class Table:
             self.erasures = {name: before for name, before in self.erasures.items() if before > mark}
             self._drop(session for session in (*self.sessions.values(), *self._lent.values()) if session.touched < mark)
 
+    def move(self, since: int, by_s: int) -> None:
+        """The clock, and each session that was last touched from that second on, are now that much later."""
+        for session in (self.sessions | dict(self._lent)).values():
+            session.touched += by_s * (session.touched >= since)
+            if (row := session.archived) is not None and row[0] >= max(since, self.mark):
+                session.archived = row[0] + by_s, *row[1:]
+        self.archive.move(since, by_s)
+        self.clock, self.moved = self.clock + by_s, True
+
+    def lift_moved(self, most: int) -> list[Session]:
+        """Take some sessions whose rows have moved out of the archive. They must be saved with its next change."""
+        sessions = list(self._read(self.archive.take_moved(most)))
+        for session in sessions:
+            self.sessions[session.id] = session
+            if session.archived is not None:
+                self.archive.remove(session.id, session.head, session.archived)
+                session.archived = None
+        return sessions
+
     def erased(self, phone: str, touched: int) -> bool:
         return bool(self.erasures) and touched < self.erasures.get(owner(phone), 0)
 
@@ -182,6 +204,7 @@ class Table:
         self.erasures = self.erasures | new
         gone = [session for session in suspects if self.erased(session.head.phone, session.touched)]
         self._drop(gone)
+        self.erased_rows.update(session.id for session in gone if session.archived is not None)
         return gone
 
     def owned_by(self, names: Collection[bytes]) -> list[Session]:
@@ -194,6 +217,7 @@ class Table:
         self._lent.clear()
         self.erasures = {}
         self.archive.restore({}, {})
+        self.archive.moves = {}
 
     def sums(self) -> Sums:
         """A checksum of ids and lengths for each second in which sessions were last touched.
@@ -289,7 +313,8 @@ class Table:
         for piece in pieces:
             session = self.sessions.get(piece.session) or self._lent.get(piece.session)
             head, touched = piece.head, piece.touched
-            if session is None and head is not None and touched >= self.mark and not self.erased(head.phone, touched):
+            gone = touched < self.mark or piece.session in self.erased_rows
+            if session is None and head is not None and not (gone or self.erased(head.phone, touched)):
                 session = Session(piece.session, head, array(TOKEN_TYPE, piece.tokens), piece.finish, touched)
                 session.archived, self._lent[session.id] = session.version, session
             if session is not None:
