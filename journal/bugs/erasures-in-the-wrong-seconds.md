@@ -22,16 +22,22 @@ inherited. A folder of the last release lists no lines, which read as never havi
 - The record lists the lines too, so a line that begins on blank disks is known to follow them. A new primary meets the record's marks as it would a copy.
 - An erasure that a line makes is always later than those that it inherited, and only those that it made move.
 - A folder without lines counts as having followed all that began by its epoch and its clock.
-- If each copy has a line that the other lacks, their order is unknown. The clocks are then evened, and the erasures of one spare what the other served.
+- If each copy has a line that the other lacks, a primary that is already serving is the later. Its census gave up all that it did not merge. Before it serves, the order is unknown: the clocks are evened, and the erasures of one spare what the other served.
+- A line begins in a second of its own, so no session that it inherits moves with it. That second then lasts twice as long, so the clock gains nothing.
+- A stale copy's erasure moves with its line even if the other copy has one at the same second, unless an entry says that the line was only evened.
 - A spare used to drop its copy as expired when the cell's clock had only jumped. It now waits the retention if its lines have yet to move.
 
 ## What is left
 
-Each of these brings erased text back. Running `draftcell erase` again removes it.
+One case brings erased text back, and no fix for it exists. The record is lost or restored along with the disks, the cell goes on without a server, and a rider is erased. The cell then stops, and that server's copy is merged before it serves again.
+`draftcell erase` exits with 1 while that server is in the fleet file, and running it again removes the text.
 
-- If the record was lost or restored along with the disks, a rider who is erased afterwards keeps the sessions on a copy that returns later. A test that is expected to fail shows it. Epochs cannot give the order, since they go back with the store.
-- A session that was last touched in a line's first two seconds passes for that line's own, and so outruns an erasure that only a later copy knows.
-- A stale copy's erasure stays behind if the other copy has one for the same rider at the very same second. A random search showed that once in 600 runs.
+Two histories leave the very same disks and record:
+
+1. Line A serves the rider on the third server. The other two disks and the record are lost. Line B goes on without the third, and erases her.
+2. Line B goes on without the third, and erases her. Its disks and the record are backed up, and lost. Line A serves her anew, and then those backups are restored.
+
+In the first her session must go, and in the second it holds acknowledged tokens that must stay. Epochs go back with the store, so only a wall clock could tell, and a wrong one would then delete saved replies. A test that is expected to fail shows the first.
 
 ## The tests
 
@@ -40,11 +46,11 @@ Each of these brings erased text back. Running `draftcell erase` again removes i
 ## What it cost
 
 - One more field in the record and in a witness's answer, and one more swap when a cell is founded.
-- A line now also moves if its clock has overtaken the other's, so [the stall](carry-stalls-the-cell.md) comes in more cases.
+- A line now also [moves](carry-stalls-the-cell.md) if its clock has overtaken the other's, or if the other has only reached its first second.
 - An erasure in a line's first second refuses its rider for one second more.
 - Servers that an operator gave up are taken to have stopped. If they went on serving, their sessions count as older than all that the recovery served, so they expire sooner and fall to its erasures.
 
 ## What was guessed wrong
 
-- A line first began in a second of its own. The clock then outran real time, which the simulator's checker refused.
+- A line first began in a second of its own. The clock then outran real time, which the simulator's checker refused. It was brought back with the longer second, which a founding pays in advance.
 - To spare the stall, a line was left in place if it had overtaken the other copy and no erasure lay between them. With a third copy, erased sessions came back in the random test.

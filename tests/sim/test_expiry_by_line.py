@@ -335,14 +335,19 @@ def test_a_copy_that_returns_after_the_record_was_lost_too_erases_nothing_that_w
     assert resumable(sim)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without the record, the order of two lines is unknown")
-def test_a_copy_that_returns_after_the_record_was_lost_too_brings_back_nothing_that_was_erased_since():
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk shows which of two lines came later")
+
+
+@pytest.mark.parametrize("stopped", [False, pytest.param(True, marks=UNKNOWN)])
+def test_a_copy_that_returns_after_the_record_was_lost_too_brings_back_nothing_that_was_erased_since(stopped):
     sim = running(QUIET, retention_s=RETENTION_S)
     sim.run_for(30)
     ask_and_leave(sim)
     sim.store.restore({})
     start = without_the_last(sim, [{}, {}])
     erase(sim)
+    if stopped:
+        sim.faults.inject("power_cut")()
     start()
     sim.run_for(5)
     assert not resumable(sim)

@@ -170,6 +170,7 @@ class Compare(Step):
     erasures: dict[bytes, Count]  # all that the primary knows of
     text_sums: dict[int, int] = {}
     lines: Lines | None = None  # the last release gives none
+    serving: bool = False  # the primary has merged all that it needs
 
 
 class Holdings(Step):

@@ -221,12 +221,12 @@ class Primary:
         self.write(pieces)
         self._occupant.adopted(pieces, self._context.clock.time())
 
-    def carry(self, theirs: peer.Holdings) -> None:
+    def carry(self, theirs: peer.Holdings, serving: lines.Copy | None) -> None:
         """The new clock and lines, and the erasures that move, go in one write. A standby then moves its sessions."""
         self._occupant.flush()
         table = self.table
         clock, erasures = table.clock, table.erasures
-        pieces = lines.carry(table, theirs, self._copy.erase)
+        pieces = lines.carry(table, theirs, self._copy.erase, serving)
         self._streams.erasures = {name: before for name, before in table.erasures.items() if before != erasures[name]}
         self.write(pieces)
         self._context.log(f"met a copy that ran on: the clock moves {table.clock - clock} s")
@@ -296,7 +296,8 @@ class Primary:
         """The cell's clock runs one second ahead of what is saved at most, so a deposed primary expires nothing."""
         table, retention_s = self.table, self._copy.retention_s
         served = self.serving(now) and self._occupant.open
-        if now >= (due_at := self._second_at + 1) and served and self._released >= self._second_seq:
+        due = now >= self._second_at + 1 and served and self._released >= self._second_seq
+        if due and now >= (due_at := self._second_at + lines.second_s(table)):
             self._second_at = max(due_at, now - HEARTBEAT_S)
             self._second_seq = self._streams.seq + 1
             table.clock += 1

@@ -1,6 +1,7 @@
 """A server that follows a primary: it merges and syncs what it is sent, and only then confirms."""
 
 from collections import deque
+from collections.abc import Callable
 from math import inf
 
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from draftcell.replication import catch_up
 from draftcell.replication.context import Context
 from draftcell.replication.timing import GIVE_UP_S, LATE_S
 from draftcell.sessions import lines
+from draftcell.sessions.table import Erasures
 
 Attempt = tuple[int, int]  # epoch and sync
 Step = peer.Lead | peer.Compare | peer.Fill | peer.Write
@@ -18,7 +20,7 @@ Step = peer.Lead | peer.Compare | peer.Fill | peer.Write
 
 def _summary(compare: peer.Compare) -> lines.Summary:
     """An attempt's first round, in which lines are met, begins at the primary's mark."""
-    return lines.Summary(compare.lines, compare.clock, compare.erasures, compare.first)
+    return lines.Summary(compare.lines, compare.clock, compare.erasures, compare.first, compare.serving)
 
 
 class Standby:
@@ -98,7 +100,7 @@ class Standby:
             return
         self._seq, self.in_step = None, False
         if isinstance(message, peer.Compare):
-            self._meet(_summary(message))
+            self._meet(_summary(message), self._copy.erase)
             context.send(sender.name, self._holdings(message))
         elif isinstance(message, peer.Fill) and not message.pieces:
             context.send(sender.name, peer.Filled(message.cell, *attempt, catch_up.wanted_pieces(table, message)))
@@ -127,7 +129,7 @@ class Standby:
             return False
         table = self._copy.table
         self._seq = message.seq
-        met, known = self._meet(_summary(message)), table.lines
+        met, known = self._meet(_summary(message), self._copy.erase), table.lines
         if met:
             lines.join(table, message.lines or {})
             self._copy.erase(message.erasures)
@@ -144,9 +146,8 @@ class Standby:
         self._seq = write.seq
         table = self._copy.table
         if write.lines or write.clock > table.clock + lines.SLACK_S:
-            # With this copy's own erasures, so that none moves here: the primary sends those that do.
             theirs = lines.Summary(write.lines or self._lines, write.clock, table.erasures, write.mark)
-            if not self._meet(theirs):
+            if not self._meet(theirs, lambda moved: None):  # the primary sends the erasures that move
                 return False
             lines.join(table, theirs.lines or {})
         if write.erasures:
@@ -168,12 +169,14 @@ class Standby:
         self._reply(sender, merged, confirm)
         return True
 
-    def _meet(self, theirs: lines.Summary) -> bool:
+    def _meet(self, theirs: lines.Summary, erase: Callable[[Erasures], object]) -> bool:
         """Call before taking anything. False if the primary has yet to carry its lines past this copy's seconds."""
         copy, self._lines = self._copy, theirs.lines
-        if pieces := lines.carry(copy.table, theirs, copy.erase):
+        if pieces := lines.carry(copy.table, theirs, erase, theirs if theirs.serving else None):
             copy.save(pieces)
-        return not lines.behind(theirs, copy.table)
+        return not (
+            lines.behind(theirs, copy.table) or (theirs.serving and lines.crossed(copy.table.lines, theirs.lines))
+        )
 
     def _fill(self, sender: Member, fill: peer.Fill) -> bool:
         table = self._copy.table

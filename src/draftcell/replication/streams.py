@@ -9,6 +9,8 @@ phones are waiting.
 
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.replication.catch_up import CatchUp
@@ -38,10 +40,14 @@ class Streams:
         self._syncs = 0
         self._disputes = Disputes(context.copy.in_step_epoch, context.differed)
 
+    @property
+    def _complete(self) -> bool:
+        return self._context.copy.in_step_epoch == self._primary.epoch
+
     def write(self, pieces: list[Piece], record: Record, deaf: bool, now: float) -> None:
         context, table = self._context, self._table
         self.seq += 1
-        if context.copy.in_step_epoch == self._primary.epoch:
+        if self._complete:
             context.copy.in_step_seq = self.seq
         news = self.erasures, None if table.lines is self._told_lines else table.lines
         self.erasures, self._told_lines = {}, table.lines
@@ -122,25 +128,29 @@ class Streams:
             follower.log_at = now + ABSENT_S
             step = self._context.cell, self._primary.epoch, follower.sync
             follower.catch_up = CatchUp(step, fed, follower.name, self._disputes)
-            self._context.send(follower.name, follower.catch_up.compare(self.seq, self._table))
+            compare = follower.catch_up.compare(self.seq, self._table)
+            self._context.send(follower.name, replace(compare, serving=self._complete))
 
     def _meet(self, follower: Follower, theirs: peer.Holdings, now: float) -> bool:
         """False if either copy's seconds had to move, so that the two must be compared again."""
         table = self._table
-        if lines.far_behind(theirs, table):  # this clock jumped after the Compare
+        serving = table if self._complete else None
+        if lines.far_behind(theirs, table, serving):  # this clock jumped after the Compare
             follower.restart(now)
             return False
-        late = lines.behind(table, theirs)
+        late = lines.behind(table, theirs, serving)
         for each in self._in_sync.followers.values() if late else ():
             # A server of the last release moves no session itself, so a catch-up must.
             if each.catch_up is not None and (each.stage != Stage.IN_STEP or each.catch_up.holdings.lines is None):
                 each.restart(now)
         if late or lines.forked(table.lines, theirs.lines or {}):
-            self._primary.carry(theirs)
+            self._primary.carry(theirs, serving)
         if late:
             return False
+        if waiting := self._complete and lines.crossed(table.lines, theirs.lines):  # it has taken nothing yet
+            follower.restart(now)
         lines.join(table, theirs.lines or {})
-        return True
+        return not waiting
 
     def _take(self, catch_up: CatchUp, filled: peer.Filled, now: float, round_trip_s: float) -> bool:
         yielded = self._disputes.yielded

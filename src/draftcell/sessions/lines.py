@@ -8,14 +8,16 @@ another, it carries its lines forward, with their sessions and erasures:
 - a line that both know, to the later of their two seconds for it;
 - a line that only this copy knows, past the other's clock, since it came later.
 
-If each has a line that the other lacks, as when the record was lost along with the disks, their order is unknown. The
-one that is behind then catches up with the other's clock. Its sessions keep their age, and no erasure crosses over.
+If each has a line that the other lacks, as when the record was lost along with the disks, the lines show no order. A
+primary that is already serving is then the later, since its census has given up all that it did not merge. Otherwise
+the one that is behind catches up with the other's clock. Its sessions keep their age, and no erasure crosses over.
 
 The last release names no lines, so its copies get an entry for all that they may have followed. Epochs and seconds can
 both come twice, so that entry stands only for lines that began beside such a server. With others, the order is unknown.
 """
 
 from collections.abc import Callable
+from itertools import count
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -26,6 +28,7 @@ from draftcell.sessions.table import Erasures, Table, owner
 AHEAD_S = 2  # of the cell's clock, that an erasure reaches: a deposed primary's disk may hold the next second
 MOST_LINES = 256
 UNNAMED = f".{NO_PROCESS}"
+EVENED = "="  # after a line's name, makes an entry which says that it has moved without its erasures
 MIXED = "+"  # ends the name of a line that began beside a server of the last release
 SLACK_S = PROMISED_RESUME_S  # that a clock may run on while two copies are being compared
 
@@ -35,6 +38,7 @@ class Summary(NamedTuple):
     clock: int
     erasures: Erasures
     mark: int = 0
+    serving: bool = False
 
 
 Copy = Summary | Table | Holdings
@@ -44,15 +48,24 @@ class Shift(NamedTuple):
     lines: Lines  # that must move
     seconds: int
     erasures: frozenset[bytes] = frozenset()  # and whose erasures move with them
+    evens: bool = False
 
 
 def begin(table: Table, epoch: int, start: int, mixed: bool = False) -> None:
+    """In a second of its own, so that no session which it inherits can pass for one that it served."""
+    table.clock += bool(table.clock or table.lines)
     join(table, {f"{epoch}.{start}{MIXED * mixed}": table.clock})
 
 
-def erasure_second(table: Table) -> int:
+def second_s(table: Table) -> int:
+    """How long the clock's present second lasts. It pays back the seconds that lines took to begin in."""
+    firsts = set(_named(table.lines).values())
+    return next(length for length in count(1) if table.clock + 1 - length not in firsts)
+
+
+def erasure_second(copy: Copy) -> int:
     """For an erasure that is made now. It is later than any which the line inherited, so the two can be told apart."""
-    return max([table.clock, *(since + 1 for since in table.lines.values())]) + AHEAD_S
+    return copy.clock + AHEAD_S
 
 
 def followed_unnamed(table: Table, epoch: int) -> None:
@@ -66,14 +79,17 @@ def join(table: Table, theirs: Lines) -> None:
         table.lines = dict(newest)
 
 
+def crossed(ours: Lines, theirs: Lines | None) -> bool:
+    return bool(theirs and _lacking(_named(ours), theirs) and _lacking(_named(theirs), ours))
+
+
 def forked(ours: Lines, theirs: Lines) -> bool:
     """We have a line that the other lacks, and nothing shows that it is the later."""
-    own = _lacking(_named(ours), theirs)
-    return bool(own and (_lacking(_named(theirs), ours) or _within_unnamed(own, theirs)))
+    return crossed(ours, theirs) or bool(_within_unnamed(_lacking(_named(ours), theirs), theirs))
 
 
-def behind(ours: Copy, theirs: Copy) -> Shift | None:
-    """What our copy must carry next, before it takes the other's clock, lines or erasures."""
+def behind(ours: Copy, theirs: Copy, serving: Copy | None = None) -> Shift | None:
+    """What our copy must carry next, before it takes the other's clock, lines or erasures. Either may be `serving`."""
     if ours.lines is None or theirs.lines is None:
         return None
     named, known = _named(ours.lines), theirs.lines
@@ -81,35 +97,38 @@ def behind(ours: Copy, theirs: Copy) -> Shift | None:
     if late := {line: since for line, since in named.items() if known.get(line, since) > since}:
         since = min(late.values())
         moving = late | {line: second for line, second in own.items() if second >= since}
-        stayed = {name for name, before in ours.erasures.items() if theirs.erasures.get(name) == before}
+        evened = any(line + EVENED in known for line in late)
+        stayed = {name for name, before in ours.erasures.items() if evened and theirs.erasures.get(name) == before}
         return Shift(moving, min(known[line] - late[line] for line in late), _made_since(ours, since) - stayed)
-    if not own:
+    ordered = serving is not None and crossed(ours.lines, known)
+    if not own or (ordered and serving is theirs):
         return None
     since = min(own.values())
-    if forked(ours.lines, known) or any(second > since for line, second in named.items() if line in known):
-        return Shift(own, gap) if (gap := theirs.clock - ours.clock) > SLACK_S else None
+    if (forked(ours.lines, known) and not ordered) or any(named[line] > since for line in named if line in known):
+        return Shift(own, gap, evens=True) if (gap := theirs.clock - ours.clock) > SLACK_S else None
     news = (before for name, before in theirs.erasures.items() if before > ours.erasures.get(name, 0))
-    reach = max([theirs.clock - 1, *news])  # a deposed primary's one second more is within every erasure's reach
-    if reach <= since or reach + AHEAD_S <= ours.mark:  # or all that it holds has expired anyway
+    reach = max([theirs.clock - 1, *news])
+    if (reach <= since and theirs.clock < max(since, 1)) or reach + AHEAD_S <= ours.mark:  # or it has all expired
         return None
     return Shift(own, reach + AHEAD_S - since, _made_since(ours, since))
 
 
-def far_behind(ours: Copy, theirs: Copy) -> bool:
+def far_behind(ours: Copy, theirs: Copy, serving: Copy | None) -> bool:
     """By more than the other's clock can have run on since our copy carried its lines."""
-    return (shift := behind(ours, theirs)) is not None and shift.seconds > SLACK_S
+    return (shift := behind(ours, theirs, serving)) is not None and shift.seconds > SLACK_S
 
 
-def carry(table: Table, theirs: Copy, erase: Callable[[Erasures], object]) -> list[Piece]:
+def carry(table: Table, theirs: Copy, erase: Callable[[Erasures], object], serving: Copy | None = None) -> list[Piece]:
     """Move all that is behind. `erase` applies the erasures that move.
 
     Each copy moves its own sessions. The pieces that are returned are of the few others that must be touched.
     """
-    while shift := behind(table, theirs):
+    while shift := behind(table, theirs, serving):
         table.move(min(shift.lines.values()), shift.seconds)
-        table.lines = table.lines | {line: second + shift.seconds for line, second in shift.lines.items()}
+        moved = {line: second + shift.seconds for line, second in shift.lines.items()}
+        table.lines = table.lines | moved | {line + EVENED: moved[line] for line in moved if shift.evens}
         erase({name: table.erasures[name] + shift.seconds for name in sorted(shift.erasures)})
-    return _spare(table, theirs)
+    return [] if serving is theirs and crossed(table.lines, theirs.lines) else _spare(table, theirs)
 
 
 def _spare(table: Table, theirs: Copy) -> list[Piece]:
@@ -126,7 +145,7 @@ def _spare(table: Table, theirs: Copy) -> list[Piece]:
 
 
 def _named(lines: Lines) -> Lines:
-    return {line: since for line, since in lines.items() if not line.endswith(UNNAMED)}
+    return {line: since for line, since in lines.items() if not line.endswith((UNNAMED, EVENED))}
 
 
 def _lacking(ours: Lines, theirs: Lines) -> Lines:
@@ -147,5 +166,5 @@ def _epoch(line: str) -> int:
 
 def _made_since(copy: Copy, since: int) -> frozenset[bytes]:
     """An erasure that is ahead of the clock came from an operator's command, in another copy's seconds."""
-    last = copy.clock + SLACK_S
-    return frozenset(name for name, before in copy.erasures.items() if since + AHEAD_S < before <= last)
+    last = erasure_second(copy)
+    return frozenset(name for name, before in copy.erasures.items() if since + AHEAD_S <= before <= last)
