@@ -1,6 +1,7 @@
 """An erased session stays erased, whichever disk comes back and whoever leads next."""
 
 import pytest
+from msgspec.structs import replace
 from simulated import Probe, flowing, running, stored, target
 from warm import shared
 
@@ -206,3 +207,21 @@ def test_a_rider_who_moves_cannot_fetch_them_from_a_spare_servers_old_disk(prima
     moved.resume(FINISHED, 0, from_cell=0)
     moved.wait_for(wire.Error if primary_answers else wire.Refuse)
     assert (moved.tokens(), holders(sim)) == ([], ["s5"])
+
+
+def test_an_erasure_in_a_cell_that_is_out_of_the_fleet_file_outlasts_old_disks():
+    sim, _ = with_sessions(1, 1)
+    fleet, machines = sim.fleet, list(sim.machines.values())
+    sim.reload(replace(fleet, cells=fleet.cells[1:]))
+    sim.run_for(1)
+    backups, record = [machine.folder.copy() for machine in machines], sim.record(0)
+    assert not erase(sim, *machines).unconfirmed
+    assert sim.record(0) == record
+    starts = [sim.faults.restore(*each) for each in zip(machines, backups, strict=True)]
+    sim.watch.give_up()  # in the other cell
+    sim.reload(fleet)
+    for start in starts:
+        start()
+    sim.run_until(sim.serving, 8, "a recovery")
+    sim.run_for(5)
+    assert holders(sim) == []

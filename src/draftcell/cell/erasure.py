@@ -3,7 +3,9 @@
 from functools import partial
 
 from draftcell.cell.node import Node
+from draftcell.ports import Reading
 from draftcell.protocol.admin import Erased, Erasure
+from draftcell.replication.marks import with_erasure
 from draftcell.replication.primary import Primary
 from draftcell.sessions.lines import AHEAD_S, erasure_second
 from draftcell.sessions.table import owner
@@ -15,7 +17,9 @@ class Erasing:
     def __init__(self, node: Node, erasure: Erasure) -> None:
         self.before = dict(erasure.before)
         self.sessions = 0  # in the cells that this server leads
-        self.unconfirmed: set[int] = set()  # cells whose second may have been named by a deposed primary
+        self.unconfirmed: set[int] = (
+            set()
+        )  # cells whose second may have been named by a deposed primary, or is not recorded
         self.left: list[int] = []  # cells whose copy here has a later session of the rider, or is fetching one
         self._led: dict[int, Primary] = {}
         self._name = name = owner(erasure.phone)
@@ -32,9 +36,26 @@ class Erasing:
                 # A cell that has left the fleet file has no primary, and its clock has stopped.
                 copy.erase({name: self.before.get(number, 0) if cell else copy.table.clock + AHEAD_S})
                 copy.save([])
+            if cell is None and name in copy.table.erasures:
+                self.unconfirmed.add(number)
+                self._record(node, number)
             fetching = cell and cell.service and cell.service.session_manager.fetching(erasure.phone)
             if fetching or copy.table.owned_by([name]):
                 self.left.append(number)
+
+    def _record(self, node: Node, cell: int) -> None:
+        """No primary writes the record of a cell that has left the fleet file, and old disks may yet bring it back.
+
+        A swap that loses to another server's is tried again. After a failure the command must ask again.
+        """
+
+        def read(old: Reading) -> None:
+            if (new := with_erasure(old.value, node.copies[cell].table, self._name)) is None:
+                self.unconfirmed.discard(cell)
+            else:
+                node.records.swap(cell, old, new, lambda landed: self._record(node, cell), lambda reason: None)
+
+        node.records.read(cell, read, lambda reason: None)
 
     @property
     def answer(self) -> Erased:

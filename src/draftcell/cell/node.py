@@ -59,7 +59,7 @@ class Node:
         self.fleet_id = ""
         self._clock = clock
         self._stopped = False
-        self._records = records
+        self.records = records
         self._stored: dict[int, StoredRecord] = {}  # kept while a cell is out of the fleet file, which is no break
         self.copies = Copies(disk, clock, fleet.retention_s)
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
@@ -191,7 +191,7 @@ class Node:
             standbys=fleet.standbys,
             copy=self.copies[settings.id],
             clock=self._clock,
-            records=self._records,
+            records=self.records,
             send=self._send,
             round_trip_s=self._peers.round_trip_s,
             condition=lambda: cell.condition(),

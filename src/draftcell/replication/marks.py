@@ -57,3 +57,21 @@ class Marks(Struct, frozen=True, omit_defaults=True):
         table.clock = max(table.clock, recorded.clock)
         copy.erase(recorded.erasures)
         copy.save(pieces)
+
+
+def with_erasure(value: bytes | None, table: Table, name: bytes) -> bytes | None:
+    """The stored value of a cell that has no primary, with that erasure of this copy. None if there is nothing to add.
+
+    The record itself stays as it is, so nobody becomes sure of the store, and a write by hand still shows in its puts.
+    """
+    try:
+        fields = msgspec.json.decode(value or b"", type=dict[str, object])
+    except msgspec.DecodeError:
+        return None
+    marks, before = Marks.read(value), table.erasures.get(name, 0)
+    room = name in marks.erasures or len(marks.erasures) < MOST_ERASURES
+    if not (room and before > marks.erasures.get(name, marks.expired) and lines.within(table.lines, marks.lines)):
+        return None
+    if isinstance(puts := fields.get("puts"), int):
+        fields["puts"] = puts + 1
+    return msgspec.json.encode(fields | msgspec.to_builtins(Marks(marks.erasures | {name: before})))

@@ -19,7 +19,7 @@ async def discard(node: Node) -> None:
 
 async def erase(node: Node, erasure: Erasure) -> Erased:
     erasing = Erasing(node, erasure)
-    await _until(lambda: not erasing.unconfirmed, "its standbys have not confirmed the erasure")
+    await _until(lambda: not erasing.unconfirmed, "its standbys or the record store have not taken the erasure")
     await _purge(node)
     if erasing.sessions:
         logger.info("%s: erased %d sessions of one rider, at an operator's request", node.me.name, erasing.sessions)

@@ -79,6 +79,11 @@ def join(table: Table, theirs: Lines) -> None:
         table.lines = dict(newest)
 
 
+def within(ours: Lines, theirs: Lines) -> bool:
+    """Our seconds mean the same to the other, since it has each of our lines where we do."""
+    return _named(ours).items() <= theirs.items()
+
+
 def crossed(ours: Lines, theirs: Lines | None) -> bool:
     return bool(theirs and _lacking(_named(ours), theirs) and _lacking(_named(theirs), ours))
 
