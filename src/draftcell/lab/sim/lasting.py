@@ -47,18 +47,24 @@ class Lasting:
         """Whether every cell must serve in spite of it, now that all other faults are repaired.
 
         An ailing server can still give its copy, so it holds nobody up. An absent one is rightly awaited, unless every
-        other process of the record is still running, and has had no reason to doubt the store.
+        other process of the record is still running with its copy, and has had no reason to doubt the store.
         """
         trial = self._trial
         if any(cell not in trial.store.values for cell in trial.scenario.cells):
             return False  # the operator has yet to rebuild a record
         if self.kind in AILMENTS:
             return True
-        running = {each.member for each in trial.machines.values() if each.process.alive}
-        records = [record for cell in trial.scenario.cells if (record := trial.record(cell))]
-        named = [member for record in records for member in (record.primary, *record.backers)]
-        intact = all(member in running or member.name == self._machine.name for member in named)
-        return intact and not (store_troubled or trial.store.tampered or any(record.quorum for record in records))
+        running = {each.member: each.node.copies for each in trial.machines.values() if each.process.alive}
+        records = {cell: record for cell in trial.scenario.cells if (record := trial.record(cell))}
+        intact = all(
+            member in running and not (cell in running[member] and running[member][cell].removed)
+            for cell, record in records.items()
+            for member in (record.primary, *record.backers)
+            if member.name != self._machine.name
+        )
+        return intact and not (
+            store_troubled or trial.store.tampered or any(record.quorum for record in records.values())
+        )
 
     def judge_waiting(self) -> None:
         """A cell that is not served must say that it awaits this server, and no other.
