@@ -29,7 +29,8 @@ def test_a_clock_that_is_taken_from_a_standby_begins_a_new_second():
     table = sim.primary().node.cells[0].context.copy.table
     sim.run_until(lambda: table.clock > 0, 1, "the merge", step_s=0.001)
     taken = table.clock
-    assert sim.run_until(lambda: table.clock > taken, 2, "the next second", step_s=0.001) > 0.99
+    # The new line takes a second to begin in, and pays it back before the next.
+    assert sim.run_until(lambda: table.clock > taken + 1, 3, "two seconds more", step_s=0.001) > 1.99
 
 
 def lose_a_fill():
