@@ -47,7 +47,7 @@ In the first her session must go, and in the second it holds acknowledged tokens
 
 - One more field in the record and in a witness's answer, and one more swap when a cell is founded.
 - A line now also [moves](carry-stalls-the-cell.md) if its clock has overtaken the other's, or if the other has only reached its first second.
-- An erasure in a line's first second refuses its rider for one second more.
+- An erasure in a line's first second refuses its rider's new requests for one second more, and one more for each recovery that came straight before.
 - Servers that an operator gave up are taken to have stopped. If they went on serving, their sessions count as older than all that the recovery served, so they expire sooner and fall to its erasures.
 
 ## What was guessed wrong

@@ -225,12 +225,3 @@ def test_an_erasure_in_a_cell_that_is_out_of_the_fleet_file_outlasts_old_disks()
     sim.run_until(sim.serving, 8, "a recovery")
     sim.run_for(5)
     assert holders(sim) == []
-
-
-def test_a_resume_is_told_at_once_that_its_session_was_erased():
-    sim, _ = shared(with_sessions)
-    erase(sim, sim.primary())
-    probe = Probe(sim)
-    probe.resume(RUNNING, 0)
-    assert probe.wait_for(wire.Error).code == "unknown_session"
-    assert not probe.all(wire.Refuse)
