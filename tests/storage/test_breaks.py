@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import signal
+import sqlite3
 from contextlib import closing, suppress
 
 import pytest
@@ -20,23 +21,39 @@ async def look(client):
             await asyncio.sleep(0.05)
 
 
+@pytest.mark.parametrize("notes", [(), ("-era",), ("-rows",), ("-era", "-rows")])
 @pytest.mark.parametrize("put_back", [shutil.copyfile, shutil.copy2, shutil.move])
-def test_a_sqlite_file_that_is_put_back_begins_an_era_and_other_servers_writes_do_not(put_back, tmp_path):
+def test_a_sqlite_file_that_is_put_back_begins_an_era_and_other_servers_writes_do_not(put_back, notes, tmp_path):
     async def run():
         async with store("sqlite", tmp_path) as (connect, _):
             client, other, file = connect(), connect(), tmp_path / "records.sqlite"
             await client.swap(0, None, b"first")
             before = await client.look(0)
-            for path in (file, tmp_path / "records.sqlite-era"):
+            for path in (file, *(f"{file}{note}" for note in notes)):
                 shutil.copy2(path, f"{path}.backup")
             assert await other.swap(0, await other.look(0), b"second")
             assert (await client.look(0)).era == before.era
             await asyncio.sleep(0.02)  # a file's times are only as fine as the kernel's tick
-            for path in (file, tmp_path / "records.sqlite-era"):
+            for path in (file, *(f"{file}{note}" for note in notes)):
                 put_back(f"{path}.backup", path)
             assert await client.swap(0, before, b"decided before") is False
             after = await client.look(0)
             assert (after.value, after.era != before.era) == (b"first", True)
+
+    uvloop.run(run())
+
+
+def test_a_write_by_the_last_release_begins_an_era_for_its_own_cell_alone(tmp_path):
+    async def run():
+        async with store("sqlite", tmp_path) as (connect, _):
+            client = connect()
+            assert await client.swap(0, None, b"ours") and await client.swap(1, None, b"theirs")
+            ours, theirs = await client.look(0), await client.look(1)
+            await asyncio.sleep(0.02)
+            with closing(sqlite3.connect(tmp_path / "records.sqlite")) as db, db:
+                db.execute("UPDATE records SET value = ? WHERE cell = 1", (b"changed",))
+            assert await client.look(0) == ours
+            assert (await client.look(1)).era != theirs.era
 
     uvloop.run(run())
 

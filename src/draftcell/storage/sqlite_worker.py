@@ -3,11 +3,13 @@
 No lock is held while it waits for its server. The file is opened afresh for each question, and keeps no
 write-ahead log, so a file that was deleted or replaced is seen for what it now is.
 
-A restore would take any mark inside the file back with it. So a note beside the file has the time at which these
-workers last changed it, which no copy can carry along. Any other change begins a new era.
+A restore would take any mark inside the file back with it. So a file beside it has each row's era, and what these
+workers last found or left in that row. A note has the time at which they last changed that file, which no copy can
+carry along. A row that anything else has changed begins a new era, and so does every row if the note is wrong.
 """
 
 import fcntl
+import hashlib
 import json
 import os
 import secrets
@@ -20,9 +22,10 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 BUSY_RETRY_S = 0.002
-NOTE_BYTES = 64
+NOTE_BYTES = 128
 
 Guards = list[tuple[int, str | None]]  # rows that must hold these values
+Eras = dict[str, tuple[str, str]]  # by row: its era, and a digest of its value
 
 
 def current(db: sqlite3.Connection, cell: int) -> str | None:
@@ -32,41 +35,52 @@ def current(db: sqlite3.Connection, cell: int) -> str | None:
     return None if row is None else str(row[0])
 
 
-def transact(path: str, guards: Guards, cell: int, old: str | None, new: str | None) -> dict[str, object]:
+def transact(
+    path: str, eras: Eras, guards: Guards, cell: int, old: str | None, new: str | None, era: str | None
+) -> dict[str, object]:
     with closing(sqlite3.connect(path, isolation_level=None, timeout=0)) as db:
         # EXTRA also syncs the folder after the journal is deleted, which is the moment of commit.
         writing = "PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; BEGIN EXCLUSIVE"
         db.executescript("BEGIN" if new is None else writing)
         if any(current(db, key) != value for key, value in guards):
             return {"other": True}
+        value = current(db, cell)
+        found, left = eras.get(str(cell), ("", ""))
+        if left != digest(value):
+            found = secrets.token_hex(8)
+            eras[str(cell)] = found, digest(value)
         if new is None:
-            return {"value": current(db, cell)}
-        if current(db, cell) != old:
+            return {"era": found, "value": value}
+        if value != old or era not in (None, found):
             return {"value": False}
         db.execute("CREATE TABLE IF NOT EXISTS records (cell INTEGER PRIMARY KEY, value BLOB NOT NULL)")
         db.execute("INSERT OR REPLACE INTO records VALUES (?, ?)", (cell, bytes.fromhex(new)))
         db.execute("COMMIT")
+        eras[str(cell)] = found, digest(new)
         return {"value": True}
 
 
-@contextmanager
-def noting(path: str, writing: bool) -> Iterator[str]:
-    """The file's era. If `writing`, a change to the file inside this block is these workers' own doing."""
+def digest(value: object) -> str:
+    return hashlib.blake2b(repr(value).encode(), digest_size=16).hexdigest()
 
-    def changed() -> str:
-        found = Path(path).stat()
-        return f"{found.st_ino}:{found.st_ctime_ns}"
+
+@contextmanager
+def noting(path: str) -> Iterator[Eras]:
+    """The eras, which the block may change. No other worker has them meanwhile."""
+    rows = Path(f"{path}-rows")
+
+    def seal() -> str:
+        found = rows.stat()
+        return f"{found.st_ino} {found.st_ctime_ns} {digest(rows.read_bytes())}".ljust(NOTE_BYTES)
 
     with os.fdopen(os.open(f"{path}-era", os.O_RDWR | os.O_CREAT, 0o600), "r+", errors="replace") as note:
         fcntl.flock(note, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        os.close(os.open(path, os.O_RDONLY | os.O_CREAT, 0o600))
-        era, _, last = note.read(NOTE_BYTES).strip().partition(" ")
-        if last != (found := changed()):
-            era = secrets.token_hex(8)
-        yield era
-        if last != (now := changed() if writing else found):
+        before = json.loads(rows.read_bytes()) if rows.exists() and note.read(NOTE_BYTES) == seal() else {}
+        yield (eras := dict(before))
+        if eras != before:
+            rows.write_text(json.dumps(eras))
             note.seek(0)
-            note.write(f"{era} {now}".ljust(NOTE_BYTES))
+            note.write(seal())
 
 
 def answer(
@@ -81,9 +95,8 @@ def answer(
     # SQLite's own waiting backs off to 100 ms, which a takeover would feel.
     while time.monotonic() < until:
         try:
-            with noting(path, writing=new is not None) as found:
-                said = transact(path, guards, cell, old, new) if era in (None, found) else {"value": False}
-                return {"era": found, **said}
+            with noting(path) as eras:
+                return transact(path, eras, guards, cell, old, new, era)
         except BlockingIOError:
             pass
         except OSError as error:
