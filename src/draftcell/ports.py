@@ -155,3 +155,6 @@ class Records(Protocol):
         self, cell: int, old: Reading, new: bytes, done: Callable[[bool], object], failed: Callable[[str], object]
     ) -> None:
         """Write `new` if a read would still give `old`. After `failed`, it may have landed or may land at any time."""
+
+    def probe(self, done: Callable[[str], object]) -> None:
+        """Call back with why a swap would fail, or with nothing. A store over its quota still answers reads."""

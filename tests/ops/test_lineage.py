@@ -132,3 +132,15 @@ def test_a_copy_of_the_records_is_another_store(tmp_path):
         fleet.start("c")
         until(lambda: "refused a: servers of one fleet must share one record store" in fleet.log("c"))
         assert fleet.cell("a")["standbys"] == ["b"]
+
+
+def test_a_server_that_restarts_after_the_records_folder_was_restored_rejoins(tmp_path):
+    (folder := tmp_path / "store").mkdir()
+    with real_fleet(tmp_path, records=RecordSettings(sqlite=str(folder / "records.sqlite"))) as fleet:
+        shutil.copytree(folder, tmp_path / "backup")
+        folder.rename(tmp_path / "bad")
+        (tmp_path / "backup").rename(folder)
+        fleet.kill("c")
+        fleet.start("c")
+        until(lambda: fleet.cell("c").get("role") == "standby")
+        fleet.settled("a")

@@ -20,7 +20,7 @@ from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.settings import RecordSettings, TlsSettings
 from draftcell.storage.records import CellRecords, open_store
-from draftcell.storage.store import StoreError
+from draftcell.storage.store import LINEAGE, StoreError
 
 
 class FailedError(Exception):
@@ -43,6 +43,10 @@ class Client:
 
     async def read(self, cell):
         return (await self.look(cell)).value
+
+    async def probe(self):
+        self.records.probe((answer := asyncio.get_running_loop().create_future()).set_result)
+        return await answer
 
     def swap(self, cell, old, new):
         return self.call(self.records.swap, cell, old, new)
@@ -289,6 +293,21 @@ def test_a_store_that_is_over_its_quota_says_so(tmp_path):
             assert await connect().read(0) is None
             with pytest.raises(FailedError, match="over its quota: compact"):
                 await connect().swap(0, None, b"new")
+            assert "over its quota: compact" in await connect().probe()
+
+    uvloop.run(run())
+
+
+@pytest.mark.parametrize("kind", ["sqlite", "etcd"])
+def test_a_probe_changes_nothing(kind, tmp_path):
+    async def run():
+        async with store(kind, tmp_path) as (connect, _):
+            client = connect()
+            for value in (None, b"a lineage"):
+                assert value is None or await client.swap(LINEAGE, None, value)
+                before = await client.look(LINEAGE)
+                assert await client.probe() == ""
+                assert await client.look(LINEAGE) == before
 
     uvloop.run(run())
 

@@ -71,9 +71,15 @@ class Binding:
                 write_stamp(self._folder, self._stamp)
 
     def follow(self, on_change: Callable[[Lineage], object]) -> None:
-        """Call back with the lineage now, and whenever it changes."""
+        """Call back with the lineage now, and whenever it or the store's site may have changed."""
         self._on_change = on_change
         on_change(self.lineage)
+
+    async def probe(self, expected: Identity | None) -> None:
+        """A store that answers may have been restored to another site."""
+        await self._store.probe(expected)
+        with suppress(OSError):
+            self._on_change(self.lineage)
 
     async def renew(self) -> None:
         """The store is not as expected. Follow a change that leaves this server's sessions valid, and no other."""

@@ -104,6 +104,11 @@ class EtcdStore:
             return True  # an earlier try landed: a record names the process that wrote it
         raise StoreError("the record changed, perhaps after this swap landed")
 
+    async def probe(self, expected: Identity | None = None) -> None:
+        never = self._equal(LINEAGE, "MOD", mod_revision="-1")
+        put = {"request_put": {"key": self._key(LINEAGE)}}
+        await self._call({"compare": [never], "success": [put], "failure": self._reads(LINEAGE)}, expected, _deadline())
+
     async def close(self) -> None:
         for member in self._members:
             member.close()

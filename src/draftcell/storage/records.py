@@ -28,7 +28,10 @@ class CellRecords:
         self._closed = False
 
     def read(self, cell: int, done: Callable[[Reading], object], failed: Callable[[str], object]) -> None:
-        self._start(partial(self._read, cell), done, failed)
+        self._start(partial(self._renewed, partial(self._store.look, cell)), done, failed)
+
+    def probe(self, done: Callable[[str], object]) -> None:
+        self._start(partial(self._renewed, (self._binding or self._store).probe), lambda _: done(""), done)
 
     def swap(
         self,
@@ -50,18 +53,18 @@ class CellRecords:
     def _expected(self) -> Identity | None:
         return None if self._binding is None else self._binding.expected
 
-    async def _read(self, cell: int) -> Reading:
-        """Only reads look into a changed store, since a swap that fails is always followed by one."""
+    async def _renewed(self, ask: Callable[[Identity | None], Awaitable[T]]) -> T:
+        """Swaps do not look into a changed store, since one that fails is always followed by a read."""
         expected = self._expected()
         try:
-            return await self._store.look(cell, expected)
+            return await ask(expected)
         except OtherStoreError:
             if self._binding is None:
                 raise
             async with self._renewing:
                 if self._expected() == expected:
                     await self._binding.renew()
-        return await self._store.look(cell, self._expected())
+        return await ask(self._expected())
 
     def _start(
         self, ask: Callable[[], Awaitable[T]], done: Callable[[T], object], failed: Callable[[str], object]

@@ -34,11 +34,15 @@ class SqliteStore:
         file = Path(path).absolute()
         if file.is_dir() or not file.parent.is_dir():
             raise UserError(f"records.sqlite: {path} must be a file in a folder that exists")
-        # Containers that share the file see it under other paths and host names, but agree on these.
-        boot, folder = BOOT_ID.read_text()[:8] if BOOT_ID.exists() else "", file.resolve().parent.stat()
-        self.site = f"in {file.name} of folder {folder.st_dev}:{folder.st_ino} on machine {boot}"
-        self.place = str(file.resolve())
+        self._file = file.resolve()
+        self.place = str(self._file)
         self._worker = Worker(file)
+
+    @property
+    def site(self) -> str:
+        """Containers that share the file see it under other paths and host names, but agree on these."""
+        boot, folder = BOOT_ID.read_text()[:8] if BOOT_ID.exists() else "", self._file.parent.stat()
+        return f"in {self._file.name} of folder {folder.st_dev}:{folder.st_ino} on machine {boot}"
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         return {self.name: Identity(CLUSTER, await self.read(LINEAGE))}
@@ -53,6 +57,9 @@ class SqliteStore:
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         value, era = (old.value, old.era) if isinstance(old, Reading) else (old, None)
         return bool((await self._ask(expected, cell=cell, old=_hex(value), new=new.hex(), era=era))["value"])
+
+    async def probe(self, expected: Identity | None = None) -> None:
+        await self.swap(LINEAGE, Reading(None, "no era", None), b"", expected)
 
     async def reload(self, settings: RecordSettings) -> None:
         pass

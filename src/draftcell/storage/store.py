@@ -30,8 +30,11 @@ class Store(Protocol):
 
     name: str
     place: str  # which records these are, among all that the cluster holds
-    site: str  # equal on two servers of one lineage only if they use the same records
     certificate_ends_at: float  # of the client certificate in use, in seconds since 1970
+
+    @property
+    def site(self) -> str:
+        """Equal on two servers of one lineage only if they use the same records. A restore can change it."""
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         """Each endpoint's identity, or why it gave none. Unless `patient`, slow ones are not awaited."""
@@ -45,6 +48,9 @@ class Store(Protocol):
 
         A whole reading must still hold in every part.
         """
+
+    async def probe(self, expected: Identity | None = None) -> None:
+        """Try a swap that can never land, which a store that takes none refuses all the same."""
 
     async def reload(self, settings: RecordSettings) -> None:
         """Use these endpoints, and read their certificates and password again. If they are bad, raise `UserError`."""

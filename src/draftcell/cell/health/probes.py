@@ -56,7 +56,7 @@ class Probes:
                     failure = before[number].failure if number in before else ""
                     self.shapers[number] = ShaperProbe(self._network, fleet.url(shaper), number, failure)
         if cells:
-            next(iter(cells.values())).context.records.read(next(iter(cells)), lambda _: self._read(""), self._read)
+            next(iter(cells.values())).context.records.probe(self._probed)
 
-    def _read(self, failure: str) -> None:
+    def _probed(self, failure: str) -> None:
         self.records_failure = failure

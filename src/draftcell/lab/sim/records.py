@@ -87,6 +87,10 @@ class RecordClient:
         self._store.reads += 1
         self._call(lambda: partial(done, self._store.reading(cell)), failed)
 
+    def probe(self, done: Callable[[str], object]) -> None:
+        self._store.reads += 1
+        self._call(lambda: partial(done, ""), done)
+
     def swap(
         self, cell: int, old: Reading, new: bytes, done: Callable[[bool], object], failed: Callable[[str], object]
     ) -> None:
