@@ -74,6 +74,8 @@ def test_whom_to_list(states, listed):
         ({"b": CURRENT, "c": CURRENT, "candidates": "abc"}, True, None),
         ({"b": CURRENT, "c": SILENT, "candidates": "abc"}, True, Member("c", NO_PROCESS)),
         ({"b": CURRENT, "c": CURRENT, "d": CURRENT}, True, D),
+        ({"b": CURRENT, "c": CURRENT, "d": SILENT, "candidates": "abcd"}, True, None),
+        ({"b": CURRENT, "c": CURRENT, "d": DRAINING, "candidates": "abcd"}, True, None),
         ({"b": CURRENT, "c": CURRENT, "d": SILENT, "e": CATCHING_UP}, True, Member("e", 1)),
     ],
 )

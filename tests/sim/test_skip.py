@@ -2,7 +2,7 @@
 
 import pytest
 from planted import planted
-from simulated import acks_sent, flowing, running, waits_for
+from simulated import acks_sent, flowing, longest_gap_s, running, waits_for
 from warm import shared
 
 from draftcell.lab.sim.world import ViolationError
@@ -158,3 +158,15 @@ def test_a_skipped_standby_does_not_take_a_cell_that_is_served_beyond_a_split():
     assert "needs s0 or s1 or s3" in sim.machines["s2"].status(0).waiting_for
     sim.conclude()
     assert sim.record(0).epoch == 1
+
+
+@pytest.mark.parametrize("out", ["kill", "pause", "drain"])
+def test_acks_skip_a_standby_although_the_only_other_server_is_out(out):
+    sim = running(servers=4)
+    sim.faults.inject(out, sim.machines["s3"])
+    sim.run_for(6)
+    since_s = sim.now_s
+    sim.faults.inject("etcd_down")
+    sim.faults.inject("kill", sim.machines["s1"])
+    sim.run_for(6)
+    assert len(flowing(sim)) == 6 and longest_gap_s(sim, since_s) < 2

@@ -120,9 +120,9 @@ class InSyncSet:
         return self.followers[member.name].member not in (member, None)
 
     def _reserve(self, members: list[Member], current: Member | None) -> Member | None:
-        """Any other candidate will do, even a silent one. Acks then cannot skip, but a successor may need it.
+        """No ack can skip a standby while a silent reserve is named, so beside two standbys none is.
 
-        A draining one is named without its process, so that the record no longer counts on its copy.
+        Beside one it is named without its process, so that the record does not count on its copy.
         """
         names = [member.name for member in members]
         others = [name for name in self._context.candidates if name not in names]
@@ -130,6 +130,8 @@ class InSyncSet:
         best = min(answering, key=lambda follower: follower.name in self.late, default=None)
         if best is not None and (best.name not in self.late or current is None or best.name != current.name):
             return best.member
-        if current is not None and current.name in others and not self.followers[current.name].draining:
-            return current
-        return Member(others[0], NO_PROCESS) if others else None
+        if current is not None and current.name in others:
+            follower = self.followers[current.name]
+            if follower in self._answering and follower.lost_at is None:
+                return current
+        return Member(others[0], NO_PROCESS) if others and len(members) < 3 else None
