@@ -65,6 +65,7 @@ def test_a_claim(me, answers, keys, names, quorum):
         (C, {B: LOST, C: LOST}, {}, "b is better placed"),
         (D, {B: LOST, C: LOST, D: LOST}, {"waited_s": 60}, "needs the copy of a;"),
         (B, {B: LOST, C: says(known=LATER)}, {"waited_s": 60}, "needs the copy of a and d"),
+        (B, {B: HEARS}, {"stored": replace(RECORD, unmerged=("d",)), "request": Handover(0, 5, 1, "")}, "the copy of"),
         (B, {B: LOST, C: LOST, D: LOST}, {"waited_s": 60, "sure": False}, "restored, so recovery needs the copy of a;"),
         (B2, {B2: LOST, C: LOST}, {"waited_s": 60}, "needs the copy of a and d"),
         (B2, {A2: LOST, B2: LOST, C: LOST, D: LOST}, {"waited_s": 60}, "c is better placed"),

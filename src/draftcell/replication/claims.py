@@ -65,10 +65,13 @@ class Poll:
 
     @property
     def listed(self) -> bool:
-        """This process may take over. One that has dropped its copy counts as restarted."""
+        """This process may take over. One that has dropped its copy counts as restarted.
+
+        None may where the last release went on without a disk, so no handover ends that service for a mere wait.
+        """
         record = self.record
         current = self.sure and record == self.stored and not self.emptied
-        return current and record is not None and self.me in record.members and not record.quorum
+        return current and record is not None and self.me in record.members and not (record.quorum or record.unmerged)
 
     def silent(self, names: list[str]) -> list[str]:
         answered = {member.name for member in self.answers}
@@ -159,7 +162,7 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     if poll.request is None and (led := [member for member, witness in poll.answers.items() if not witness.lost]):
         return "" if poll.me in led else f"{led[0].name} still leads, or hears a primary"
     if poll.awaited:
-        restarted = poll.me not in record.members or record.quorum or poll.emptied
+        restarted = poll.me not in record.members or record.quorum or record.unmerged or poll.emptied
         why = "a restarted disk may be old" if restarted else "the record store may have been restored"
         return f"{why}, so recovery needs {lacking(poll.awaited)}"
     if len(poll.answers) < 2:
