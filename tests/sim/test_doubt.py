@@ -9,6 +9,7 @@ from sim.test_differing import LONG_REPLIES, wavering
 from sim.test_skip import between
 from simulated import LONG, Probe, acks_sent, flowing, running, stored, waits_for
 
+from draftcell.lab.sim.records import RecordClient
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import phone as wire
 
@@ -298,3 +299,19 @@ def test_a_cell_that_is_soon_put_back_does_not_wait_for_a_dead_spare():
     sim.run_for(3)
     sim.reload(fleet)
     sim.run_until(sim.serving, 3, "the cell to be served")
+
+
+def test_a_serving_primary_does_not_step_down_for_a_recovery_that_the_store_would_refuse(monkeypatch):
+    sim = running(servers=4)
+    monkeypatch.setattr(RecordClient, "probe", lambda client, done: done("it is over its quota"))
+    monkeypatch.setattr(RecordClient, "swap", lambda client, *swap: sim.world.after(0.01, lambda: swap[-1]("quota")))
+    mend = sim.faults.inject("etcd_down")
+    sim.faults.inject("kill", sim.machines["s1"])
+    sim.run_for(3)
+    mend()
+    sim.run_for(8)
+    assert sim.primary().status(0).awaited == ["s1"]
+    assert any("over its quota" in concern.text for concern in sim.primary().node.concerns())
+    sim.faults.go_on_without("s1")
+    sim.run_for(2)
+    assert flowing(sim) == EVERYONE

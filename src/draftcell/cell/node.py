@@ -6,6 +6,7 @@ from functools import partial
 from draftcell.cell.agreement import Agreement
 from draftcell.cell.audit import Audit
 from draftcell.cell.cell import Cell
+from draftcell.cell.former import FormerCandidates
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.health import concerns
 from draftcell.cell.health.probes import Probes
@@ -52,14 +53,16 @@ class Node:
         verifier: Verifier,
         tokens: Tokens,
         on_batch: OnBatch | None = None,
+        former: FormerCandidates | None = None,
     ) -> None:
         """`start` is positive, and differs between any two starts of a server."""
         self.me = Member(name, start)
         self.cells: dict[int, Cell] = {}
         self.fleet_id = ""
         self._clock = clock
-        self._stopped = False
+        self._stopped = self._emptied = False
         self.records = records
+        self._former = former or FormerCandidates()
         self._stored: dict[int, StoredRecord] = {}  # kept while a cell is out of the fleet file, which is no break
         self.copies = Copies(disk, clock, fleet.retention_s)
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
@@ -88,6 +91,7 @@ class Node:
         links = (link for cell in self.cells.values() for link in cell.links())
         self._listener.rename(fleet.prefixes, links)
         self._peers.reload(fleet)
+        self._former.reload(fleet)
         wanted = {settings.id: settings for settings in fleet.cells}
         for cell_id in [cell_id for cell_id in self.cells if cell_id not in wanted]:
             self.cells.pop(cell_id).close()
@@ -129,7 +133,7 @@ class Node:
     def undrain(self) -> None:
         if self.resources.draining:
             logger.info("%s: no longer draining", self.me.name)
-        self.resources.draining = self.resources.stopping = False
+        self.resources.draining = self.resources.stopping = self._emptied = False
 
     def drained(self) -> bool:
         hosting = self.resources.prefill.needed and self.lender.texts.live(self._clock.time())
@@ -140,9 +144,10 @@ class Node:
         return any(cell.service is not None and cell.service.handover.unsafe for cell in self.cells.values())
 
     def discard(self) -> None:
-        """Delete every session of a drained server."""
+        """Delete every session of a drained server, which takes no more for as long as it is drained."""
         if not (self.resources.draining and self.drained()):
             raise UserError(f"{self.me.name} is not drained, so its sessions were kept")
+        self._emptied = True
         for number, copy in self.copies.items():
             if number not in self.cells:
                 copy.discard()
@@ -156,7 +161,7 @@ class Node:
             raise UserError(f"{self.me.name} does not hold cell {cell_id}")
         records = filter(None, (cell.replica.record, cell.context.stored.record))
         removed = [name for record in records for name in record.holders if not self.resources.fleet.server(name)]
-        cell.replica.recover(frozenset([*without, *removed]) - {self.me.name})
+        cell.replica.recover(frozenset([*without, *removed]) - {self.me.name}, self._probes.records_failure)
 
     def concerns(self) -> list[Concern]:
         """All that is wrong, worst first."""
@@ -195,6 +200,8 @@ class Node:
             send=self._send,
             round_trip_s=self._peers.round_trip_s,
             condition=lambda: cell.condition(),
+            former=partial(self._former.of, settings.id),
+            emptied=lambda: self._emptied,
         )
         context.stored = self._stored.setdefault(settings.id, context.stored)
         cell: Cell = Cell(settings, context, self.resources, self.cells)
@@ -213,6 +220,9 @@ class Node:
         self._probes.tick(now, self.cells, self.resources.fleet)
         for cell in self.cells.values():
             cell.tick(now, elapsed_s)
+            if cell.replica.awaited:
+                self._former.stopped(cell.settings.id)
+        self._former.tick(elapsed_s, self.resources.fleet.retention_s)
         self.resources.prefill.tick(now)
         self.lender.texts.tick(now)
         self.resources.loop.tick(now)
@@ -255,6 +265,8 @@ class Node:
         elif (cell := self.cells.get(message.cell)) is not None:
             if isinstance(message, peer.Offer | peer.Lent):
                 resources.loop.catch_up()
+            elif isinstance(message, peer.PreVote) and message.poll:
+                self._former.stopped(message.cell)
             cell.receive(sender, message)
         elif isinstance(message, peer.Witness):
             self._removals.witnessed(message)

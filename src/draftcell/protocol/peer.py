@@ -271,6 +271,7 @@ class Witness(Message):
     holds: bool = True  # its copy has sessions
     clock: Count = 0
     lines: Lines | None = None
+    former: tuple[str, ...] = ()  # the cell's candidates under its earlier fleet files
 
 
 class Fetch(Message):

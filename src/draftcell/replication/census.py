@@ -21,6 +21,7 @@ class Census:
         self.taken_at = -inf  # when the last roll call that everyone answered began
         self._context = context
         self._named = claim.record.holders
+        self._former = claim.former  # as the others remembered them, for the first census
         self._merged: dict[str, Member] = {}
         self._after: float | None = None
         self._poll = 0  # negative, unlike an election's
@@ -49,7 +50,7 @@ class Census:
         if self._called_at is None or self._called_at <= self._after:
             self._poll, self._called_at, self._repeat_at, self._present = self._poll - 1, now, now, set()
         if not self.awaited:
-            self.taken_at, self._after, self.without = self._called_at, None, frozenset()
+            self.taken_at, self._after, self.without, self._former = self._called_at, None, frozenset(), ()
         elif now >= self._repeat_at:
             self._repeat_at = now + HEARTBEAT_S
             for name in self.awaited:
@@ -72,5 +73,5 @@ class Census:
         if self._after is None:
             return []
         context = self._context
-        names = dict.fromkeys([*self._named, *context.candidates])
+        names = dict.fromkeys([*self._named, *context.candidates, *self._former, *context.former()])
         return [name for name in names if name != context.me.name and name not in self.without]

@@ -29,6 +29,7 @@ class Claim:
     request: Handover | None = None
     marks: Marks = field(default_factory=Marks)  # that are stored with the record
     without: frozenset[str] = frozenset()  # servers that an operator has given up
+    former: tuple[str, ...] = ()  # candidates under earlier fleet files
     era: str = ""  # of the store, in which it was made
 
 
@@ -54,10 +55,14 @@ class Poll:
         return newest_of(self.stored, *(witness.known for witness in self.answers.values()))
 
     @property
+    def former(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys(name for witness in self.answers.values() for name in witness.former))
+
+    @property
     def unheard(self) -> list[str]:
         """The servers that may hold the cell and have not answered."""
         named = (name for record in (self.record, self.stored) if record for name in record.holders)
-        return self.silent(list(dict.fromkeys([*self.candidates, *named])))
+        return self.silent(list(dict.fromkeys([*self.candidates, *named, *self.former])))
 
     @property
     def awaited(self) -> list[str]:
@@ -200,4 +205,4 @@ def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...]) -> 
     epoch = last + 1 + (names.index(poll.me.name) - last) % len(names)
     reason += f", without {', '.join(sorted(without))}" if without else ""
     claimed = replace(record, epoch=epoch, version=record.version + 1, primary=poll.me)
-    return Claim(claimed, reason, absent, poll.request, without=without)
+    return Claim(claimed, reason, absent, poll.request, without=without, former=poll.former)

@@ -80,8 +80,9 @@ class Election:
         waited_s = now - self._began_at
         self._poll_at = now + (HEARTBEAT_S / 2 if waited_s < GIVE_UP_S else LATE_S)
         names = [*names, *(name for each in (newest, record) if each for name in each.holders)]
-        if waited_s > LATE_S or not self._poll(now).listed:
-            names += context.candidates
+        poll = self._poll(now)
+        if waited_s > LATE_S or not poll.listed:
+            names += [*context.candidates, *poll.former]
         for name in dict.fromkeys(names):
             if name != context.me.name:
                 context.send(name, PreVote(context.cell, int(now * 1000)))

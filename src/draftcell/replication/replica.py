@@ -53,12 +53,16 @@ class Replica:
             return self.role.census.awaited
         return self.election.awaited if self.election else []
 
-    def recover(self, without: frozenset[str]) -> None:
+    def recover(self, without: frozenset[str], records_failure: str) -> None:
         """An operator's word that these servers are gone for good, and that a missing record may be rebuilt."""
         role, now = self.role, self.context.clock.time()
         given_up = without.intersection(self.awaited)
         self.context.go_on_without(without)
-        if isinstance(role, Primary) and given_up and not (role.serving(now) and role.membership.trouble):
+        if (
+            isinstance(role, Primary)
+            and given_up
+            and not (role.serving(now) and (records_failure or role.membership.trouble))
+        ):
             self.deposed("an operator asked for a recovery")  # whose epoch is past any that those servers know
         elif self.election is not None:
             self.election.poll_by(now)
@@ -145,7 +149,7 @@ class Replica:
         context = self.context
         lost = isinstance(self.role, Standby) and self.role.lost
         copy = context.copy
-        holdings = (bool(len(copy.table)), copy.table.clock, copy.table.lines)
+        holdings = (bool(len(copy.table)), copy.table.clock, copy.table.lines, context.former())
         return Witness(context.cell, poll, self.record, lost, copy.whole, context.condition(), *holdings)
 
     def _won(self, claim: Claim) -> None:

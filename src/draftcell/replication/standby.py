@@ -74,7 +74,8 @@ class Standby:
             return
         if isinstance(message, peer.Lead):
             self._needed = message.needed
-        if (stalled_s := copy.stalled_s(self._context.clock.time())) > peer.STALLED_S and self._needed:
+        stalled_s = copy.stalled_s(self._context.clock.time())
+        if (stalled_s > peer.STALLED_S and self._needed) or self._context.emptied():
             self._give(sender, message, attempt)
             return
         if stalled_s > GIVE_UP_S:
@@ -88,7 +89,7 @@ class Standby:
             self._decline(sender, message)
 
     def _give(self, sender: Member, message: Step, attempt: Attempt) -> None:
-        """A server whose disk takes no writes still gives its copy, or it would block every recovery.
+        """A server whose disk takes no writes, or was emptied, still gives its copy, or it would block every recovery.
 
         It takes nothing and confirms nothing. If it restarts it may have forgotten the epoch, as any old disk may.
         """
@@ -96,7 +97,9 @@ class Standby:
         if isinstance(message, peer.Lead):
             if attempt > self._following:
                 self._following, self._seq, self.in_step = attempt, None, False
-            context.send(sender.name, peer.Join(message.cell, *attempt, context.condition()))
+            condition = context.condition()
+            stalled = replace(condition, healthy=False, lag_s=max(condition.lag_s, GIVE_UP_S))  # so it is sent nothing
+            context.send(sender.name, peer.Join(message.cell, *attempt, stalled))
             return
         self._seq, self.in_step = None, False
         if isinstance(message, peer.Compare):

@@ -26,6 +26,7 @@ from draftcell.ports import Dialled, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
+from draftcell.server.candidates_file import former_candidates
 from draftcell.server.corpus import CorpusLoader, glance
 from draftcell.server.front.port import PhonePort
 from draftcell.server.front.wire import Options
@@ -134,7 +135,8 @@ async def _build_node(
         number = [server.name for server in fleet.servers].index(launch.name)
         on_batch = partial(_record_batch, History(launch.history), number, verifier, fleet)
     start = secrets.randbits(48) + 1
-    node = Node(launch.name, start, fleet, clock, network, disk, records, verifier, security.credentials, on_batch)
+    ports = clock, network, disk, records, verifier, security.credentials
+    node = Node(launch.name, start, fleet, *ports, on_batch, former_candidates(launch.data))
     node.compare_engines(trial.agreement)
     stack.callback(node.stop)
     stack.callback(clock.stop)
