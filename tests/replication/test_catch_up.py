@@ -38,7 +38,7 @@ def contents(table):
 
 
 def begun(gives=True, disputes=None):
-    return CatchUp((0, 1, 1), gives, "s1", disputes or Disputes(0, lambda *found: pytest.fail(str(found))))
+    return CatchUp((0, 1, 1), gives, "s1", disputes or Disputes((0, 0), lambda *found: pytest.fail(str(found))))
 
 
 def exchange(ours, theirs, gives=True, steps=10_000, bytes_s=1e9, disputes=None, their_epoch=0):
@@ -127,7 +127,7 @@ def test_replies_that_differ_are_never_joined(
 ):
     monkeypatch.setattr(catch_up, "PAGE_SESSIONS", page_sessions)
     ours, theirs, told = table_of([reply(our_text, our_second)]), table_of([reply(their_text, their_second)]), []
-    disputes = Disputes(5, lambda session, other: told.append(other))
+    disputes = Disputes((5, 0), lambda session, other: told.append(other))
     if inherited:
         disputes.inherit()
     sizes = exchange(ours, theirs, steps=100, disputes=disputes, their_epoch=their_epoch)

@@ -142,8 +142,47 @@ def test_a_cell_that_went_on_with_nobody_reading_gives_way_when_the_rider_return
     shown = early + leave(sim, second)
     assert not agree(held(sim, 0), shown)
     back = resume(Probe(sim), early, from_cell=4)
-    back.wait_for(wire.Ack)
+    sim.run_for(back.wait_for(wire.Refuse).retry_ms / 1000)
+    resume(back, early, from_cell=4).wait_for(wire.Ack)
     assert (early + back.tokens())[: len(shown)] == shown
+
+
+def test_a_move_that_tcp_delivers_late_replaces_no_text():
+    sim = fleet()
+    first, late = begin(sim), Probe(sim, cell=4)
+    early = first.tokens()
+    second = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(0.5)
+    resume(first, early)
+    sim.run_for(2)
+    shown = early + leave(sim, second)
+    assert not agree(held(sim, 0), shown)
+    resume(late, early, from_cell=0)
+    sim.run_for(1)
+    assert held(sim, 4)[: len(shown)] == shown
+
+
+@pytest.mark.parametrize("away", ["s1", "s2", "s3"])
+def test_a_disk_that_missed_a_move_in_the_same_epoch_does_not_bring_back_the_other_text(away):
+    sim = fleet()
+    first = begin(sim)
+    early = first.tokens()
+    second = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(0.5)
+    resume(first, early)
+    sim.run_for(2)
+    shown = early + leave(sim, second)
+    start = sim.faults.inject("kill", sim.machines[away])
+    sim.run_for(1)
+    back = resume(Probe(sim), shown, from_cell=4)
+    back.wait_for(wire.Ack)
+    shown += leave(sim, back)
+    sim.faults.inject("power_cut")()
+    sim.run_for(2)
+    start()
+    sim.run_until(sim.serving, 5, "a recovery")
+    sim.run_for(1)
+    assert held(sim, 0)[: len(shown)] == shown
 
 
 def test_a_move_that_is_repeated_keeps_the_tokens_that_are_on_their_way_to_the_phone():

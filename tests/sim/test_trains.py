@@ -52,3 +52,14 @@ def test_a_copy_that_the_old_cell_still_wants_does_not_keep_a_rider_from_its_tur
     sim = fleet(SLOW | CACHE, train, full, newcomers, lend=True, seed=19)
     sim.run_for(12)
     sim.conclude()
+
+
+def test_a_rider_whose_text_the_old_cell_still_checks_owes_no_prefill():
+    rider = {"count": 1, "prompt_bytes": 16_000, "reply_tokens": 4000}
+    verifier = {"max_batch": 16, "fixed_ms": 60} | CACHE | {"prefill_token_ms": 0.4}
+    sim = fleet(verifier, rider, LONG | {"cell": 3, "count": 9}, servers=6)
+    sim.run_for(6)
+    sim.move(0, 3)
+    sim.run_for(1)
+    assert any(row["phone"] == 0 for row in events(sim, "ack", 6.5))
+    assert {link.account.prefill_paid_at for link in sim.primary(3).node.cells[3].connections["0"]} == {0}

@@ -187,6 +187,10 @@ class Holdings(Step):
     in_step_seq: Serial = 0  # up to this write at least
     removed: Progress | None = None  # how far it had got, if it was dropped with its cell
 
+    @property
+    def progress(self) -> Progress:
+        return self.in_step_epoch, self.in_step_seq
+
 
 class Fill(Step):
     seq: Serial

@@ -104,7 +104,7 @@ class CatchUp:
 
     def compared(self, holdings: Holdings, table: Table) -> None:
         self.comparing, self.holdings, theirs = False, holdings, holdings.sessions
-        self._disputes.met(holdings.in_step_epoch)
+        self._disputes.met(holdings.progress)
         seconds, ours = page(table, holdings.seconds, PAGE_SESSIONS) if self.gives else (holdings.seconds, {})
         if holdings.more or seconds != holdings.seconds:
             self._next_first = seconds[-1] + 1
@@ -124,7 +124,7 @@ class CatchUp:
                 taken.append(piece)
             elif not table.contradicts(piece):
                 joined = False
-            elif not piece.start and self._disputes.keep(self.holdings.in_step_epoch) is Keep.THEIRS:
+            elif not piece.start and self._disputes.keep(self.holdings.progress) is Keep.THEIRS:
                 self._disputes.found(piece.session, self._name, Keep.THEIRS)
                 table.merge(replace(piece, overrules=True))
                 taken.append(piece)
@@ -199,7 +199,7 @@ class CatchUp:
     def _settle(self, session: Session, fill: Fill) -> int:
         """Returns the bytes that this adds to the Fill."""
         self._disputed.discard(session.id)
-        if (kept := self._disputes.keep(self.holdings.in_step_epoch)) is Keep.THEIRS:
+        if (kept := self._disputes.keep(self.holdings.progress)) is Keep.THEIRS:
             fill.wanted.append((session.id, 0))
             return 0
         self._disputes.found(session.id, self._name, kept)

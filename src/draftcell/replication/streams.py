@@ -38,7 +38,7 @@ class Streams:
         self._table = primary.table
         self._told_lines = primary.table.lines
         self._syncs = 0
-        self._disputes = Disputes(context.copy.in_step_epoch, context.differed)
+        self._disputes = Disputes(context.copy.progress, context.differed)
 
     @property
     def _complete(self) -> bool:

@@ -2,11 +2,14 @@
 
 Tokens are shown only once they are on copies that are in step with their primary. So a primary that has inherited
 everything holds all that was shown, and whatever differs from it never was. Until then its own disk may be the stale
-one. Of the copies that it merges, the one that was in step in the latest epoch agrees with all that was shown.
+one. Of the copies that it merges, the one that was in step last agrees with all that was shown. The epoch alone cannot
+tell which that is, since a rider's move may replace a text within one.
 """
 
 from collections.abc import Callable
 from enum import Enum
+
+from draftcell.protocol.peer import Progress
 
 
 class Keep(Enum):
@@ -15,28 +18,28 @@ class Keep(Enum):
     BOTH = "both are kept until every disk has been merged"
 
 
-def keep(inherited: bool, their_epoch: int, latest_epoch: int) -> Keep:
-    """Epochs are those in which copies were last in step. `latest_epoch` is the highest that the primary has met."""
+def keep(inherited: bool, theirs: Progress, latest: Progress) -> Keep:
+    """By how far copies had got when they were last in step. `latest` is the furthest that the primary has met."""
     if inherited:
         return Keep.OURS
-    return Keep.THEIRS if their_epoch >= latest_epoch else Keep.BOTH
+    return Keep.THEIRS if theirs >= latest else Keep.BOTH
 
 
 class Disputes:
     """Owns what one primary knows that the rule needs."""
 
-    def __init__(self, own_epoch: int, report: Callable[[bytes, str], object]) -> None:
+    def __init__(self, own: Progress, report: Callable[[bytes, str], object]) -> None:
         self.yielded = 0  # texts of its own that it has given up
         self._inherited = False
         self._unsettled = False
-        self._latest_epoch = own_epoch
+        self._latest = own
         self._report = report
 
-    def met(self, epoch: int) -> None:
-        self._latest_epoch = max(self._latest_epoch, epoch)
+    def met(self, theirs: Progress) -> None:
+        self._latest = max(self._latest, theirs)
 
-    def keep(self, their_epoch: int) -> Keep:
-        return keep(self._inherited, their_epoch, self._latest_epoch)
+    def keep(self, theirs: Progress) -> Keep:
+        return keep(self._inherited, theirs, self._latest)
 
     def found(self, session: bytes, holder: str, kept: Keep) -> None:
         self._unsettled |= not self._inherited

@@ -17,7 +17,7 @@ PHONE_TRIP_S = 0.3  # within which a phone's answer arrives, or the next of the 
 
 @dataclass
 class Challenge:
-    against: tuple[PhoneConnection, int]  # the seat's link and ticket
+    against: object  # the seat's link and ticket, or the session whose text would be replaced
     ponged: bool = False
     answered: bool = False  # by a request that came after the pong
 
@@ -38,12 +38,14 @@ class Contests:
 
     def wins(self, connection: PhoneConnection, ticket: int, seat: Seat, holder: PhoneConnection) -> bool:
         """If not, the connection has been challenged, and must be told to ask again after `PHONE_TRIP_S`."""
-        challenge, against = self._challenges.pop(connection, None), (holder, seat.ticket)
-        if challenge is not None:
-            won = challenge.answered and challenge.against == against
-        else:
-            won = ticket >= seat.ticket and connection.serial > holder.serial
-        if not won:
-            challenge = self._challenges[connection] = Challenge(against)
-            connection.ping(partial(setattr, challenge, "ponged", True))
-        return won
+        newer = ticket >= seat.ticket and connection.serial > holder.serial
+        return (newer and connection not in self._challenges) or self.current(connection, (holder, seat.ticket))
+
+    def current(self, connection: PhoneConnection, against: object) -> bool:
+        """Whether its request followed a challenge over the same thing. If not, it has now been challenged."""
+        challenge = self._challenges.pop(connection, None)
+        if challenge is not None and challenge.answered and challenge.against == against:
+            return True
+        challenge = self._challenges[connection] = Challenge(against)
+        connection.ping(partial(setattr, challenge, "ponged", True))
+        return False

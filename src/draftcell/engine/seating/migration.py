@@ -18,16 +18,19 @@ from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
-from draftcell.sessions.table import TOKEN_BYTES
+from draftcell.sessions.table import TOKEN_BYTES, Session
 
 
-def overrules(fits_theirs: bool, fits_ours: bool, repeated: bool) -> bool:
+def _overrules(resume: Resume, theirs: Piece, ours: Session, seat: Seat | None) -> bool:
     """Whether the old cell's text replaces another that this cell has from an earlier visit.
 
     The phone's hash decides if it fits only one. Otherwise the cell that served the rider last does. That is the old
-    one, unless the phone has `repeated` a move that this cell has already taken, whose acks may be on their way.
+    one, unless the phone has repeated a move that this cell has already taken, whose acks may be on their way.
     """
-    return fits_theirs and not (fits_ours and repeated)
+    shown = theirs.tokens[: resume.position * TOKEN_BYTES]
+    fits_theirs = len(shown) == resume.position * TOKEN_BYTES and resume.text_hash in (None, hash_of(shown))
+    repeated = seat is not None and seat.session is ours and seat.from_cell == resume.from_cell
+    return fits_theirs and not (repeated and ours.begins_with(resume.position, resume.text_hash))
 
 
 @dataclass
@@ -87,15 +90,19 @@ class Migrations:
         self.cancel(migration.connection)
         return migration
 
+    def guesses(self, resume: Resume, piece: Piece, seat: Seat | None) -> bool:
+        """Whether `news` would replace a text that the phone's hash fits too. Only a current request may do that."""
+        session = self._context.copy.table.get(resume.session)
+        if session is None or not session.contradicts(piece):
+            return False
+        return session.begins_with(resume.position, resume.text_hash) and _overrules(resume, piece, session, seat)
+
     def news(self, resume: Resume, piece: Piece, seat: Seat | None) -> Piece | None:
         """What to merge of the old cell's copy. `seat` is the phone's, here."""
         session = self._context.copy.table.get(resume.session)
         if session is None or not session.contradicts(piece):
             return piece
-        shown = piece.tokens[: resume.position * TOKEN_BYTES]
-        fits_theirs = len(shown) == resume.position * TOKEN_BYTES and resume.text_hash in (None, hash_of(shown))
-        repeated = seat is not None and seat.session is session and seat.from_cell == resume.from_cell
-        theirs = overrules(fits_theirs, session.begins_with(resume.position, resume.text_hash), repeated)
+        theirs = _overrules(resume, piece, session, seat)
         kept = "that text is kept, since the rider was shown it" if theirs else "this cell's text is kept"
         self._context.differed(session.id, f"cell {resume.from_cell}; {kept}")
         return replace(piece, overrules=True) if theirs else None

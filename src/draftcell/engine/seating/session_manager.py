@@ -38,6 +38,7 @@ NO_CACHE = "the cell is full; the verifier's cache has no room for this session 
 ERASED = "an operator has erased this phone's sessions"
 OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot go on; ask again"
 OTHER_CELL = "another cell has asked for this session; resume it if the phone is still here"
+MAYBE_LATE = "two cells have different texts for this session; resume it again if the phone is still here"
 OTHER_LINK = "another link holds this phone's seat; ask again to take it"
 
 
@@ -194,6 +195,10 @@ class SessionManager:
             return
         connection, resume = migration.connection, migration.resume
         seat = self._seats.by_phone.get(connection.phone)
+        guessing = answer.piece and self._migrations.guesses(resume, answer.piece, seat)
+        if guessing and not self._contests.current(connection, resume.session):
+            self._send(connection, Refuse(resume.ticket, int(PHONE_TRIP_S * 1000), MAYBE_LATE))
+            return
         piece = answer.piece and self._migrations.news(resume, answer.piece, seat)
         if piece is not None and not self._table.erased(connection.phone, self._table.clock):
             if piece.overrules and seat is not None:
@@ -363,9 +368,12 @@ class SessionManager:
         return True
 
     def _overdrawn(self, connection: PhoneConnection, ticket: int, name: bytes, request: Request, now: float) -> bool:
-        """True if the phone has not yet earned the prefill that this session needs. It has then been refused."""
+        """True if the phone has not yet earned the prefill that this session needs. It has then been refused.
+
+        A rider who moves in needs none if the old cell has named a verifier that holds the text.
+        """
         session, placement, cost_s = self._table.get(name), self._scheduler.placement, 0.0
-        if name not in placement.seats and not (session and session.finish):
+        if name not in placement.seats and name not in placement.cached_at and not (session and session.finish):
             cost_s = prefill_s(placement.prefill, name, request, session.tokens if session else None, now)
         others = len(self._seats) - (connection.phone in self._seats.by_phone)
         if wait_s := connection.account.quote(cost_s, others, session is not None, now):
