@@ -21,7 +21,20 @@ A drain that has waited 7 s, and still lacks spare links, refuses new sessions. 
 
 In such a drain newcomers are refused for up to 8 s, or until the cell moves. A drain with few arrivals is as before.
 
+## Phones that still had none
+
+In `scarce-uplink` with seed 88104, a phone with a channel of 0.06 waited 2.17 s across the return home. It had been admitted 6.7 s before, and its handshake with the home took 8.5 s. The primary goes ahead once no phone has linked for 3 s.
+A rider who moves in during the last second, and a client that keeps no spare link, are in the same case. Waiting for them all would refuse newcomers at every move, and for the last kind would never end.
+
+They do have a link to the last primary. So the new one names each inherited phone that has no link to it, and the last primary relays for those at once (`cell/relay.py`). The phone resumes in a round trip, and dials meanwhile.
+The new primary closes such a **bridge** a second after it last carried a reply. A draining server waits for its bridges for up to 15 s. `draftcell drain` now waits for that too, and for sessions that the server's verifier still checks.
+
+With that, the longest wait of seed 88104 outside its failover is 1.49 s. The last two tests in `tests/sim/test_spare_links.py` show it.
+
+A drain lasts at least 0.5 s past its handover, and up to 15 s with a client that never dials. A bridged phone must open its spare link to the last primary again. There are no bridges if either server is of the last release.
+
 ## What is left
 
-A client that keeps no spare link, or a rider who moves in during the last second, must still dial. That takes three round trips and 356 bytes, or 900 with TLS. At the 250 bytes a second of a weak phone
-on 0.1% that is 1.4 or 3.6 s, on top of the wait so far, and no server can shorten it. That test in `tests/sim/test_limits_of_time.py` is expected to fail.
+A client that keeps no spare link, and does not dial the primary while it is relayed, must dial when the drained server stops, if its reply has lasted those 15 s. The packaged clients do both.
+That takes three round trips and 356 bytes, or 900 with TLS. At the 250 bytes a second of a weak phone on 0.1% that is 1.4 or 3.6 s, on top of the wait so far.
+The server could stay until the reply ends, but any such client would then hold up every stop for minutes. That test in `tests/sim/test_limits_of_time.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A phone that asked for no relay got nothing while it was cut from the primary
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0.3.0
 
@@ -22,16 +22,16 @@ The request is a new kind of event in an old message. A standby of the last rele
 
 The Python client now asks on time. The JavaScript one already looked every 50 ms.
 
+A rider who moved to a cell whose primary it could not reach was unknown to that primary, and still waited. A standby cannot tell it from an idle phone, but the primary can tell that it has no link from it.
+So a standby names each phone that asks for no relay, from 2 to 5 s after it links, and the primary asks for a relay if it has none. A primary of the last release ignores that event.
+
 ## The tests
 
-`test_a_minority_that_asks_for_no_relay_is_given_one` and `test_a_phone_with_frequent_turns_is_relayed_within_the_usual_wait`, in `tests/sim/test_relay.py`.
+`test_a_minority_that_asks_for_no_relay_is_given_one`, `test_a_phone_with_frequent_turns_is_relayed_within_the_usual_wait` and
+`test_a_rider_who_asks_for_no_relay_resumes_in_a_cell_whose_primary_it_has_never_reached`, in `tests/sim/test_relay.py`.
 
 ## What it cost
 
-Such a phone is pinged when it is quiet, and once it has taken a relay it stays on it until the link or the epoch ends. Nothing changes for phones that ask.
+Such a phone is pinged when it is quiet, and once it has taken a relay it stays on it until the link or the epoch ends. One that links to a standby, and takes over 2 s more to dial the primary, is relayed too. Nothing changes for phones that ask.
 
-## What is left
-
-- A rider who asks for no relay, and moves to a cell whose primary it cannot reach, is unknown to that primary and still waits. The standby cannot tell it from an idle phone, since it says nothing on a spare link.
-  That test in `tests/sim/test_limits_of_time.py` is expected to fail.
-- A cut is a failover for that phone, and has the 5 s. It fits in 2 s only where turns are frequent, since heartbeats come each second and 1.5 s of silence is added to the wait so far.
+A cut is a failover for that phone, and has the 5 s. It fits in 2 s only where turns are frequent, since heartbeats come each second and 1.5 s of silence is added to the wait so far.

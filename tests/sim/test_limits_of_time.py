@@ -5,7 +5,7 @@ A test fails as expected only if the checker reports that very promise.
 
 import pytest
 from msgspec.structs import replace
-from simulated import by_two_ways, fleet, running, without_relays
+from simulated import fleet, running
 
 from draftcell.lab.sim import network
 from draftcell.lab.sim.world import ViolationError
@@ -65,7 +65,7 @@ def test_a_weak_phone_that_keeps_no_spare_link_rides_out_a_drain(monkeypatch):
     sim = running(riders, uplink={"capacity_mbit_s": 1}, for_s=10)
     old = sim.primary()
     sim.faults.inject("drain")
-    sim.run_until(lambda: sim.primary() is not old, 20, "the handover")
+    sim.run_until(lambda: not old.process.alive, 25, "the drained server to stop")
     sim.conclude()
 
 
@@ -75,16 +75,6 @@ def test_a_rider_resumes_in_a_cell_that_reaches_no_server_of_the_old_one():
     near, far = ["s0", "s1", "s2", "s3"], ["s4", "s5", "s6", "s7"]
     sim.faults.cut([path for one in near for other in far for path in ((one, other), (other, one))])
     sim.move(0, 4)
-    sim.conclude()
-
-
-@known("phone-that-asks-for-no-relay", "resume was broken")
-def test_a_rider_who_asks_for_no_relay_resumes_in_a_cell_whose_primary_it_has_never_reached(monkeypatch):
-    without_relays(monkeypatch)
-    by_two_ways(monkeypatch, lambda phone: phone > 0)
-    sim = running(LONG | {"cell": 1, "count": 1}, LONG | {"cell": 0, "count": 10}, servers=6)
-    sim.faults.cut_from_phones(sim.primary(0))
-    sim.move(0, 0)
     sim.conclude()
 
 

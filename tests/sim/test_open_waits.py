@@ -48,7 +48,6 @@ def test_turns_go_on_when_a_helper_is_lost_3_s_after_a_failover():
     sim.conclude()
 
 
-@known("a planned move between slow verifiers with caches takes longer than is allowed for")
 def test_turns_go_on_through_a_move_home():
     verifier = {"max_batch": 8, "fixed_ms": 300, "prefill_token_ms": 2.5, "cache_tokens": 4875}
     groups = [{"cell": cell, "count": 15, "prompt_bytes": [30, 300]} for cell in range(4)]

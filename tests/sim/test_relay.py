@@ -42,6 +42,16 @@ def test_a_minority_that_asks_for_no_relay_is_given_one(monkeypatch, cut_off):
     assert epochs(sim) == 1
 
 
+def test_a_rider_who_asks_for_no_relay_resumes_in_a_cell_whose_primary_it_has_never_reached(monkeypatch):
+    without_relays(monkeypatch)
+    by_two_ways(monkeypatch, lambda phone: phone > 0)
+    riders = RIDERS | {"draft_tokens_s": 5}
+    sim = running(riders | {"cell": 1, "count": 1}, riders | {"cell": 0, "count": 10}, servers=6)
+    sim.faults.cut_from_phones(sim.primary(0))
+    sim.move(0, 0)
+    sim.conclude()
+
+
 def test_a_relay_that_was_not_asked_for_closes_no_spare_link(monkeypatch):
     without_relays(monkeypatch)
     sim, _ = cut_some(monkeypatch, 1)

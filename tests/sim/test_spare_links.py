@@ -1,6 +1,11 @@
-"""A planned move earns no extra time, so every admitted phone must have its link to the successor by then."""
+"""A planned move earns no extra time, so no admitted phone may have to dial in it."""
 
-from simulated import fleet
+import pytest
+from simulated import epochs, fleet, running
+
+from draftcell.client.links import Links
+
+LONG = {"cell": 0, "count": 6, "reply_tokens": 3000, "draft_tokens_s": 5}
 
 
 def test_a_drain_among_weak_phones_that_keep_arriving_leaves_none_without_a_spare_link():
@@ -12,3 +17,44 @@ def test_a_drain_among_weak_phones_that_keep_arriving_leaves_none_without_a_spar
     sim.faults.inject("drain")
     sim.run_until(lambda: sim.primary() is not old, 17, "the handover")
     sim.conclude()
+
+
+def with_far_phones(monkeypatch, **keys):
+    """Two of eight take over 2 s to dial and resume, and dial nobody while they hear their primary directly."""
+    due_times = Links._due_times
+
+    def no_spares(links):
+        far = links in [sim.riders[n].phone.links for n in (6, 7) if n in sim.riders and sim.riders[n].phone]
+        return {} if far and links.primary and not links.primary.relayed else due_times(links)
+
+    sim = running(LONG, LONG | {"count": 2, "round_trip_ms": 800}, for_s=0, **keys)
+    monkeypatch.setattr(Links, "_due_times", no_spares)
+    sim.run_for(8)
+    return sim
+
+
+def test_phones_with_no_spare_link_ride_out_a_return_home(monkeypatch):
+    sim = with_far_phones(monkeypatch)
+    home = sim.primary()
+    repair = sim.faults.inject("kill")
+    sim.run_for(6)
+    repair()
+    sim.run_until(lambda: sim.primary() is home, 20, "the return home")
+    sim.run_for(8)
+    assert not home.node.cells[0].service.relayed()
+    sim.conclude()
+    assert epochs(sim) == 3
+
+
+@pytest.mark.parametrize("servers", [3, 5])
+@pytest.mark.parametrize("padding", [0, 500])
+def test_a_draining_server_bridges_them_until_they_have_dialled_its_successor(monkeypatch, padding, servers):
+    sim = with_far_phones(
+        monkeypatch, servers=servers, uplink={"capacity_mbit_s": 40, "bytes_per_draft_token": padding}
+    )
+    old = sim.primary()
+    sim.faults.inject("drain")
+    sim.run_until(lambda: sim.primary() is not old, 10, "the handover")
+    sim.run_until(lambda: not old.process.alive, 8, "the drain to end")
+    sim.conclude()
+    assert epochs(sim) == 2

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from draftcell.cell.departures import Departures
 from draftcell.cell.handover import reach, rule
-from draftcell.cell.handover.handover import UNREACHED
+from draftcell.cell.handover.handover import DRAINING, HOMEWARD, UNREACHED
 from draftcell.cell.handover.lag import Delays
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
@@ -23,7 +23,7 @@ from draftcell.protocol.phone import Alive, FromPhone, Status, encode
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Occupant, Primary
 from draftcell.replication.replica import Replica
-from draftcell.replication.timing import HEARTBEAT_S, LATE_S
+from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S
 from draftcell.settings import CellSettings
 from draftcell.uplink.rates import Rates
 
@@ -45,7 +45,8 @@ class Cell:
         self.meter = CellMeter(context.clock)
         self.connections: dict[str, list[PhoneConnection]] = {}
         self.relay = Relay(context, self.connections)
-        self._relayed = RelayedPhones(context, resources.listener)
+        self._relayed = RelayedPhones(context, resources.listener, self.connections)
+        self._handing_over = ""  # the primary that last asked this server to take the cell
         self._departures = Departures(context, resources)
         self._syncs = Delays()
         self._consider_at = self._listen_at = 0.0
@@ -72,16 +73,22 @@ class Cell:
             self._departures.answer(service, now)
             if now >= self._consider_at:
                 self._consider_at = now + HEARTBEAT_S
-                service.consider_handover(now, self.condition(), bool(self._relayed))
-            if now >= self._listen_at:
-                self._listen_at = now + LATE_S
+                seats = service.scheduler.seats
+                if self.serving and seats.served_s < ABSENT_S:
+                    self._relayed.bridge(seats.by_phone, now)
+                self._relayed.release_bridges(seats.by_phone, now)
+                service.consider_handover(now, self.condition(), bool(self._relayed), self._relayed.bridged)
+        if now >= self._listen_at:
+            self._listen_at = now + LATE_S
+            self.relay.report_strays(now)
+            if service is not None:
                 phones = service.reach.stranded(service.scheduler.seats.by_phone.values(), now)
                 self._relayed.missed(phones, service.primary.membership.record.standbys)
         if self.unreached and reach.answering(self.connections, (), now):
             self.unreached = False  # the links have outlasted the cut, so no phone will arrive
         standing = (self.replica.record, self.serving)
         if standing != self._standing:
-            self._standing = standing
+            self._standing, self._consider_at = standing, 0.0  # so that phones are bridged at once
             self.relay.follow(self.replica.record)
             self.announce()
         if self.connections:
@@ -171,6 +178,7 @@ class Cell:
         if isinstance(message, peer.Fetch):
             self._departures.asked(sender.name, message, service, now)
         elif isinstance(message, peer.ToRelay):
+            self.relay.follow(self.replica.record)  # a bridge is asked for before the next tick
             self.relay.receive(sender, message)
         elif isinstance(message, peer.FromRelay):
             self._relayed.receive(sender, message, leading=service is not None)
@@ -191,6 +199,8 @@ class Cell:
                 service.scheduler.placement.cached_at[message.session] = message.host, now
             service.session_manager.fetched(message, now)
         else:
+            if isinstance(message, peer.Handover):
+                self._handing_over = sender.name
             self.replica.receive(sender, message)
 
     def peer_lost(self, name: str) -> None:
@@ -230,6 +240,7 @@ class Cell:
         links = self.connections.setdefault(connection.phone, [])
         links.append(connection)
         self.unreached = False
+        self.relay.arrived(connection, self.context.clock.time())
         if self.service is not None:
             self.service.reach.heard_at = connection.heard_at
         links = [link for link in links if link.relayed == connection.relayed]  # a relayed one is a link to its standby
@@ -264,6 +275,8 @@ class Cell:
         self.relay.follow(primary.membership.record)  # the last primary's acks may have skipped this disk
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
+        planned = (request := primary.request) is not None and not request.unhealthy and request.reason != UNREACHED
+        self._relayed.follow(self._handing_over * planned)
         for phone in self.connections:
             self._locate(phone)
         return self.service.session_manager
@@ -272,6 +285,8 @@ class Cell:
         if self.service is not None:
             cut_off = self.service.relayed()
             self.unreached = self.service.handover.reason == UNREACHED
+            if self.service.handover.reason in (DRAINING, HOMEWARD) and self.service.scheduler.running:
+                self.relay.handed_over(self.context.clock.time())
             self.service.close()
             self.meter.deposed()
             self.service = None

@@ -136,8 +136,13 @@ class Node:
         self.resources.draining = self.resources.stopping = self._emptied = False
 
     def drained(self) -> bool:
-        hosting = self.resources.prefill.needed and self.lender.texts.live(self._clock.time())
-        return not hosting and all(cell.replica.spare for cell in self.cells.values())
+        return not self._helping() and all(cell.replica.spare for cell in self.cells.values())
+
+    def _helping(self) -> bool:
+        """Other servers' sessions depend on its cache, or on its phones' links."""
+        now = self._clock.time()
+        hosting = self.resources.prefill.needed and self.lender.texts.live(now) > 0
+        return hosting or any(cell.relay.bridging(now) for cell in self.cells.values())
 
     def running_out(self) -> bool:
         """A drain is waiting for a prefill or for replies to end, since a handover now would break their 2 s."""
@@ -178,7 +183,8 @@ class Node:
     def status(self) -> ServerStatus:
         cells, found = [cell.status() for cell in self.cells.values()], self.concerns()
         problem = found[0].text if found and found[0].outage else ""
-        return ServerStatus(self.me.name, self.me.start, self.resources.draining, problem, cells, found)
+        draining = self.resources.draining
+        return ServerStatus(self.me.name, self.me.start, draining, problem, cells, found, helping=self._helping())
 
     def stored(self, cell_id: int) -> list[StoredSession] | None:
         """Every session of a cell that this server is serving."""

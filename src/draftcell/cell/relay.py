@@ -5,25 +5,33 @@ spare link that it has lost the primary, and the standby then passes that link's
 primary takes them for one more link of that phone. A phone that lies gains only a longer path.
 
 Some phones never ask. The primary asks for those that it has not heard, even when pinged. That may be only a slow
-upload, but a phone takes no notice of the relay for as long as it hears the primary.
+upload, but a phone takes no notice of the relay for as long as it hears the primary. It hears from the standbys of
+those that it has never met.
+
+A planned handover leaves no time to dial. So the last primary **bridges** the phones that have no link to the next.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from enum import IntEnum
 from functools import partial
 from itertools import count, product
+from math import inf
 
 import msgspec
 
-from draftcell.cell.handover.reach import Links
+from draftcell.cell.handover.reach import STRANDED_S, Links
 from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
+from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.protocol import peer
 from draftcell.protocol.access import Grant
+from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import FromRelay, Member, ToRelay
 from draftcell.replication.context import Context
+from draftcell.replication.timing import ABSENT_S, ANSWER_S
 
 COUNT_BYTES = 4
+BRIDGED_S = 15.0  # for which a drain waits for bridged phones; a client gives one handshake 12 s
 NO_LINK = 0  # a standby of the last release only says that it has no link with this number
 
 openings = msgspec.msgpack.Decoder(tuple[Grant, str])
@@ -37,6 +45,8 @@ class Event(IntEnum):
     READ = 4
     CLOSE = 5  # with the reason
     MISSED = 6  # from the primary, with the name of a phone that asks for no relay
+    STRAY = 7  # from a standby, with the name of such a phone that has lately linked to it
+    BRIDGE = 8  # from a new primary to the last, with the name of a phone that has no link to it
 
 
 class Courier:
@@ -71,6 +81,28 @@ class Relay:
         self._numbers: dict[PhoneConnection, int] = {}
         self._connections: dict[int, PhoneConnection] = {}
         self._passed: Counter[int] = Counter()  # messages to the phone, by link
+        self._strays: dict[PhoneConnection, float] = {}  # new links of phones that ask for no relay, and when they came
+        self._bridges: set[PhoneConnection] = set()
+        self._handed_over_at = -inf
+
+    def arrived(self, connection: PhoneConnection, now: float) -> None:
+        if not connection.relays:
+            self._strays[connection] = now
+
+    def report_strays(self, now: float) -> None:
+        """Each has had time to dial the primary too. It is reported for as long as a resume may take."""
+        self._strays = {link: at for link, at in self._strays.items() if now < at + PROMISED_RESUME_S and link.host}
+        for link, at in self._strays.items():
+            if now > at + STRANDED_S and link not in self._numbers:
+                self._tell(NO_LINK, Event.STRAY, link.phone.encode())
+
+    def handed_over(self, now: float) -> None:
+        self._handed_over_at = now
+
+    def bridging(self, now: float) -> bool:
+        """Phones depend on this server since its handover, or the new primary has yet to say whether any do."""
+        asked_s = ANSWER_S + 3 * self._context.round_trip_s(self.primary.name) if self.primary else 0.0
+        return now < self._handed_over_at + (BRIDGED_S if self._bridges else asked_s)
 
     def follow(self, record: peer.Record | None) -> None:
         epoch, primary = (record.epoch, record.primary) if record else (0, None)
@@ -88,6 +120,7 @@ class Relay:
     def end(self, connection: PhoneConnection) -> None:
         if (number := self._numbers.pop(connection, None)) is not None:
             del self._connections[number], self._passed[number]
+            self._bridges.discard(connection)
             self._tell(number, Event.CLOSE)
             connection.onward = None
             connection.read(True)
@@ -102,10 +135,12 @@ class Relay:
 
     def receive(self, sender: Member, message: ToRelay) -> None:
         for number, event, data in message.events:
-            if sender == self.primary and event == Event.MISSED:
+            if sender == self.primary and event in (Event.MISSED, Event.BRIDGE):
                 for link in self._links.get(data.decode(errors="replace"), ())[-1:]:
-                    if not link.relays:
+                    if event == Event.BRIDGE or not link.relays:
                         self.open(link)
+                    if event == Event.BRIDGE and link in self._numbers:
+                        self._bridges.add(link)
             elif sender != self.primary or (connection := self._connections.get(number)) is None:
                 if event != Event.CLOSE:
                     self._courier.tell(sender.name, number, Event.CLOSE)
@@ -123,7 +158,7 @@ class Relay:
                 connection.read(event == Event.READ)
 
     def _tell(self, number: int, event: Event, data: bytes = b"") -> None:
-        if self.primary is not None:
+        if self.primary is not None and self.primary.name != self._context.me.name:
             self._courier.tell(self.primary.name, number, event, data)
 
 
@@ -160,8 +195,11 @@ class RelayedLink:
 class RelayedPhones:
     """A primary's side. Owns the links that standbys pass on to it."""
 
-    def __init__(self, context: Context, listener: PhoneListener) -> None:
+    def __init__(self, context: Context, listener: PhoneListener, links: Links) -> None:
+        self.bridged: dict[str, float] = {}  # by phone: when it last needed its bridge
         self._cell = context.cell
+        self._all_links = links
+        self._predecessor = ""
         self._listener = listener
         self._courier = Courier(context, ToRelay)
         self._links: dict[tuple[Member, int], tuple[RelayedLink, PhoneConnection]] = {}
@@ -173,11 +211,39 @@ class RelayedPhones:
         for standby, phone in product(standbys, phones):
             self._courier.tell(standby.name, NO_LINK, Event.MISSED, phone.encode())
 
+    def follow(self, predecessor: str) -> None:
+        """A new epoch begins here. The name is that of the last primary, if it handed over as planned."""
+        self._predecessor, self.bridged = predecessor, {}
+
+    def bridge(self, seats: Mapping[str, Seat], now: float) -> None:
+        """Ask for a bridge for each inherited phone that has no link here."""
+        for phone, seat in seats.items() if self._predecessor else ():
+            if seat.lost_at is not None and phone not in self._all_links:
+                self.bridged[phone] = now
+                self._courier.tell(self._predecessor, NO_LINK, Event.BRIDGE, phone.encode())
+
+    def release_bridges(self, seats: Mapping[str, Seat], now: float) -> None:
+        """Close those whose phones have a link of their own or are owed nothing, once the last acks have passed."""
+        for phone, needed_at in list(self.bridged.items()):
+            links = [link for link in self._all_links.get(phone, ()) if link.relayed == self._predecessor]
+            seat = seats.get(phone)
+            busy = seat is not None and seat.connection in links and (seat.running or seat.state is STARTING)
+            if busy or (links and seat is not None and seat.interrupted):
+                self.bridged[phone] = now
+            elif now > needed_at + ABSENT_S:
+                del self.bridged[phone]
+                for link in links:
+                    link.close("the handover is over")
+
     def receive(self, sender: Member, message: FromRelay, leading: bool) -> None:
         for number, event, data in message.events:
             if (ends := self._links.get((sender, number))) is None:
                 if event == Event.OPEN and leading:
                     self._open(sender, number, *openings.decode(data))
+                elif (
+                    event == Event.STRAY and leading and (phone := data.decode(errors="replace")) not in self._all_links
+                ):
+                    self.missed([phone], [sender])
             elif event == Event.MESSAGE:
                 ends[1].received(data)
             elif event == Event.PING:

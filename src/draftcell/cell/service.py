@@ -1,6 +1,7 @@
 """All that a server does for a cell's phones during one epoch as its primary."""
 
 from collections import deque
+from collections.abc import Container
 from dataclasses import dataclass
 from statistics import median
 from typing import TYPE_CHECKING
@@ -169,10 +170,11 @@ class Service:
         links = (seat.connection for seat in self.scheduler.seats.by_number.values() if seat.running)
         return {link.phone: link.relayed for link in links if link is not None and link.relayed}
 
-    def consider_handover(self, now: float, own: Condition, relayed: bool) -> None:
+    def consider_handover(self, now: float, own: Condition, relayed: bool, bridged: Container[str]) -> None:
+        """`bridged` phones are relayed only until they have dialled, which is no reason to move."""
         if not self.session_manager.open:
             self.reach.reset(now)
-        relays = list(self.relayed().values()) if relayed else []
+        relays = [name for phone, name in self.relayed().items() if phone not in bridged] if relayed else []
         self.handover.consider(now, own, self._plight(now, relays))
         self.scheduler.deadlines.leaving = self.handover.leaving
 

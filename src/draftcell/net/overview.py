@@ -95,5 +95,5 @@ def _server(name: str, answer: ServerStatus | AdminError) -> ServerView:
         return ServerView(name, up=False, problem=str(answer).removeprefix(f"{name}: "))
     leads = [cell.cell for cell in answer.cells if cell.role == "primary"]
     stands_by = [cell.cell for cell in answer.cells if cell.role == "standby"]
-    drained = answer.draining and all(cell.role == "spare" for cell in answer.cells)
+    drained = answer.draining and not answer.helping and all(cell.role == "spare" for cell in answer.cells)
     return ServerView(name, True, answer.problem, answer.draining, drained, leads, stands_by, answer.concerns)

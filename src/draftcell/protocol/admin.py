@@ -72,6 +72,7 @@ class ServerStatus(Struct):
     cells: list[CellStatus]
     concerns: list[Concern] = []  # worst first
     postponed: str = ""  # in the answer to a reload: what it will apply only later
+    helping: bool = False  # other servers' sessions depend on its cache or its links, so a drain is not over
 
 
 class Erasure(Struct, forbid_unknown_fields=True):
