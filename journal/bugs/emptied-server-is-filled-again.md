@@ -16,6 +16,8 @@ A new primary begins to fill its followers before they have answered, since phon
 
 An emptied server takes no text until it is undrained or restarted. It answers as a server with a stalled disk does, so it blocks no recovery.
 
+The tester of this fix found that a primary with no standby left then fell back on the emptied server, ahead of a drained one that could serve. It now comes last.
+
 ## The tests
 
 `tests/sim/test_emptied_server.py`.

@@ -17,7 +17,9 @@ A founding and a census asked the candidates of the present fleet file, and the 
 ## The fix
 
 Every server remembers each cell's candidates under its earlier fleet files (`cell/former.py`), and keeps that in `candidates.json`. It tells whoever polls it. A founding or a census waits for all that anyone remembers.
-A server forgets them once the cell has gone for `retention_s` without an election, and at once if they leave the fleet file.
+A server forgets them once it has seen the cell's clock run for `retention_s`, and at once if they leave the fleet file.
+
+My first version counted a server's own time between elections. The tester of this fix kept etcd away for longer than that. No election ran, everyone forgot, and the cell was founded again.
 
 ## The tests
 

@@ -16,9 +16,11 @@ The late resume's hash fitted both texts. The old cell then won unless the seat 
 
 Where the hash fits both, a text is replaced only for a request that is known to be current. The link is pinged and refused, as when it contests a seat, and the resume that follows its answer is acted on. A link that was given up never answers.
 
+The tester of this fix delayed that second resume too. So a challenge now lapses when any link of the phone takes its seat.
+
 ## The tests
 
-`test_a_move_that_tcp_delivers_late_replaces_no_text` in `tests/sim/test_moves_between_cells.py`. The test of a cell that gives way to a returning rider now resumes a second time, as a client does.
+`test_a_move_that_tcp_delivers_late_replaces_no_text` in `tests/sim/test_moves_between_cells.py`. Two tests of a cell that gives way to a returning rider now resume a second time, as a client does.
 
 ## What it cost
 

@@ -134,12 +134,18 @@ def test_a_copy_of_the_records_is_another_store(tmp_path):
         assert fleet.cell("a")["standbys"] == ["b"]
 
 
-def test_a_server_that_restarts_after_the_records_folder_was_restored_rejoins(tmp_path):
+@pytest.mark.parametrize("by_a_link", [False, True])
+def test_a_server_that_restarts_after_the_records_folder_was_restored_rejoins(by_a_link, tmp_path):
     (folder := tmp_path / "store").mkdir()
+    if by_a_link:
+        folder.symlink_to(folder.rename(tmp_path / "first"))
     with real_fleet(tmp_path, records=RecordSettings(sqlite=str(folder / "records.sqlite"))) as fleet:
         shutil.copytree(folder, tmp_path / "backup")
         folder.rename(tmp_path / "bad")
-        (tmp_path / "backup").rename(folder)
+        if by_a_link:
+            folder.symlink_to(tmp_path / "backup")
+        else:
+            (tmp_path / "backup").rename(folder)
         fleet.kill("c")
         fleet.start("c")
         until(lambda: fleet.cell("c").get("role") == "standby")

@@ -141,11 +141,11 @@ def test_a_rider_who_comes_back_gets_the_text_that_it_was_shown_elsewhere(says_h
     sim.run_for(0.1)
     assert differing(texts(sim.primary(0)), texts(sim.primary(1), 1))
     back = Probe(sim)
-    back.send(
-        wire.Resume(
-            1, wire.session_id("probe", LONG), len(shown), 0, 1, hash_of(array("I", shown)) if says_hash else None
-        )
-    )
+    text_hash = hash_of(array("I", shown)) if says_hash else None
+    back.send(move := wire.Resume(1, wire.session_id("probe", LONG), len(shown), 0, 1, text_hash))
+    if not says_hash:  # it fits both texts, so the link must show that it is current
+        sim.run_for(back.wait_for(wire.Refuse).retry_ms / 1000)
+        back.send(move)
     back.wait_for(wire.Ack)
     sim.run_for(1)
     shown += back.tokens()

@@ -33,3 +33,12 @@ def test_it_still_answers_a_recovery(record):
         start()
     sim.run_for(4)
     assert len(flowing(sim)) == 6 and not len(machine.node.copies[0].table)
+
+
+def test_a_drained_server_that_still_takes_text_is_the_last_standby_ahead_of_it():
+    sim, _ = emptied(4)
+    (drained := sim.machines["s3"].node).drain()
+    sim.run_until(drained.drained, 5, "the second drain")
+    sim.faults.inject("kill", sim.machines["s1"])
+    sim.run_for(2)
+    assert len(flowing(sim)) == 6

@@ -27,11 +27,15 @@ def awaited(sim):
     return {name for status in statuses if status for name in status.awaited}
 
 
-def test_a_cell_whose_record_is_lost_is_not_founded_again_at_a_far_home():
-    sim, probe = with_a_reply(servers=16)
+@pytest.mark.parametrize("store_down_s", [0, 20])
+def test_a_cell_whose_record_is_lost_is_not_founded_again_at_a_far_home(store_down_s):
+    sim, probe = with_a_reply(servers=16, retention_s=15)
     wakes = [sim.faults.inject("pause", sim.machines[f"s{number}"]) for number in range(8)]
     recover = sim.faults.inject("lose_record")
+    mend = sim.store.cut_off(None)
     sim.reload(at_home(sim.fleet, "s8"))
+    sim.run_for(store_down_s)
+    mend()
     sim.run_for(5)
     assert not sim.store.values and awaited(sim) == {f"s{number}" for number in range(8)}
     for wake in wakes:
@@ -53,7 +57,7 @@ def test_a_former_home_is_merged_when_every_server_of_the_record_has_lost_its_di
     reaches_the_mark(sim, probe)
 
 
-@pytest.mark.parametrize("served_s", [0, 30])
+@pytest.mark.parametrize("served_s", [0, 35])
 def test_a_recovery_waits_for_a_former_candidate_only_while_its_text_could_be_alive(served_s):
     sim = running(servers=9, retention_s=20)
     sim.reload(at_home(sim.fleet, "s1"))

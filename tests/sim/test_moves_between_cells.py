@@ -162,6 +162,26 @@ def test_a_move_that_tcp_delivers_late_replaces_no_text():
     assert held(sim, 4)[: len(shown)] == shown
 
 
+def test_a_move_that_tcp_delivers_late_replaces_no_text_although_its_link_had_answered_a_ping():
+    sim = fleet()
+    first = begin(sim)
+    early = first.tokens()
+    unread = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(0.5)
+    resume(first, early)
+    sim.run_for(1)
+    leave(sim, unread)
+    late = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(late.wait_for(wire.Refuse).retry_ms / 1000)
+    current = resume(Probe(sim, cell=4), early)
+    sim.run_for(1)
+    shown = early + leave(sim, current)
+    assert not agree(held(sim, 0), shown)
+    resume(late, early, from_cell=0)
+    sim.run_for(1)
+    assert held(sim, 4)[: len(shown)] == shown
+
+
 @pytest.mark.parametrize("away", ["s1", "s2", "s3"])
 def test_a_disk_that_missed_a_move_in_the_same_epoch_does_not_bring_back_the_other_text(away):
     sim = fleet()

@@ -6,6 +6,7 @@ So a founding and a recovery wait for them too, until the cell has been served f
 
 from collections.abc import Callable
 
+from draftcell.replication.timing import AUDIT_S
 from draftcell.settings import Fleet
 
 Candidates = dict[int, list[str]]  # by cell, present and former
@@ -18,7 +19,7 @@ class FormerCandidates:
         self._known = known or {}
         self._keep = keep
         self._former: dict[int, tuple[str, ...]] = {}
-        self._served_s: dict[int, float] = {}  # since the cell's candidates changed, or it last had no primary
+        self._served: dict[int, tuple[int, int]] = {}  # seconds since the cell's candidates changed, and its last clock
 
     def of(self, cell: int) -> tuple[str, ...]:
         return self._former.get(cell, ())
@@ -34,17 +35,19 @@ class FormerCandidates:
             if former:
                 self._former[cell.id] = former
             if former != before.get(cell.id):
-                self.stopped(cell.id)
+                self._served.pop(cell.id, None)
         self._remember(known)
 
-    def stopped(self, cell: int) -> None:
-        self._served_s.pop(cell, None)
-
-    def tick(self, elapsed_s: float, retention_s: int) -> None:
-        self._served_s = {cell: self._served_s.get(cell, 0.0) + elapsed_s for cell in self._former}
-        if over := {cell: self._former.pop(cell) for cell, seconds in self._served_s.items() if seconds > retention_s}:
-            known = self._known.items()
-            self._remember({cell: [name for name in names if name not in over.get(cell, ())] for cell, names in known})
+    def served(self, cell: int, clock: int, retention_s: int) -> None:
+        """Note a primary's clock, which runs only while the cell is served. A jump counts for little."""
+        if cell not in self._former:
+            return
+        served_s, last = self._served.get(cell, (0, clock))
+        served_s += min(max(clock - last, 0), int(AUDIT_S))
+        self._served[cell] = served_s, clock
+        if served_s > retention_s:
+            former = self._former.pop(cell)
+            self._remember(self._known | {cell: [name for name in self._known[cell] if name not in former]})
 
     def _remember(self, known: Candidates) -> None:
         if known != self._known:

@@ -226,9 +226,8 @@ class Node:
         self._probes.tick(now, self.cells, self.resources.fleet)
         for cell in self.cells.values():
             cell.tick(now, elapsed_s)
-            if cell.replica.awaited:
-                self._former.stopped(cell.settings.id)
-        self._former.tick(elapsed_s, self.resources.fleet.retention_s)
+            if cell.context.former() and not cell.replica.spare:
+                self._former.served(cell.settings.id, cell.context.copy.table.clock, self.resources.fleet.retention_s)
         self.resources.prefill.tick(now)
         self.lender.texts.tick(now)
         self.resources.loop.tick(now)
@@ -271,8 +270,8 @@ class Node:
         elif (cell := self.cells.get(message.cell)) is not None:
             if isinstance(message, peer.Offer | peer.Lent):
                 resources.loop.catch_up()
-            elif isinstance(message, peer.PreVote) and message.poll:
-                self._former.stopped(message.cell)
+            elif isinstance(message, peer.Witness) and not message.poll and cell.replica.spare:
+                self._former.served(message.cell, message.clock, resources.fleet.retention_s)
             cell.receive(sender, message)
         elif isinstance(message, peer.Witness):
             self._removals.witnessed(message)

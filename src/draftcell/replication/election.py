@@ -72,7 +72,7 @@ class Election:
             self.spare_since = self.spare_since or now
             self.waiting_for, self.awaited = "", []
             self._poll_at = now + PROMISED_RESUME_S
-            if newest is not None and len(context.copy.table):  # its clock tells when this copy has expired
+            if newest is not None and (context.copy.table or context.former()):  # its clock tells what has expired
                 context.send(newest.primary.name, PreVote(context.cell, 0))
             return
         if self.spare_since is not None:

@@ -58,6 +58,7 @@ class InSyncSet:
         self._judge(now)
         hopeful = [f for f in self._answering if f.name not in self.late or f.catching_up]
         hopeful.sort(key=lambda follower: follower.name in self.late or follower.name in self._unsteady)
+        leaving.sort(key=lambda follower: follower.stalled)
         # Without any standby the cell would stop, so a draining one must do until another answers.
         self.preferred = [follower.name for follower in hopeful[: context.standbys] or leaving[:1]]
         listed = [member.name for record in records for member in record.standbys]

@@ -25,7 +25,7 @@ class Inheritance:
         self.began_at = context.clock.time()
         self._context = context
         self._record = record
-        self._listed = not record.quorum and not record.unmerged
+        self._listed = not record.quorum
         self._vouched = self._listed and not record.skips
         self._merged: set[str] = set()
         self._mixed = False  # a server of the last release was among them

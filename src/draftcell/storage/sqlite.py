@@ -34,15 +34,15 @@ class SqliteStore:
         file = Path(path).absolute()
         if file.is_dir() or not file.parent.is_dir():
             raise UserError(f"records.sqlite: {path} must be a file in a folder that exists")
-        self._file = file.resolve()
-        self.place = str(self._file)
+        self.place = str(file.resolve())
         self._worker = Worker(file)
 
     @property
     def site(self) -> str:
         """Containers that share the file see it under other paths and host names, but agree on these."""
-        boot, folder = BOOT_ID.read_text()[:8] if BOOT_ID.exists() else "", self._file.parent.stat()
-        return f"in {self._file.name} of folder {folder.st_dev}:{folder.st_ino} on machine {boot}"
+        file = self._worker.file.resolve()
+        boot, folder = BOOT_ID.read_text()[:8] if BOOT_ID.exists() else "", file.parent.stat()
+        return f"in {file.name} of folder {folder.st_dev}:{folder.st_ino} on machine {boot}"
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         return {self.name: Identity(CLUSTER, await self.read(LINEAGE))}

@@ -33,6 +33,12 @@ class Contests:
         if (challenge := self._challenges.get(connection)) is not None:
             challenge.answered = challenge.ponged
 
+    def seated(self, phone: str) -> None:
+        """An answer to an earlier challenge may itself come late, so it no longer shows which link is current."""
+        for connection, challenge in self._challenges.items():
+            if connection.phone == phone:
+                challenge.against = None
+
     def forget(self, connection: PhoneConnection) -> None:
         self._challenges.pop(connection, None)
 

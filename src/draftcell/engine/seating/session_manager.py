@@ -398,6 +398,7 @@ class SessionManager:
         seats = self._seats
         seat = seats.by_phone.get(connection.phone) or seats.take(connection.phone, now)
         holder = self._holder(seat, connection)
+        self._contests.seated(seat.phone)
         if seat.owed_elsewhere(connection):
             seat.retaken_at = now
         if holder is not None and seat.session is not session:
