@@ -22,7 +22,7 @@ def test_a_pool_is_the_whole_fleet_up_to_a_bound_and_a_server_is_in_as_many_pool
     [(1, 0, 1000), (2, 0, 2000), (7, 0, 9000), (7, 2000, 7000), (7, 9000, 5250), (31, 0, 45_000)],
 )
 def test_the_cold_text_that_may_be_grows_with_the_heirs_and_allows_for_losing_one(heirs, warm, tokens):
-    assert recoverable(np.full(heirs, 1000.0), np.full(heirs, float(warm))) == pytest.approx(tokens)
+    assert recoverable(np.full(heirs, 1000.0), np.full(heirs, float(warm)), 3.0) == pytest.approx(tokens)
 
 
 @pytest.mark.parametrize(
@@ -51,7 +51,7 @@ def test_verifiers_share_a_prefill_but_not_one_text(tokens, longest, start_s, se
     ],
 )
 def test_which_standby_lets_the_other_take_over(seconds, roomy, lend, slow):
-    assert slow_standbys(seconds, roomy, lend) == slow
+    assert slow_standbys(seconds, roomy, lend, 2.4) == slow
 
 
 @pytest.mark.parametrize(

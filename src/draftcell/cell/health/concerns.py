@@ -8,7 +8,6 @@ from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Peers
 from draftcell.cell.service import Resources, Service
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
-from draftcell.engine.recovery.bounds import MOST_COLD_S
 from draftcell.engine.seating.connections import Denials
 from draftcell.ports import TOKEN_REFUSED
 from draftcell.protocol.admin import Concern
@@ -110,8 +109,8 @@ def _of_successors(cell: Cell, service: Service, now: float) -> Iterator[Concern
         yield Concern(
             "room", f"cell {number} has {sessions} sessions, and no standby has room for over {max(rooms)}", number
         )
-    if (recovery_s := service.guard.recovery_s) > MOST_COLD_S:
-        needed = f"{recovery_s:.1f} s of prefill, and the 5 s allow for {MOST_COLD_S:.1f} s"
+    if (recovery_s := service.guard.recovery_s) > service.guard.most_s:
+        needed = f"{recovery_s:.1f} s of prefill, and the 5 s allow for {service.guard.most_s:.1f} s"
         yield Concern("room", f"after a failover, cell {number} would need {needed}", number)
     if sessions and now - service.guard.inheritable_at > LASTING_S:
         yield Concern("room", f"no other verifier is working and has room for the text of cell {number}", number)

@@ -1,6 +1,6 @@
 """The sizes of prefill, from what a verifier's batches have cost."""
 
-from math import inf
+from math import ceil, inf
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART, VerifierCost
 
@@ -63,3 +63,8 @@ class PrefillPace:
         chunk_s = min(self.chunk_s, max(self._max_batch_tokens - self._cost.max_batch, 1) * prefill_s)
         turns = sessions * self.batch_s / self._cost.max_batch / LONGEST_WAIT_S
         return max(min(chunk_s / (chunk_s + self.batch_s), 1 - turns), 1 - TURNS_PART) / prefill_s
+
+    def crowded_tokens_s(self, sessions: float) -> float:
+        """The same, erring low. A round takes whole batches, and prefill has a slot in each."""
+        slots = self._cost.max_batch
+        return self.tokens_s(slots * ceil(sessions / max(slots - 1, 1)))

@@ -2,36 +2,42 @@
 
 import numpy as np
 
+from draftcell.control.estimates.budget import most_prefill_s, most_waited_s
 from draftcell.control.estimates.crowd import Floats
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.replication.timing import HEARTBEAT_S, LATE_S
 
-# A resume is given one usual wait to notice the loss, elect a primary and have a turn. The rest is for prefill.
-PREFILL_S = PROMISED_RESUME_S - PROMISED_WAIT_S
+TAKEOVER_S = 1.0  # to notice the loss of a primary, elect another, and share out its texts
+GROWTH = 0.1  # of a failover's prefill, kept for what replies gain before their copies catch up
 MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
-MOST_COLD_S = PREFILL_S - MOVE_S  # no session is admitted past this
+COPY_S = 3.0  # that a copy may wait behind new prompts
+
+
+def most_cold_s(batch_s: float, chunk_s: float) -> float:
+    """The prefill that a failover has time for, past which no session is admitted. Its own batch has a chunk too."""
+    return max((1 - GROWTH) * most_prefill_s(0, TAKEOVER_S, batch_s + chunk_s, 0, PROMISED_RESUME_S), 0.0)
 
 
 def hosting(batch_s: float, chunk_s: float) -> tuple[float, float]:
     """For sessions that only a helper can check: the wait at which a turn is sent, and the prefill that they may need.
 
     A helper's loss earns no time. A turn may wait there for a running batch and its own before the loss, and nearly
-    as long on the next verifier. The two figures share most of what those batches and the silence leave.
+    as long on the next verifier. The two figures share most of what the budget leaves.
     """
-    left_s = max(PROMISED_WAIT_S - LATE_S - HEARTBEAT_S - 3.5 * (batch_s + chunk_s), PROMISED_WAIT_S / 4)
+    left_s = max(most_waited_s(LATE_S + HEARTBEAT_S, batch_s, chunk_s) - 2 * (batch_s + chunk_s), PROMISED_WAIT_S / 4)
     return 0.4 * left_s, 0.45 * left_s
 
 
-def recoverable(rates: Floats, warm: Floats) -> float:
+def recoverable(rates: Floats, warm: Floats, most_s: float) -> float:
     """The cold tokens that a cell may have, given each heir's rate of prefill and the tokens that only it keeps warm.
 
     An heir may be lost with the primary. Its rate and its warm text then go, and its own cell needs half of the time.
     With no more than two heirs, nobody would be left to stand by, and a third of the time is planned for.
     """
-    least = PREFILL_S / 3 * float(rates.sum())
+    least = most_s / 3 * float(rates.sum())
     if len(rates) <= 2:
         return least
-    return max(float((PREFILL_S / 2 * (rates.sum() - rates) - warm).min()), least * 3 / 4)
+    return max(float((most_s / 2 * (rates.sum() - rates) - warm).min()), least * 3 / 4)
 
 
 def prefill_s(tokens: float, longest: float, rates: Floats, start_s: Floats) -> float:
@@ -43,13 +49,13 @@ def prefill_s(tokens: float, longest: float, rates: Floats, start_s: Floats) -> 
     return float(np.maximum(together_s, (start_s + longest / rates).min()))
 
 
-def slow_standbys(seconds: list[float], roomy: list[bool], lend: bool) -> list[bool]:
+def slow_standbys(seconds: list[float], roomy: list[bool], lend: bool, most_s: float) -> list[bool]:
     """Those that should let another take over first, by how long each would take to prefill the cell alone.
 
     A lack of room counts against one only beside another that could prefill in time. With lending, the choice matters
     only if one of them has nearly everything.
     """
-    in_time_s = max(MOST_COLD_S, min(seconds, default=0.0) + MOVE_S)
-    costs = [s + MOST_COLD_S * (not room) if s <= in_time_s else np.inf for s, room in zip(seconds, roomy, strict=True)]
+    in_time_s = max(most_s, min(seconds, default=0.0) + MOVE_S)
+    costs = [s + most_s * (not room) if s <= in_time_s else np.inf for s, room in zip(seconds, roomy, strict=True)]
     least = min(costs, default=0.0)
     return [cost > least + MOVE_S and not (lend and least > MOVE_S) for cost in costs]

@@ -5,12 +5,13 @@ are copied first, since the others may end before anyone needs them.
 """
 
 from itertools import compress
+from math import inf
 
 import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats, Ints, one_by_one
 from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import MOVE_S, PREFILL_S
+from draftcell.engine.recovery.bounds import COPY_S, MOVE_S, hosting
 from draftcell.engine.recovery.holdings import Holdings
 from draftcell.engine.recovery.placement import NOWHERE, Placement
 
@@ -19,7 +20,7 @@ class Copies:
     """Owns one review's orders. No verifier is given more at a time than fits its cache and a moment's work."""
 
     def __init__(self, placement: Placement, holdings: Holdings, life_s: Floats, now: float) -> None:
-        self._deadline = now + PREFILL_S  # so that new prompts go first
+        self._deadline = now + COPY_S
         self._placement = placement
         self._holdings = holdings
         self.life_s = life_s
@@ -55,21 +56,21 @@ class Copies:
         """
         holdings, held = self._holdings, np.flatnonzero(holders != NOWHERE)
         rates = holdings.rates * rows
-        others = np.where(rows[:, None], holdings.planned[:, held], holdings.whole[held])
-        others[holders[held], np.arange(len(held))] = holdings.whole[held]
-        lacking = others.min(axis=0)
+        lacking = holdings.elsewhere(holdings.planned, rows, holders)[held]
         shared = holdings.whole[holders == NOWHERE].sum() * rates / rates.sum()
         parts: Floats = np.bincount(holders[held], lacking, len(rows)) + shared
         parts /= np.maximum(seconds * (rates.sum() - rates), 1)
         too_long = holders[held][lacking > seconds * rates.max() - holdings.prefixes[rows].min()]
-        for row in {*np.flatnonzero(parts > 1).tolist(), *too_long.tolist()} - {0}:
+        over = {*np.flatnonzero(parts > 1).tolist(), *too_long.tolist()} - {0}
+        for row in sorted(over, key=lambda row: -parts[row]):  # the allowance may not last for all
             self.cover(rows & (np.arange(len(rows)) != row), holders == row, seconds, shared[row])
+        self.hasten(rows, self._exposed(np.where((holders == holdings.host) & holdings.admitted, holders, 0), rows))
         return parts
 
     def release(self, rows: Flags, copies: int) -> None:
         """Free crowded caches of texts that so many others have more of. Every handover leaves such copies."""
         holdings = self._holdings
-        crowded = rows & ~holdings.idle & (holdings.free < PREFILL_S * holdings.rates)
+        crowded = rows & ~holdings.idle & (holdings.free < COPY_S * holdings.rates)
         if crowded.any() and rows.sum() > copies:
             kept = np.partition(holdings.cold[rows], copies - 1, axis=0)[copies - 1]
             surplus = (holdings.cold > kept) & (holdings.cold < holdings.whole) & (holdings.rank == Rank.NONE)
@@ -77,20 +78,48 @@ class Copies:
                 if holdings.host[column] != row:
                     holdings.helpers[row - 1].forget(self._placement.texts[seat := int(holdings.seats[column])], seat)
 
+    def _exposed(self, hosts: Ints, rows: Flags) -> Flags:
+        """The texts of each helper whose loss would overdraw the budget now."""
+        holdings, pace, away = self._holdings, self._placement.prefill.pace, hosts > 0
+        if not away.any():
+            return away
+        rates, (_, exposed_s) = holdings.rates * rows, hosting(pace.batch_s, pace.chunk_s)
+        alone = np.bincount(hosts[away], holdings.elsewhere(holdings.cold, rows, hosts)[away], len(rows))
+        exposed: Flags = (alone > exposed_s * (rates.sum() - rates))[hosts] & away
+        return exposed
+
+    def hasten(self, rows: Flags, columns: Flags) -> None:
+        """The budget is overdrawn until these texts' copies are made, so those go ahead of new prompts.
+
+        A verifier eases its pace for such a text, but gives one that is only kept warm the time that is left. A drain
+        needs the same time and room, and goes first while it lasts.
+        """
+        holdings, placement = self._holdings, self._placement
+        if not columns.any() or (holdings.leaving & (holdings.leaving_s > 0)).any():
+            return
+        worth_a_slot = holdings.cold > placement.prefill.pace.top_up
+        ordered = rows[:, None] & (holdings.planned < holdings.cold) & worth_a_slot
+        for row, column in np.argwhere(ordered & columns).tolist():
+            text = placement.texts[seat := int(holdings.seats[column])]
+            if row and (helper := holdings.helpers[row - 1]).rank[seat] == Rank.NEEDED:
+                helper.order(seat, len(text.tokens), Rank.NEW, -inf)
+            elif not row and text.rank == Rank.NEEDED and placement.prefill.queue.holds(text):
+                placement.prefill.queue.add(text, Rank.NEW, -inf)
+
     def _order(self, rows: Flags, columns: Ints, rank: Rank) -> None:
         """A review may order most of a cell's texts between two batches, so this keeps NumPy out of its loop."""
-        holdings, placement, hosting = self._holdings, self._placement, rank == Rank.NEW  # it will be checked there
+        holdings, placement, checked = self._holdings, self._placement, rank == Rank.NEW  # there, once it is copied
         if not len(columns):
             return
         held, among = (holdings.whole - holdings.planned).sum(axis=1).tolist(), np.flatnonzero(rows).tolist()
         room, free, allowance, rates = map(one_by_one, (holdings.room, holdings.free, self._allowance, holdings.rates))
-        passed, latest = (self._passed * hosting).tolist(), max(rank, Rank.NEEDED)
+        passed, latest = (self._passed * checked).tolist(), max(rank, Rank.NEEDED)
         tables = holdings.seats, holdings.whole, holdings.reply, holdings.planned.T, holdings.rank.T
         for column, seat, whole, reply, gaps, ranks in zip(
             columns.tolist(), *(table[columns].tolist() for table in tables), strict=True
         ):
-            roomy = [row for row in among if (room[row] >= whole if hosting else free[row] >= gaps[row])]
-            if hosting and roomy:
+            roomy = [row for row in among if (room[row] >= whole if checked else free[row] >= gaps[row])]
+            if checked and roomy:
                 overload_s = holdings.overload_s()[roomy]
                 roomy = list(compress(roomy, overload_s <= overload_s.min()))
             if not (allowed := [row for row in roomy if allowance[row] + passed[row] > 0]):
@@ -103,7 +132,7 @@ class Copies:
                 holdings.helpers[row - 1].order(seat, reply, rank, self._deadline)
             else:
                 placement.prefill.queue.add(placement.texts[seat], rank, self._deadline)
-            if hosting:
+            if checked:
                 room[row] -= whole
                 holdings.sessions[row] += 1
             allowance[row] -= gaps[row]

@@ -17,10 +17,11 @@ from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import (
-    MOST_COLD_S,
+    COPY_S,
+    GROWTH,
     MOVE_S,
-    PREFILL_S,
     hosting,
+    most_cold_s,
     recoverable,
     slow_standbys,
 )
@@ -75,6 +76,12 @@ class RecoveryGuard:
     def recovery_s(self) -> float:
         """Of prefill, if this server were lost."""
         return self._placement.recovery_s + self._others_s
+
+    @property
+    def most_s(self) -> float:
+        """That the budget allows for it."""
+        pace = self._placement.prefill.pace
+        return most_cold_s(pace.batch_s, pace.chunk_s)
 
     @property
     def pooled(self) -> bool:
@@ -139,7 +146,7 @@ class RecoveryGuard:
         moving = self._ready(now) or now < self._ready_at + MOVE_S or self._outrun(now)
         if moving and placement.ready[seat] and self._movers and not self._movers.admit(seat, cold, MOVE_S):
             return False
-        if not self._heirs.admit(seat, cold, MOST_COLD_S - self._others_s):
+        if not self._heirs.admit(seat, cold, self.most_s - self._others_s):
             return False
         placement.recovery_s, placement.unadmitted[seat] = self._heirs.seconds(), False
         return True
@@ -157,7 +164,7 @@ class RecoveryGuard:
         return ready
 
     def _outrun(self, now: float) -> bool:
-        return now > self._nearest[1] + PREFILL_S
+        return now > self._nearest[1] + COPY_S
 
     def _review(self, now: float) -> None:
         placement, helpers, around = self._placement, self._helpers, self._surroundings()
@@ -216,7 +223,8 @@ class RecoveryGuard:
         rows = np.flatnonzero(listed & ~holdings.leaving if (listed & ~holdings.leaving).any() else listed)
         standbys = [holdings.helpers[row - 1] for row in rows]
         seconds = [Heirs(holdings, holdings.rows([helper.name])).seconds() for helper in standbys]
-        slow = slow_standbys(seconds, [helper.stock.room >= peak for helper in standbys], bool(around.lenders))
+        roomy = [helper.stock.room >= peak for helper in standbys]
+        slow = slow_standbys(seconds, roomy, bool(around.lenders), self.most_s)
         for helper, cold in zip(standbys, slow, strict=True):
             helper.mark(cold)
         # The standby that is being kept warm stays chosen until another is much quicker.
@@ -226,7 +234,7 @@ class RecoveryGuard:
             heirs = holdings.rows([helper.name for helper in chosen])
         self._heirs = Heirs(holdings, heirs)
         placement.recovery_s, self._others_s = self._heirs.seconds(), sum(around.others_s)
-        if self.recovery_s <= MOST_COLD_S or self._recoverable_at == inf:
+        if self.recovery_s <= self.most_s or self._recoverable_at == inf:
             self._recoverable_at = now
         self._room = float(holdings.room[heirs].sum()) if heirs.any() else inf
         for row, helper in enumerate(holdings.helpers, start=1):
@@ -249,10 +257,13 @@ class RecoveryGuard:
             copies.cover(movers.rows, columns, AIM * MOVE_S * bool(around.lenders))
         if not heirs.any():
             return
-        rates = holdings.rates[heirs]
-        bound_s = recoverable(rates, self._heirs.warm) / rates.sum()
-        left_s = max(AIM * PREFILL_S - self._others_s, bound_s / (1 + len(around.others_s)))
-        copies.cover(heirs, every, min(bound_s, left_s))
+        rates, most_s = self._heirs.rates, self.most_s / (1 - GROWTH)
+        bound_s = recoverable(rates, self._heirs.warm, most_s) / rates.sum()
+        left_s = max(AIM * most_s - self._others_s, bound_s / (1 + len(around.others_s)))
+        seconds = min(bound_s, left_s) * rates.sum() / holdings.rates[heirs].sum()  # at the rates that they have now
+        overdrawn = self.recovery_s > self.most_s  # texts have grown, or heirs have become busy, since admission
+        copies.cover(heirs, holdings.admitted if overdrawn else every, seconds)
+        copies.hasten(heirs, every & overdrawn)  # a newcomer's copy too, since it holds a part of the allowance
         # Two losses are allowed for in all, so one that has already happened counts.
         whole = 2 < len(rates) == len(around.lenders)
         narrow = whole and holdings.whole.sum() / len(rates) > exposed_s * (rates.sum() - rates.max())

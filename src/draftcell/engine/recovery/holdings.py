@@ -21,7 +21,7 @@ class Holdings:
 
     def __init__(self, placement: Placement, home: Stock, helpers: list[Helper], lenders: list[str]) -> None:
         texts, stocks = placement.texts, [home, *(helper.stock for helper in helpers)]
-        self.helpers = helpers
+        self.helpers, self._pace = helpers, placement.prefill.pace
         self.rates: Floats = np.array([stock.tokens_s for stock in stocks])
         self.urgent, self.room, self.free = np.array([(s.urgent_tokens, s.room, s.free) for s in stocks], float).T
         self.leaving: Flags = np.array([stock.leaving for stock in stocks])
@@ -85,6 +85,19 @@ class Holdings:
         """By how much each one's round of turns would be too long, with one more session."""
         return np.maximum((self.sessions + 1) / self.turns_s - ROUND_S, 0)
 
+    def rates_as_heirs(self, rows: Flags) -> Floats:
+        """How fast these would prefill, once they had also shared out the turns that the home verifier gives."""
+        inherited, pace = self.sessions[0] / rows.sum(), self._pace
+        kept = [pace.crowded_tokens_s(own + inherited) / pace.tokens_s(own) for own in self.sessions[rows].tolist()]
+        rates: Floats = self.rates[rows] * kept
+        return rates
+
+    def elsewhere(self, lacking: Ints, rows: Flags, holders: Ints) -> Ints:
+        """The least of each text that these rows lack, by that table, once its holder is lost."""
+        left = rows[:, None] & (np.arange(len(rows))[:, None] != holders)
+        least: Ints = np.where(left, lacking, self.whole).min(axis=0)
+        return least
+
     def private(self, shared: list[Entry]) -> int:
         return sum(part.tokens for part in shared if part not in self._common)
 
@@ -100,7 +113,7 @@ class Heirs:
         self.prefixes = {key for row in np.flatnonzero(rows) for key in holdings.helpers[row - 1].stock.prefixes}
         self._refused = NO_LIMIT
         cold = holdings.cold[rows] if rows.any() else holdings.whole[None]
-        self._rates = rates = holdings.rates[rows] if rows.any() else holdings.rates[:1]
+        self.rates = rates = holdings.rates_as_heirs(rows) if rows.any() else holdings.rates[:1]
         self._start_s = holdings.prefixes[rows] / rates if rows.any() else np.zeros(1)
         least, admitted = cold.min(axis=0), holdings.admitted
         self._tokens, self._longest = least[admitted].sum(), least[admitted].max(initial=0)
@@ -114,7 +127,7 @@ class Heirs:
 
     def seconds(self, more: int = 0) -> float:
         """For the admitted sessions, and one more with so many cold tokens."""
-        together_s = prefill_s(self._tokens + more, max(self._longest, more), self._rates, self._start_s)
+        together_s = prefill_s(self._tokens + more, max(self._longest, more), self.rates, self._start_s)
         return max(together_s, self._busiest_s)
 
     def admit(self, seat: int, whole: int, most_s: float) -> bool:

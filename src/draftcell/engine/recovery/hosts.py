@@ -44,8 +44,9 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     deadlines = placement.deadlines(seats, now)
     # Sessions that are due within the usual wait go ahead of another cell's resumes.
     others = holdings.urgent * ((deadlines[waiting | loose] > now + LONGEST_WAIT_S).mean() > 1 / 2)
-    queued = np.maximum(others, np.bincount(host[waiting], cold[host, columns][waiting], len(cold))) + holdings.prefixes
-    loose |= _overflow(holdings, waiting & holdings.admitted, deadlines, queued, pace.chunk_s)
+    ahead = waiting & holdings.admitted  # a newcomer's prompt holds up no reply, since it is prefilled after them all
+    queued = np.maximum(others, np.bincount(host[ahead], cold[host, columns][ahead], len(cold))) + holdings.prefixes
+    loose |= _overflow(holdings, ahead, deadlines, queued, pace.chunk_s)
 
     cached = (cold <= little) & ~(holdings.leaving[:, None] & drawn)
     favour = np.where(cached, -NEVER * (2 - holdings.leaving[:, None]), NEVER * holdings.leaving[:, None])
@@ -58,8 +59,9 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
         favour[0] -= 1 + queued[0] / holdings.rates[0] + WORK_WEIGHT * MOVE_S / 2 * ~drawn  # not worth a loan
     favour[0, passed_on] = np.inf  # it is still the first of equals, if no other may check them
     room, chosen = holdings.room.copy(), np.flatnonzero(loose)
-    # By deadline, then those that are warm somewhere, then the longest.
-    order = np.lexsort((-holdings.whole[chosen], (nearest > holdings.whole // 2)[chosen], deadlines[chosen]))
+    # Newcomers last. Otherwise by deadline, then those that are warm somewhere, then the longest.
+    keys = -holdings.whole, nearest > holdings.whole // 2, deadlines, ~holdings.admitted
+    order = np.lexsort([key[chosen] for key in keys])
     for column in chosen[order].tolist():
         whole, lacks = holdings.whole[column], cold[:, column]
         done_s = (queued + WORK_WEIGHT * lacks) / holdings.rates + NEVER / 2 * ((room < whole) + holdings.overload_s())
