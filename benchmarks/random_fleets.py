@@ -22,7 +22,7 @@ from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
 from draftcell.settings import ControlSettings
 
-MOST_PHONES = 100  # for a cell that is just full, so that a fleet takes seconds
+MOST_PHONES = 48  # for a cell that is just full, so that a fleet takes seconds
 FAULTS = [
     None,
     *(("primary", kind) for kind in ("kill", "kill", "pause", "pause", "partition", "hang_verifier", "drain")),
@@ -32,8 +32,8 @@ FAULTS = [
 
 def verifier(rng: random.Random) -> tuple[dict[str, Any], int]:
     """Also about how many sessions it has turns for."""
-    batch_ms = rng.choice([10, 20, 40, 70, 100, 150, 200, 300])
-    slots = rng.choice([2, 4, 8] if batch_ms < 70 else [4, 8, 16])
+    batch_ms = rng.choice([10, 20, 40, 70, 100, 150, 150, 200, 200, 300, 300])
+    slots = rng.choice([2, 4] if batch_ms < 100 else [4, 8] if batch_ms < 200 else [4, 8, 16])
     seats = min(1170 // batch_ms * slots, MOST_PHONES)
     table: dict[str, Any] = {"max_batch": slots, "fixed_ms": batch_ms, "jitter": rng.choice([0, 0.1, 0.3])}
     table["per_token_ms"] = batch_ms / slots * rng.choice([0, 0, 0.05])
@@ -46,27 +46,27 @@ def verifier(rng: random.Random) -> tuple[dict[str, Any], int]:
 def scenario(seed: int) -> dict[str, Any]:
     rng = random.Random(seed)
     servers, (costs, seats) = rng.choice([3, 3, 4, 5]), verifier(rng)
-    riders = {"draft_tokens_s": [5, 60], "agreement": [0.4, 0.9], "channel": [0.2, 1.0], "round_trip_ms": [10, 40]}
+    riders = {"draft_tokens_s": [5, 30], "agreement": [0.4, 0.9], "channel": [0.2, 1.0], "round_trip_ms": [10, 40]}
     riders |= rng.choice([{}, {}, {"prefix": "trips"}])
     phones = [
         riders
         | {
             "cell": cell,
             "count": max(int(seats * rng.choice([0.2, 0.4, 0.8, 1.3] if cell else [0.6, 1, 1.5])), 1),
-            "join_s": rng.choice([[0, 1], [0, 5], [0, 5], [8, 10]] if cell else [[0, 1], [0, 5]]),
+            "join_s": rng.choice([[0, 1], [0, 5], [0, 5], [7, 9]] if cell else [[0, 1], [0, 5]]),
             "prompt_bytes": rng.choice([[30, 300], [100, 900]]),
             "reply_tokens": rng.choice([[20, 200], [100, 600]]),
-            "ranked": rng.choice([0, 0, 4]),
+            "ranked": rng.choice([0, 0, 0, 4]),
         }
         for cell in range(rng.choice([1, servers - 1, servers, servers]))
     ]
     faults = [
-        {"at_s": round(rng.uniform(9, 15), 2), "target": target, "kind": kind, "for_s": 15 if kind == "drain" else 6}
+        {"at_s": round(rng.uniform(8, 12), 2), "target": target, "kind": kind, "for_s": 15 if kind == "drain" else 5}
         for target, kind in filter(None, [rng.choice(FAULTS)])
     ]
     return {
         "seed": seed,
-        "duration_s": 26,
+        "duration_s": 22,
         "servers": servers,
         "lend": rng.random() < 0.7,
         "verifier": costs,

@@ -37,3 +37,25 @@ def test_turns_go_on_when_a_helper_is_lost_3_s_after_a_failover():
     sim.run_for(3)
     sim.faults.inject("pause", cell=3)
     sim.conclude()
+
+
+def test_replies_resume_just_after_crowds_have_come_to_the_heirs():
+    verifier = {"max_batch": 8, "fixed_ms": 200, "prefill_token_ms": 1.7, "cache_tokens": 80_000}
+    crowds = [{"cell": cell, "count": 50, "join_s": [8, 8.5], "prompt_bytes": 8} for cell in (1, 2)]
+    sim = fleet(verifier, {"count": 50, "prompt_bytes": [100, 300]}, *crowds, lend=True)
+    sim.run_for(9.5)
+    sim.faults.inject("kill")
+    sim.conclude()
+
+
+@pytest.mark.parametrize("seed", range(2, 8))
+def test_turns_go_on_when_a_small_helper_is_lost_just_after_a_failover(seed):
+    verifier = {"max_batch": 8, "fixed_ms": 20, "per_token_ms": 0.8, "prefill_token_ms": 0.8, "cache_tokens": 31_000}
+    riders = {"prompt_bytes": [100, 900], "join_s": [0, 8]}
+    groups = [riders | {"cell": cell, "count": count} for cell, count in enumerate((100, 19, 19, 37))]
+    sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=seed)
+    sim.run_for(20)
+    sim.faults.inject("kill")
+    sim.run_for(3)
+    sim.faults.inject("pause", cell=3)
+    sim.conclude()

@@ -331,6 +331,7 @@ class Warm(Message):
     claim: Amount  # the cache that the cell would need there if its primary were lost
     cold: bool  # another standby should take over first, since its cache is much warmer
     sessions: Count | None = None  # that the cell counts on it to check; None from the last release
+    most_sessions: Count | None = None  # for all cells, beyond which it would prefill too slowly in this one's failover
 
 
 class Stock(Message):

@@ -52,6 +52,7 @@ class Helper:
         self.cold = False  # another standby would make a much quicker primary
         self.claim = 0  # the cache that the cell counts on there
         self.sessions = 0  # of the cell, that it checks
+        self.most_sessions: int | None = None  # of all cells, with which it would still prefill this one in time
         self.offered_at = self.polled_at = self.poll_at = -inf
         self.awaited_until = -inf  # for its first answer
         self.offered_slots = 0
@@ -185,7 +186,7 @@ class Helpers:
             text = texts[seat]
             orders.append((helper.excerpt(seat, text.entry.key, text.request, text.tokens), int(rank), deadline - now))
         self._polls += 1
-        state = helper.claim, helper.cold, helper.sessions
+        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions
         self._context.send(helper.name, Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state))
         helper.poll, helper.polled_at, helper.poll_at, helper.orders, helper.unwanted = self._polls, now, inf, {}, {}
 

@@ -86,7 +86,7 @@ class Lender:
 
     def stock(self, warm: Warm, sessions: int, working: bool, leaving: bool) -> Stock:
         """Take a primary's orders, and say what is held for it. `sessions` are those of this server's own cells."""
-        self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time())
+        self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time(), warm.most_sessions)
         texts = self.texts.warm(warm, self._clock.time())
         stock = self.summary(warm.cell, sessions, leaving)
         stock.idle |= self.texts.cells[warm.cell].wanted_polls > 0

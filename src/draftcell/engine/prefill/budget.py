@@ -32,6 +32,7 @@ class CacheBudget:
         self._cache = cache
         self._key_tokens = cache.limit / cache.most_keys if cache.most_keys < NO_LIMIT else 0
         self._claims: dict[int, tuple[int, float]] = {}  # by cell: tokens, and until when
+        self._most_sessions: dict[int, tuple[int | None, float]] = {}  # the same, for the turns that they leave
         self._line: dict[bytes, tuple[int, float]] = {}  # the same by session, in the order of their first refusals
         self._wanted = 0, -inf  # the same, for a new session here that only those claims keep out
 
@@ -50,8 +51,13 @@ class CacheBudget:
         wanted, until = self._wanted
         return self.room if now > until else min(max(int(NEW_PART * self._cache.limit) - wanted, 0), self.room)
 
-    def claim(self, cell: int, tokens: int, now: float) -> None:
+    def claim(self, cell: int, tokens: int, now: float, most_sessions: int | None = None) -> None:
         self._claims[cell] = tokens, now + GIVE_UP_S
+        self._most_sessions[cell] = most_sessions, now + GIVE_UP_S
+
+    def most_sessions(self, now: float) -> float:
+        """With more, this verifier would prefill too slowly for a neighbour's failover."""
+        return min((n for n, until in self._most_sessions.values() if n is not None and until > now), default=inf)
 
     def too_long(self, text: CachedText) -> bool:
         return self._most(text) > NEW_PART * self._cache.limit

@@ -68,3 +68,9 @@ class PrefillPace:
         """The same, erring low. A round takes whole batches, and prefill has a slot in each."""
         slots = self._cost.max_batch
         return self.tokens_s(slots * ceil(sessions / max(slots - 1, 1)))
+
+    def most_sessions(self, tokens_s: float) -> int | None:
+        """With which `crowded_tokens_s` is at least that, or as high as it can be. None if it always is."""
+        if (part := min(tokens_s, self.tokens_s(0)) * self._cost.prefill_token_s) <= 1 - TURNS_PART:
+            return None
+        return max(int((1 - part) * LONGEST_WAIT_S / self.batch_s), 1) * max(self._cost.max_batch - 1, 1)

@@ -73,6 +73,8 @@ class Copies:
         crowded = rows & ~holdings.idle & (holdings.free < COPY_S * holdings.rates)
         if crowded.any() and rows.sum() > copies:
             kept = np.partition(holdings.cold[rows], copies - 1, axis=0)[copies - 1]
+            second = holdings.elsewhere(holdings.cold, holdings.staying, holdings.host)
+            kept = np.maximum(kept, second * (holdings.host > 0))  # for the loss of the helper that checks it
             surplus = (holdings.cold > kept) & (holdings.cold < holdings.whole) & (holdings.rank == Rank.NONE)
             for row, column in np.argwhere(surplus & crowded[:, None]).tolist():
                 if holdings.host[column] != row:

@@ -67,6 +67,7 @@ class RecoveryGuard:
         self._successor, self._wanted_at, self._ready_at = "", -inf, -inf
         self._nearest = inf, inf  # the least prefill that the move has needed, and when
         self._others_s, self._room = 0.0, inf
+        self._may_start = inf  # new sessions on this verifier, before a neighbour's failover would be too slow
         self._reviewed_at = self._resuming_until = -inf
         self._recoverable_at = inf
         self._ahead = 0.0  # tokens by which a drain is ahead of its pace
@@ -139,16 +140,19 @@ class RecoveryGuard:
             return placement.cached(seat)
         if self._helpers.hurried or placement.homeless or not placement.cached(seat):
             return False
+        if (at_home := bool(placement.ready[seat])) and self._may_start < 1:
+            return False
         text = placement.texts[seat]
         warm = [part for part in text.shared[:1] if part.key in self._heirs.prefixes]
         cold = text.entry.tokens + holdings.private(text.shared) - holdings.private(warm)
         # A move that is ready, or has just been, may be under way. One that has stopped getting nearer is being outrun.
         moving = self._ready(now) or now < self._ready_at + MOVE_S or self._outrun(now)
-        if moving and placement.ready[seat] and self._movers and not self._movers.admit(seat, cold, MOVE_S):
+        if moving and at_home and self._movers and not self._movers.admit(seat, cold, MOVE_S):
             return False
         if not self._heirs.admit(seat, cold, self.most_s - self._others_s):
             return False
         placement.recovery_s, placement.unadmitted[seat] = self._heirs.seconds(), False
+        self._may_start -= at_home
         return True
 
     def ready_for(self, successor: str, now: float) -> bool:
@@ -237,7 +241,16 @@ class RecoveryGuard:
         if self.recovery_s <= self.most_s or self._recoverable_at == inf:
             self._recoverable_at = now
         self._room = float(holdings.room[heirs].sum()) if heirs.any() else inf
+        # With one helper, the loss of this server would stop the cell, however quick the prefill.
+        most = holdings.most_sessions(
+            heirs & (len(heirs) > 2), self.recovery_s * (1 - GROWTH) / max(self.most_s, MOVE_S)
+        )
+        starting = np.count_nonzero((holdings.host == 0) & ~holdings.admitted)
+        self._may_start = placement.prefill.budget.most_sessions(now) - (holdings.sessions[0] - starting)
+        if holdings.urgent[0] > MOVE_S * holdings.rates[0]:  # their turns would slow a recovery that is under way
+            self._may_start = 0
         for row, helper in enumerate(holdings.helpers, start=1):
+            helper.most_sessions = most.get(row)
             helper.claim = ceil(heirs[row] * holdings.room[row] / max(self._room, 1) * max(peak, 1))
         text = int(holdings.whole[holdings.admitted].sum())
         if not text or (heirs.any() and text <= self._room) or self.inheritable_at == inf:

@@ -92,6 +92,14 @@ class Holdings:
         rates: Floats = self.rates[rows] * kept
         return rates
 
+    def most_sessions(self, rows: Flags, part: float) -> dict[int, int]:
+        """By row, the sessions with which these heirs would keep that part of their rates, if any would be too many."""
+        inherited, pace, most = self.sessions[0] / max(rows.sum(), 1), self._pace, {}
+        for row in np.flatnonzero(rows).tolist():
+            if (total := pace.most_sessions(part * pace.crowded_tokens_s(self.sessions[row] + inherited))) is not None:
+                most[row] = max(int(total - inherited), 0)
+        return most
+
     def elsewhere(self, lacking: Ints, rows: Flags, holders: Ints) -> Ints:
         """The least of each text that these rows lack, by that table, once its holder is lost."""
         left = rows[:, None] & (np.arange(len(rows))[:, None] != holders)
