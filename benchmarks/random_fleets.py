@@ -61,7 +61,7 @@ def scenario(seed: int) -> dict[str, Any]:
         for cell in range(rng.choice([1, servers - 1, servers, servers]))
     ]
     faults = [
-        {"at_s": round(rng.uniform(8, 12), 2), "target": target, "kind": kind, "for_s": 15 if kind == "drain" else 5}
+        {"at_s": round(rng.uniform(8, 12), 2), "target": target, "kind": kind, "for_s": 5}
         for target, kind in filter(None, [rng.choice(FAULTS)])
     ]
     return {

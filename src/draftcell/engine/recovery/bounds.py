@@ -2,14 +2,15 @@
 
 import numpy as np
 
-from draftcell.control.estimates.budget import most_prefill_s, most_waited_s
+from draftcell.control.estimates.budget import most_prefill_s
 from draftcell.control.estimates.crowd import Floats
-from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
+from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.replication.timing import HEARTBEAT_S, LATE_S
 
 TAKEOVER_S = 1.0  # to notice the loss of a primary, elect another, and share out its texts
 GROWTH = 0.1  # of a failover's prefill, kept for what replies gain before their copies catch up
 MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
+LEAST_HOSTING_S = 0.4  # with less, a helper could keep up with neither the turns nor the copies
 COPY_S = 3.0  # that a copy may wait behind new prompts
 
 
@@ -18,14 +19,23 @@ def most_cold_s(batch_s: float, chunk_s: float) -> float:
     return max((1 - GROWTH) * most_prefill_s(0, TAKEOVER_S, batch_s + chunk_s, 0, PROMISED_RESUME_S), 0.0)
 
 
+def _hosting_s(batch_s: float, chunk_s: float) -> float:
+    """A helper's loss earns no time, and a turn may first have waited there for a running batch and its own."""
+    return most_prefill_s(2 * (batch_s + chunk_s), LATE_S + HEARTBEAT_S, batch_s, chunk_s)
+
+
+def may_host(batch_s: float, chunk_s: float) -> bool:
+    """If not, a helper checks a session alone only because the session's own verifier is lost, leaving or full."""
+    return _hosting_s(batch_s, chunk_s) >= LEAST_HOSTING_S
+
+
 def hosting(batch_s: float, chunk_s: float) -> tuple[float, float]:
     """For sessions that only a helper can check: the wait at which a turn is sent, and the prefill that they may need.
 
-    A helper's loss earns no time. A turn may wait there for a running batch and its own before the loss, and nearly
-    as long on the next verifier. The two figures share most of what the budget leaves.
+    The two share what the budget leaves.
     """
-    left_s = max(most_waited_s(LATE_S + HEARTBEAT_S, batch_s, chunk_s) - 2 * (batch_s + chunk_s), PROMISED_WAIT_S / 4)
-    return 0.4 * left_s, 0.45 * left_s
+    left_s = max(_hosting_s(batch_s, chunk_s), LEAST_HOSTING_S)
+    return 0.45 * left_s, 0.5 * left_s
 
 
 def recoverable(rates: Floats, warm: Floats, most_s: float) -> float:

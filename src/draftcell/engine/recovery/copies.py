@@ -64,7 +64,7 @@ class Copies:
         over = {*np.flatnonzero(parts > 1).tolist(), *too_long.tolist()} - {0}
         for row in sorted(over, key=lambda row: -parts[row]):  # the allowance may not last for all
             self.cover(rows & (np.arange(len(rows)) != row), holders == row, seconds, shared[row])
-        self.hasten(rows, self._exposed(np.where((holders == holdings.host) & holdings.admitted, holders, 0), rows))
+        self.hasten(rows, self._exposed(holders * holdings.admitted, rows))
         return parts
 
     def release(self, rows: Flags, copies: int) -> None:
@@ -81,7 +81,7 @@ class Copies:
                     holdings.helpers[row - 1].forget(self._placement.texts[seat := int(holdings.seats[column])], seat)
 
     def _exposed(self, hosts: Ints, rows: Flags) -> Flags:
-        """The texts of each helper whose loss would overdraw the budget now."""
+        """The texts of each helper whose loss would overdraw the budget, once it checks them."""
         holdings, pace, away = self._holdings, self._placement.prefill.pace, hosts > 0
         if not away.any():
             return away

@@ -21,6 +21,7 @@ from draftcell.engine.recovery.bounds import (
     GROWTH,
     MOVE_S,
     hosting,
+    may_host,
     most_cold_s,
     recoverable,
     slow_standbys,
@@ -199,7 +200,8 @@ class RecoveryGuard:
             parts = copies.spare_each(holders, staying, AIM * exposed_s)
         self._keep_warm(copies, around, exposed_s)
         self._spend_spare_time(copies, around)
-        self._invite(staying & (parts < 1) & (holdings.overload_s() == 0), around, now)
+        willing = staying & (may_host(pace.batch_s, pace.chunk_s) or holdings.leaving[0])
+        self._invite(willing & (parts < 1) & (holdings.overload_s() == 0), around, now)
 
     def _invite(self, rows: Flags, around: Surroundings, now: float) -> None:
         """These helpers may take on more sessions, through slots that they offer or as new ones start.
