@@ -265,6 +265,7 @@ class Node:
             resources.loop.wake()
         elif isinstance(message, peer.Warm):
             stock = self.lender.stock(message, resources.checked(), self._may_help(), resources.draining)
+            stock.starting = resources.starting()
             self._send(sender.name, stock)
             resources.loop.wake()
         elif (cell := self.cells.get(message.cell)) is not None:

@@ -75,6 +75,10 @@ class Resources:
         """Of those, the ones with a session."""
         return sum(scheduler.at_home for scheduler in self.loop.schedulers)
 
+    def starting(self) -> int:
+        """Of those, the ones that are not yet admitted."""
+        return sum(scheduler.placement.starting for scheduler in self.loop.schedulers)
+
     def room(self, expected: int) -> int:
         """For the sessions of a cell that moves here, beside those that are expected."""
         return max(capacity.sessions(self.cost, after_loss=True) - self.sessions() - expected, 0)
@@ -231,6 +235,7 @@ class Service:
         lenders = [name for name in dict.fromkeys((*nearby, *standbys)) if name != me and fleet.lend]
         others_s = [other.placement.recovery_s for other in loop.schedulers if other is not self.scheduler]
         own = self._resources.lender.summary(self._context.cell, self._resources.checked(), self._resources.draining)
+        own.starting = self._resources.starting()
         most = capacity.sessions(self._resources.cost, after_loss=True)
         return Surroundings(standbys, lenders, me == home, others_s, own, self.scheduler.running, most)
 

@@ -350,6 +350,7 @@ class Stock(Message):
     sessions: Count = 0  # that it checks for all other cells
     turns_s: Rate = 0.0  # that its verifier can give, with no drafts
     leaving_s: float = 0.0  # within which it should have nothing left to check, if it is leaving
+    starting: Count = 0  # of `sessions`, those that are not yet admitted
 
 
 class Loan(Struct, array_like=True, gc=False):

@@ -1,8 +1,11 @@
 """The sizes of prefill, from what a verifier's batches have cost."""
 
-from math import ceil, inf
+from math import inf
+
+import numpy as np
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART, VerifierCost
+from draftcell.control.estimates.crowd import Floats
 
 CHUNK_BATCHES = 2  # so that a chunk spreads a batch's fixed cost
 LEAST_CHUNK, MOST_CHUNK = 0.09, 0.3  # of the longest wait
@@ -59,18 +62,22 @@ class PrefillPace:
 
     def tokens_s(self, sessions: int) -> float:
         """How fast this verifier prefills while it gives so many sessions only their turns."""
-        prefill_s = self._cost.prefill_token_s
-        chunk_s = min(self.chunk_s, max(self._max_batch_tokens - self._cost.max_batch, 1) * prefill_s)
-        turns = sessions * self.batch_s / self._cost.max_batch / LONGEST_WAIT_S
-        return max(min(chunk_s / (chunk_s + self.batch_s), 1 - turns), 1 - TURNS_PART) / prefill_s
+        return float(self.rates(np.array(sessions)))
 
-    def crowded_tokens_s(self, sessions: float) -> float:
+    def rates(self, sessions: Floats) -> Floats:
+        """The same for each of these counts."""
+        prefill_s, batch_s = self._cost.prefill_token_s, self.batch_s
+        chunk_s = min(self.chunk_s, max(self._max_batch_tokens - self._cost.max_batch, 1) * prefill_s)
+        turns = sessions * batch_s / self._cost.max_batch / LONGEST_WAIT_S
+        return np.maximum(np.minimum(chunk_s / (chunk_s + batch_s), 1 - turns), 1 - TURNS_PART) / prefill_s
+
+    def crowded_rates(self, sessions: Floats) -> Floats:
         """The same, erring low. A round takes whole batches, and prefill has a slot in each."""
         slots = self._cost.max_batch
-        return self.tokens_s(slots * ceil(sessions / max(slots - 1, 1)))
+        return self.rates(slots * np.ceil(sessions / max(slots - 1, 1)))
 
-    def most_sessions(self, tokens_s: float) -> int | None:
-        """With which `crowded_tokens_s` is at least that, or as high as it can be. None if it always is."""
-        if (part := min(tokens_s, self.tokens_s(0)) * self._cost.prefill_token_s) <= 1 - TURNS_PART:
-            return None
-        return max(int((1 - part) * LONGEST_WAIT_S / self.batch_s), 1) * max(self._cost.max_batch - 1, 1)
+    def most_sessions(self, rates: Floats) -> Floats:
+        """With which `crowded_rates` are at least these, or as high as they can be. Endless if they always are."""
+        parts = np.minimum(rates, self.tokens_s(0)) * self._cost.prefill_token_s
+        batches = np.floor((1 - parts) * LONGEST_WAIT_S / self.batch_s + 1e-9).clip(1)
+        return np.where(parts > 1 - TURNS_PART + 1e-9, batches * max(self._cost.max_batch - 1, 1), inf)

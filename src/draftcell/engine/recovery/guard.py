@@ -27,7 +27,8 @@ from draftcell.engine.recovery.bounds import (
     slow_standbys,
 )
 from draftcell.engine.recovery.copies import Copies
-from draftcell.engine.recovery.holdings import Heirs, Holdings
+from draftcell.engine.recovery.heirs import Heirs
+from draftcell.engine.recovery.holdings import Holdings
 from draftcell.engine.recovery.hosts import rehost
 from draftcell.engine.recovery.placement import NOWHERE, Placement
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
@@ -191,6 +192,7 @@ class RecoveryGuard:
         lacking = holdings.cold[holdings.host, columns] * holdings.admitted
         helpers.hurried = lacking[lacking > pace.top_up].sum() > pace.tokens(pace.chunk_s)
         self._assess(holdings, around, now)
+        self._limit_turns(holdings, now)
         copies = Copies(placement, holdings, self._life_s(holdings, elapsed_s), now)
         staying, (_, exposed_s) = holdings.staying, hosting(pace.batch_s, pace.chunk_s)
         parts = np.zeros(len(staying))
@@ -243,16 +245,7 @@ class RecoveryGuard:
         if self.recovery_s <= self.most_s or self._recoverable_at == inf:
             self._recoverable_at = now
         self._room = float(holdings.room[heirs].sum()) if heirs.any() else inf
-        # With one helper, the loss of this server would stop the cell, however quick the prefill.
-        most = holdings.most_sessions(
-            heirs & (len(heirs) > 2), self.recovery_s * (1 - GROWTH) / max(self.most_s, MOVE_S)
-        )
-        starting = np.count_nonzero((holdings.host == 0) & ~holdings.admitted)
-        self._may_start = placement.prefill.budget.most_sessions(now) - (holdings.sessions[0] - starting)
-        if holdings.urgent[0] > MOVE_S * holdings.rates[0]:  # their turns would slow a recovery that is under way
-            self._may_start = 0
         for row, helper in enumerate(holdings.helpers, start=1):
-            helper.most_sessions = most.get(row)
             helper.claim = ceil(heirs[row] * holdings.room[row] / max(self._room, 1) * max(peak, 1))
         text = int(holdings.whole[holdings.admitted].sum())
         if not text or (heirs.any() and text <= self._room) or self.inheritable_at == inf:
@@ -263,6 +256,16 @@ class RecoveryGuard:
         if self._movers is None or (self._movers.seconds() < self._nearest[0] - MOVE_S and not self._outrun(now)):
             self._nearest = self._movers.seconds() if self._movers else inf, now
 
+    def _limit_turns(self, holdings: Holdings, now: float) -> None:
+        """A verifier's new sessions slow its prefill, so they wait if a recovery, under way or not, would be late."""
+        spent = self.recovery_s * (1 - GROWTH) / max(self.most_s, MOVE_S)
+        # With one helper, the loss of this server would stop the cell however quick the prefill.
+        most = self._heirs.most_sessions(spent) if len(holdings.helpers) > 1 else {}
+        for row, helper in enumerate(holdings.helpers, start=1):
+            helper.most_sessions = most.get(row)
+        recovering = holdings.urgent[0] > MOVE_S * holdings.rates[0]
+        self._may_start = 0 if recovering else self._placement.prefill.budget.most_sessions(now) - holdings.running[0]
+
     def _keep_warm(self, copies: Copies, around: Surroundings, exposed_s: float) -> None:
         """For the loss of this server, for a planned move, and for the loss of an heir just after either."""
         holdings, heirs = self._holdings, self._heirs.rows
@@ -272,7 +275,7 @@ class RecoveryGuard:
             copies.cover(movers.rows, columns, AIM * MOVE_S * bool(around.lenders))
         if not heirs.any():
             return
-        rates, most_s = self._heirs.rates, self.most_s / (1 - GROWTH)
+        rates, most_s = self._heirs.rates(), self.most_s / (1 - GROWTH)
         bound_s = recoverable(rates, self._heirs.warm, most_s) / rates.sum()
         left_s = max(AIM * most_s - self._others_s, bound_s / (1 + len(around.others_s)))
         seconds = min(bound_s, left_s) * rates.sum() / holdings.rates[heirs].sum()  # at the rates that they have now

@@ -9,10 +9,8 @@ from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.helpers import Helper
 from draftcell.engine.lending.overflow import ROUND_S
 from draftcell.engine.prefill.text import Entry, Rank
-from draftcell.engine.recovery.bounds import prefill_s
 from draftcell.engine.recovery.placement import HOME, NOWHERE, Placement
 from draftcell.engine.runner import SLOW
-from draftcell.models.base import NO_LIMIT
 from draftcell.protocol.peer import Stock
 
 
@@ -21,7 +19,7 @@ class Holdings:
 
     def __init__(self, placement: Placement, home: Stock, helpers: list[Helper], lenders: list[str]) -> None:
         texts, stocks = placement.texts, [home, *(helper.stock for helper in helpers)]
-        self.helpers, self._pace = helpers, placement.prefill.pace
+        self.helpers, self.pace = helpers, placement.prefill.pace
         self.rates: Floats = np.array([stock.tokens_s for stock in stocks])
         self.urgent, self.room, self.free = np.array([(s.urgent_tokens, s.room, s.free) for s in stocks], float).T
         self.leaving: Flags = np.array([stock.leaving for stock in stocks])
@@ -57,6 +55,7 @@ class Holdings:
 
         self.sessions: Ints = np.bincount(self.host[self.host > 0], minlength=len(stocks))
         self.sessions += [stock.sessions for stock in stocks]  # that each checks, for any cell
+        self.running: Ints = self.sessions - [stock.starting for stock in stocks]  # of those, the admitted
 
         self.cold: Ints = np.tile(self.whole, (len(stocks), 1))
         self.rank: Ints = np.full_like(self.cold, Rank.NONE)
@@ -85,21 +84,6 @@ class Holdings:
         """By how much each one's round of turns would be too long, with one more session."""
         return np.maximum((self.sessions + 1) / self.turns_s - ROUND_S, 0)
 
-    def rates_as_heirs(self, rows: Flags) -> Floats:
-        """How fast these would prefill, once they had also shared out the turns that the home verifier gives."""
-        inherited, pace = self.sessions[0] / rows.sum(), self._pace
-        kept = [pace.crowded_tokens_s(own + inherited) / pace.tokens_s(own) for own in self.sessions[rows].tolist()]
-        rates: Floats = self.rates[rows] * kept
-        return rates
-
-    def most_sessions(self, rows: Flags, part: float) -> dict[int, int]:
-        """By row, the sessions with which these heirs would keep that part of their rates, if any would be too many."""
-        inherited, pace, most = self.sessions[0] / max(rows.sum(), 1), self._pace, {}
-        for row in np.flatnonzero(rows).tolist():
-            if (total := pace.most_sessions(part * pace.crowded_tokens_s(self.sessions[row] + inherited))) is not None:
-                most[row] = max(int(total - inherited), 0)
-        return most
-
     def elsewhere(self, lacking: Ints, rows: Flags, holders: Ints) -> Ints:
         """The least of each text that these rows lack, by that table, once its holder is lost."""
         left = rows[:, None] & (np.arange(len(rows))[:, None] != holders)
@@ -111,39 +95,3 @@ class Holdings:
 
     def rows(self, names: list[str]) -> Flags:
         return np.array([False, *(helper.name in names for helper in self.helpers)])
-
-
-class Heirs:
-    """Owns the estimate of how long some verifiers would take to prefill a cell. With none, one empty verifier."""
-
-    def __init__(self, holdings: Holdings, rows: Flags) -> None:
-        self.rows = rows
-        self.prefixes = {key for row in np.flatnonzero(rows) for key in holdings.helpers[row - 1].stock.prefixes}
-        self._refused = NO_LIMIT
-        cold = holdings.cold[rows] if rows.any() else holdings.whole[None]
-        self.rates = rates = holdings.rates_as_heirs(rows) if rows.any() else holdings.rates[:1]
-        self._start_s = holdings.prefixes[rows] / rates if rows.any() else np.zeros(1)
-        least, admitted = cold.min(axis=0), holdings.admitted
-        self._tokens, self._longest = least[admitted].sum(), least[admitted].max(initial=0)
-        self._waiting = dict(zip(holdings.seats[~admitted].tolist(), least[~admitted].tolist(), strict=True))
-        # The rest of a text is quick to prefill only on the heir that has its beginning.
-        begun = (least < holdings.whole) & admitted
-        best = cold[:, begun].argmin(axis=0)
-        rests, wholes = (np.bincount(best, tokens[begun], len(cold)) for tokens in (least, holdings.whole))
-        self._busiest_s = float(np.minimum(rests / rates, wholes / rates.sum()).max())
-        self.warm: Floats = (wholes - rests).astype(float)
-
-    def seconds(self, more: int = 0) -> float:
-        """For the admitted sessions, and one more with so many cold tokens."""
-        together_s = prefill_s(self._tokens + more, max(self._longest, more), self.rates, self._start_s)
-        return max(together_s, self._busiest_s)
-
-    def admit(self, seat: int, whole: int, most_s: float) -> bool:
-        """Count one more session, if the prefill then takes no longer than that. `whole` is its text's length."""
-        cold = min(self._waiting.get(seat, whole), whole)
-        if fits := cold < self._refused and self.seconds(cold) <= most_s:
-            self._tokens, self._longest = self._tokens + cold, max(self._longest, cold)
-            self._waiting.pop(seat, None)
-        else:
-            self._refused = min(self._refused, cold)
-        return fits

@@ -80,6 +80,11 @@ class Placement:
         return len(self.texts) - self.away
 
     @property
+    def starting(self) -> int:
+        """Of the texts at home, those of sessions that are not yet admitted."""
+        return int(np.count_nonzero(self.unadmitted & (self.host == HOME)))
+
+    @property
     def with_checks(self) -> int:
         """The tokens that the next checks will prefill."""
         return sum(self._with_check.values())
