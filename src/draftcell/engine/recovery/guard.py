@@ -21,7 +21,6 @@ from draftcell.engine.recovery.bounds import (
     GROWTH,
     MOVE_S,
     hosting,
-    may_host,
     most_cold_s,
     recoverable,
     slow_standbys,
@@ -202,8 +201,7 @@ class RecoveryGuard:
             parts = copies.spare_each(holders, staying, AIM * exposed_s)
         self._keep_warm(copies, around, exposed_s)
         self._spend_spare_time(copies, around)
-        willing = staying & (may_host(pace.batch_s, pace.chunk_s) or holdings.leaving[0])
-        self._invite(willing & (parts < 1) & (holdings.overload_s() == 0), around, now)
+        self._invite(staying & (parts < 1) & (holdings.overload_s() == 0), around, now)
 
     def _invite(self, rows: Flags, around: Surroundings, now: float) -> None:
         """These helpers may take on more sessions, through slots that they offer or as new ones start.
@@ -213,7 +211,7 @@ class RecoveryGuard:
         holdings, placement = self._holdings, self._placement
         sessions = np.bincount(holdings.host, minlength=len(rows)).tolist()
         most = inf if holdings.leaving[0] else 0 if around.at_home else around.own.sessions - self._full()
-        placement.emptiest = []
+        placement.emptiest, willing = [], placement.may_host or holdings.leaving[0]
         for row, helper in enumerate(holdings.helpers, start=1):
             if helper.sessions and not sessions[row]:
                 helper.poll_at = now  # it may be waiting to stop
@@ -222,7 +220,7 @@ class RecoveryGuard:
             if rows[row] and slots and holdings.room[row] > placement.prefill.budget.kept:
                 helper.lendable[holdings.seats] = holdings.cold[row] <= placement.prefill.pace.top_up
             wanted = helper.sessions < FULL_BATCHES * slots and around.own.sessions > self._full()
-            if rows[row] and (wanted or helper.stock.sessions + helper.sessions < most):
+            if rows[row] and willing and (wanted or helper.stock.sessions + helper.sessions < most):
                 placement.emptiest.append(helper)
 
     def _assess(self, holdings: Holdings, around: Surroundings, now: float) -> None:

@@ -17,7 +17,7 @@ from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText, Rank
-from draftcell.engine.recovery.bounds import hosting
+from draftcell.engine.recovery.bounds import hosting, may_host
 from draftcell.models.base import CRASHES, NO_LIMIT, Job
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.protocol.peer import Stock
@@ -83,6 +83,10 @@ class Placement:
     def starting(self) -> int:
         """Of the texts at home, those of sessions that are not yet admitted."""
         return int(np.count_nonzero(self.unadmitted & (self.host == HOME)))
+
+    @property
+    def may_host(self) -> bool:
+        return may_host(self.prefill.pace.batch_s, self.prefill.pace.chunk_s)
 
     @property
     def with_checks(self) -> int:
@@ -337,7 +341,7 @@ class Placement:
             if (number := self.host[seat]) == helper.number:
                 continue
             host = self._helpers.numbered.get(number)
-            if number == HOME and self.nearly_home(seat):
+            if number == HOME and (self.nearly_home(seat) or not self.may_host):
                 self.bring_home(seat)
             elif host is None or (self.hosted[seat] and length - host.warm[seat] > self.prefill.pace.top_up):
                 self._send_away(seat, helper.number)
