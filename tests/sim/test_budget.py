@@ -59,3 +59,20 @@ def test_turns_go_on_when_a_small_helper_is_lost_just_after_a_failover(seed):
     sim.run_for(3)
     sim.faults.inject("pause", cell=3)
     sim.conclude()
+
+
+def test_a_slow_helper_is_given_no_session_whose_turn_its_loss_would_make_late():
+    verifier = {"max_batch": 8, "fixed_ms": 300, "jitter": 0.3, "prefill_token_ms": 1, "cache_tokens": 40_000}
+    readers = [{"cell": cell, "count": 3, "prompt_bytes": 2000, "reply_tokens": 2} for cell in (1, 2)]
+    sim = fleet(verifier, {"count": 40, "prompt_bytes": [100, 300], "reply_tokens": [5, 30]}, *readers, lend=True)
+    sim.run_for(11)
+    sim.faults.inject("pause", sim.machines["s1"])
+    sim.conclude()
+
+
+def test_crowds_that_wait_for_admission_do_not_count_as_turns_and_keep_themselves_out():
+    verifier = {"max_batch": 8, "fixed_ms": 200, "prefill_token_ms": 1.7, "cache_tokens": 80_000}
+    riders = {"count": 50, "prompt_bytes": [100, 900], "reply_tokens": 600}
+    sim = fleet(verifier, *(riders | {"cell": cell} for cell in range(3)), lend=True)
+    sim.run_for(4)
+    assert all(sim.primary(cell).node.resources.loop.running() >= 7 for cell in range(3))
