@@ -20,7 +20,8 @@ class Heirs:
         self._refused, self._pace = NO_LIMIT, holdings.pace
         among = rows if rows.any() else np.arange(len(rows)) == 0
         cold = holdings.cold[rows] if rows.any() else holdings.whole[None]
-        self._speeds = holdings.rates[among] / holdings.pace.rates(holdings.sessions[among])  # beside this verifier
+        # How much quicker each is than this verifier would be in its place.
+        self._speeds = (holdings.rates / holdings.pace.rates(holdings.sessions.astype(float)))[among]
         self._own, self._inherited = (holdings.running * rows)[among], int(holdings.running[0])
         self._prefixes = (holdings.prefixes * rows)[among]
         least, admitted = cold.min(axis=0), holdings.admitted
@@ -34,7 +35,8 @@ class Heirs:
 
     def rates(self, more: int = 0) -> Floats:
         """Once they had also shared out the turns that the home verifier gives, and so many more sessions."""
-        return self._speeds * self._pace.crowded_rates(self._own + (self._inherited + more) / len(self._own))
+        sessions: Floats = self._own + (self._inherited + more) / len(self._own)
+        return self._pace.crowded_rates(sessions) * self._speeds
 
     def seconds(self, cold: int | None = None) -> float:
         """For the admitted sessions, and for one more if its cold tokens are given."""

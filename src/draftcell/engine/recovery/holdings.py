@@ -55,7 +55,7 @@ class Holdings:
 
         self.sessions: Ints = np.bincount(self.host[self.host > 0], minlength=len(stocks))
         self.sessions += [stock.sessions for stock in stocks]  # that each checks, for any cell
-        self.running: Ints = self.sessions - [stock.starting for stock in stocks]  # of those, the admitted
+        self.running: Floats = self.sessions - np.array([s.starting for s in stocks], float)  # of those, the admitted
 
         self.cold: Ints = np.tile(self.whole, (len(stocks), 1))
         self.rank: Ints = np.full_like(self.cold, Rank.NONE)
