@@ -101,7 +101,8 @@ class BatchPlanner:
         top_ups += sum(job.prefill for job in _jobs_of(guests))
 
         kept = top_ups + slots + (owed if recovering else wanted)  # of the batch's tokens
-        if recovering and slots:  # only turns that are due have slots, and a chunk should not end where one text does
+        # Only the turns that are due keep their slots, or a chunk would end where one text does.
+        if slots and (recovering or prefill.overdrawn()):
             slots = 2 * texts
         spare_s, slots = spare_s - top_ups * cost.prefill_token_s, min(slots, space.slots - owed)
         jobs = self._prefills(spare_s, slots, kept, space) if prefill.needed else []

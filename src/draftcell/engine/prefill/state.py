@@ -5,7 +5,7 @@ from draftcell.engine.prefill.budget import CacheBudget
 from draftcell.engine.prefill.cache import Cache, Space
 from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.engine.prefill.queue import PrefillQueue
-from draftcell.engine.prefill.text import CachedText, Rank
+from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
 from draftcell.models.base import Job, Verifier
 
 REFRESH_EVERY_S = 0.25
@@ -38,6 +38,10 @@ class Prefill:
         """Phones are waiting for more prefill than can go beside the usual checks."""
         most = self.pace.tokens(self.pace.batch_s)
         return bool(self.queue.waiting[Rank.URGENT]) and self.queue.tokens(Rank.URGENT, most) > most
+
+    def overdrawn(self) -> bool:
+        """Some cell's budget waits for a copy. Replies would outgrow copies that were topped up one a batch."""
+        return any(text.deadline == AT_ONCE for text in self.queue.waiting[Rank.NEW])
 
     def backlog(self) -> tuple[int, float]:
         """How many texts cannot wait for an idle verifier, and the prefill that phones wait for, up to a wait."""

@@ -4,9 +4,12 @@ from array import array
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum
+from math import inf
 
 from draftcell.models.base import Job
 from draftcell.protocol.phone import Request
+
+AT_ONCE = -inf  # the deadline of a copy without which a loss would break a promise
 
 
 class Rank(IntEnum):

@@ -5,12 +5,11 @@ are copied first, since the others may end before anyone needs them.
 """
 
 from itertools import compress
-from math import inf
 
 import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats, Ints, one_by_one
-from draftcell.engine.prefill.text import Rank
+from draftcell.engine.prefill.text import AT_ONCE, Rank
 from draftcell.engine.recovery.bounds import COPY_S, MOVE_S, hosting
 from draftcell.engine.recovery.holdings import Holdings
 from draftcell.engine.recovery.placement import NOWHERE, Placement
@@ -64,7 +63,8 @@ class Copies:
         over = {*np.flatnonzero(parts > 1).tolist(), *too_long.tolist()} - {0}
         for row in sorted(over, key=lambda row: -parts[row]):  # the allowance may not last for all
             self.cover(rows & (np.arange(len(rows)) != row), holders == row, seconds, shared[row])
-        self.hasten(rows, self._exposed(holders * holdings.admitted, rows))
+        worth_a_slot = holdings.cold > self._placement.prefill.pace.top_up  # less is prefilled with a check
+        self.hasten(rows, self._exposed(holders * holdings.admitted, rows) & worth_a_slot)
         return parts
 
     def release(self, rows: Flags, copies: int) -> None:
@@ -90,23 +90,22 @@ class Copies:
         exposed: Flags = (alone > exposed_s * (rates.sum() - rates))[hosts] & away
         return exposed
 
-    def hasten(self, rows: Flags, columns: Flags) -> None:
-        """The budget is overdrawn until these texts' copies are made, so those go ahead of new prompts.
+    def hasten(self, rows: Flags, copies: Flags) -> None:
+        """The budget is overdrawn until these copies are made, so those go ahead of new prompts.
 
         A verifier eases its pace for such a text, but gives one that is only kept warm the time that is left. A drain
         needs the same time and room, and goes first while it lasts.
         """
         holdings, placement = self._holdings, self._placement
-        if not columns.any() or (holdings.leaving & (holdings.leaving_s > 0)).any():
+        if not copies.any() or (holdings.leaving & (holdings.leaving_s > 0)).any():
             return
-        worth_a_slot = holdings.cold > placement.prefill.pace.top_up
-        ordered = rows[:, None] & (holdings.planned < holdings.cold) & worth_a_slot
-        for row, column in np.argwhere(ordered & columns).tolist():
+        ordered = rows[:, None] & (holdings.planned < holdings.cold)
+        for row, column in np.argwhere(ordered & copies).tolist():
             text = placement.texts[seat := int(holdings.seats[column])]
             if row and (helper := holdings.helpers[row - 1]).rank[seat] == Rank.NEEDED:
-                helper.order(seat, len(text.tokens), Rank.NEW, -inf)
+                helper.order(seat, len(text.tokens), Rank.NEW, AT_ONCE)
             elif not row and text.rank == Rank.NEEDED and placement.prefill.queue.holds(text):
-                placement.prefill.queue.add(text, Rank.NEW, -inf)
+                placement.prefill.queue.add(text, Rank.NEW, AT_ONCE)
 
     def _order(self, rows: Flags, columns: Ints, rank: Rank) -> None:
         """A review may order most of a cell's texts between two batches, so this keeps NumPy out of its loop."""

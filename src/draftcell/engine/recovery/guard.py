@@ -36,6 +36,7 @@ from draftcell.protocol.phone import Request
 
 FULL_BATCHES = 2  # of sessions; a verifier with fewer has empty slots, so text is worth bringing to it
 AIM = 0.6  # of a bound that has no slack of its own, since copies lag behind the text
+HURRY = 0.8  # of the prefill that a failover has time for, past which copies go ahead of new prompts
 UNNOTICED = 0.03  # of a busy verifier's time
 RATE_SMOOTHING = 0.03  # of a session's rate of tokens, at each review
 
@@ -279,7 +280,8 @@ class RecoveryGuard:
         seconds = min(bound_s, left_s) * rates.sum() / holdings.rates[heirs].sum()  # at the rates that they have now
         overdrawn = self.recovery_s > self.most_s  # texts have grown, or heirs have become busy, since admission
         copies.cover(heirs, holdings.admitted if overdrawn else every, seconds)
-        copies.hasten(heirs, every & overdrawn)  # a newcomer's copy too, since it holds a part of the allowance
+        # A newcomer's copy is hurried too, since it holds a part of the allowance.
+        copies.hasten(heirs, every & (self.recovery_s > HURRY * self.most_s))
         # Two losses are allowed for in all, so one that has already happened counts.
         whole = 2 < len(rates) == len(around.lenders)
         narrow = whole and holdings.whole.sum() / len(rates) > exposed_s * (rates.sum() - rates.max())
