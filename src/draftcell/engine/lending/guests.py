@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.prefill.text import CachedText, Rank
+from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
 from draftcell.models.base import Verdict
 from draftcell.protocol.limits import MAX_SEATS, STATUS_EVERY_S
 from draftcell.protocol.peer import Excerpt, Warm
@@ -96,7 +96,7 @@ class GuestTexts:
         for excerpt, rank, within_s in warm.orders:
             if (text := self.extend(warm.cell, excerpt, now)) is not None:
                 queue.add(text, Rank(rank), now + within_s)
-                if rank <= Rank.NEW:
+                if rank <= Rank.NEW and within_s != AT_ONCE:  # it will be checked here
                     text.live_until = now + max(within_s, 0) + LIVE_S
         return {
             session: (len(text.tokens), text.missing(), text.rank if queue.holds(text) else Rank.NONE)

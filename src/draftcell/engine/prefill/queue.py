@@ -4,7 +4,7 @@ from itertools import islice
 from operator import attrgetter
 
 from draftcell.engine.prefill.cache import Cache, Space
-from draftcell.engine.prefill.text import CachedText, Rank
+from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
 from draftcell.models.base import NO_LIMIT, Job
 
 
@@ -56,7 +56,8 @@ class PrefillQueue:
         for text in texts:
             if most_tokens <= 0 or not space.slots:
                 break
-            if text.rank >= Rank.NEEDED and text.missing() and _checked_here(text, space.now):
+            only_warm = text.rank >= Rank.NEEDED or text.deadline == AT_ONCE
+            if only_warm and text.missing() and _checked_here(text, space.now):
                 continue
             more = self._cache.prefill(text, most_tokens, space)
             jobs += more
