@@ -38,7 +38,7 @@ def test_a_late_ask_that_is_refused_takes_no_share(finished):
 def test_a_reply_that_began_in_the_next_cell_does_not_wait_with_the_newcomers_on_its_return(monkeypatch):
     sim = fleet({"max_batch": 8, "fixed_ms": 40, "prefill_token_ms": 0.1}, 2, 2)
     sim.run_for(3)
-    monkeypatch.setattr("draftcell.engine.recovery.holdings.Heirs.admit", lambda *_: False)
+    monkeypatch.setattr("draftcell.engine.recovery.heirs.Heirs.admit", lambda *_: False)
     first = Probe(sim)
     first.send(wire.Ask(1, LONG))
     sim.run_for(0.5)
