@@ -18,7 +18,8 @@ An escaped marker was hidden only from the added tokens. A Unigram vocabulary li
 ## The fix
 
 - A list of decoders is looked into. On loading, up to 4,000 pieces are compared with the library's own decoding, and a model that differs is refused.
-- A marker that the vocabulary can produce is renamed there too. Such a tokenizer always encodes that way, since its normaliser can make a marker of other characters, such as full-width brackets.
+- A marker that the vocabulary can produce is renamed there too. That copy splits a prompt with an escape, and one in which the vocabulary made a marker of other characters, such as full-width brackets.
+  The first version used it for every prompt, which [changed ordinary ones](ordinary-prompts-split-by-aliases.md).
 
 ## The tests
 
@@ -26,5 +27,5 @@ An escaped marker was hidden only from the added tokens. A Unigram vocabulary li
 
 ## What it cost
 
-A WordPiece model no longer starts. A model with such a vocabulary holds its tokenizer twice from its first prompt. If a saved prompt of one has a typed marker, it is split differently after the upgrade.
+A WordPiece model no longer starts. If a saved prompt of a model with such a vocabulary has a typed marker, it is split differently after the upgrade.
 The fingerprint still leaves the decoder out, since changing it would shut out every existing data folder.

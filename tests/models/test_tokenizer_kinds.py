@@ -13,13 +13,14 @@ pytestmark = pytest.mark.models
 LETTERS = sorted(set(string.printable) - set(string.whitespace))
 
 
-def text_of(folder, model, pre_tokenizer, decoder, normalizer=None):
+def text_of(folder, model, pre_tokenizer, decoder, normalizer=None, added=()):
     import transformers
     from tokenizers import Tokenizer
 
     core = Tokenizer(model)
     core.normalizer, core.pre_tokenizer, core.decoder = normalizer, pre_tokenizer, decoder
     library = transformers.PreTrainedTokenizerFast(tokenizer_object=core, bos_token="<s>", eos_token="</s>")
+    library.add_tokens(list(added))
     library.chat_template = TEMPLATE
     library.save_pretrained(folder)
     (folder / "config.json").write_text("{}")
@@ -62,3 +63,40 @@ def test_a_decoder_whose_text_is_not_its_pieces_is_refused(tmp_path):
     model = models.WordPiece({"[UNK]": 0, "a": 1, "train": 2, "##s": 3}, unk_token="[UNK]")
     with pytest.raises(UserError, match="decoder must be"):
         text_of(tmp_path, model, pre_tokenizers.Whitespace(), decoders.WordPiece())
+
+
+@pytest.mark.parametrize("said", ["Next train?", "To \u4e2d?", "To \u00e9?"])
+@pytest.mark.parametrize("byte_fallback", [False, True])
+def test_a_prompt_with_no_typed_marker_is_split_as_by_the_library(tmp_path, said, byte_fallback):
+    """The library strips the end of the whole text, and only then cuts it at the markers that are normalised."""
+    from tokenizers import decoders, models, normalizers, pre_tokenizers
+
+    accent = ["<0xC3>", "<0xA9>"]
+    vocabulary = [(spelling, -1.0) for spelling in ["<s>", "</s>", "<unk>", "▁", *LETTERS, *accent]]
+    text, library = text_of(
+        tmp_path,
+        models.Unigram(vocabulary, 2, byte_fallback),
+        pre_tokenizers.Metaspace(),
+        decoders.Sequence([decoders.ByteFallback(), decoders.Metaspace()]),
+        normalizers.Strip(left=False, right=True),
+        added=["<|user|>", "<|assistant|>", "<unk>", *accent],
+    )
+    prompt = f"<|user|> {said} <|assistant|> Soon</s>"
+    assert text.encode(prompt) == library.encode(prompt)
+
+
+@pytest.mark.parametrize("in_vocabulary", [False, True])
+@pytest.mark.parametrize("kind", ["merges", "unigram"])
+def test_a_marker_may_have_characters_that_the_vocabulary_lacks(tmp_path, kind, in_vocabulary):
+    from tokenizers import decoders, models, pre_tokenizers
+
+    marker = "<\uff5cUser\uff5c>"
+    spellings = sorted(pre_tokenizers.ByteLevel.alphabet()) + [marker] * in_vocabulary
+    model = {
+        "merges": models.BPE({spelling: number for number, spelling in enumerate(spellings)}, [], unk_token="<unk>"),
+        "unigram": models.Unigram([(spelling, -1.0) for spelling in spellings], None),
+    }[kind]
+    splitter = pre_tokenizers.ByteLevel(add_prefix_space=False)
+    text, library = text_of(tmp_path, model, splitter, decoders.ByteLevel(), added=[marker])
+    assert text.encode(f"{marker}Hi") == library.encode(f"{marker}Hi")
+    assert library.convert_tokens_to_ids(marker) not in text.encode(text.chat_prompt([ChatMessage("user", marker)]))

@@ -16,6 +16,7 @@ from tokenizers.models import WordLevel
 # text, which is how a message that spells a marker stays a message.
 ESCAPE = "\ufdd0"
 
+BYTE_PIECE = re.compile(r"<0x([0-9A-F]{2})>")
 _BRACKETED = re.compile(r"\s*(<.+>|\[.+\])\s*")
 _ESCAPED = re.compile(f"{ESCAPE}(.)", re.DOTALL)
 
@@ -35,10 +36,10 @@ class Markers:
         }
         # The vocabulary proper may list a marker too, and then finds it in plain text, however that was normalised.
         self._listed = {
-            token.content: number
-            for number, token in self._markers.items()
-            if len(token.content) > 1 and [each.id for each in tokenizer.model.tokenize(token.content)] == [number]
+            token.content: number for number, token in self._markers.items() if _lists(tokenizer, token.content, number)
         }
+        # Ordinary text gives the unknown token too, for any character that the vocabulary lacks.
+        self._only_by_spelling = set(self._listed.values()) - {_unknown(tokenizer)} if self._listed else set()
         self._nonce = secrets.token_hex(16)
         # It has the added tokens and no vocabulary, so it only searches.
         self._finder = Tokenizer(WordLevel({self._nonce: 0}, self._nonce))
@@ -67,14 +68,20 @@ class Markers:
 
         An escaped spelling is split as ordinary text, and all else as the library would split it.
         """
-        aliased = ESCAPE in prompt or self._listed
-        tokenizer, true_ids = self._aliased if aliased else (self._tokenizer, {})
-        if aliased:
-            prompt, places = self._with_aliases(prompt, places)
-        [encoding] = tokenizer.encode_batch([prompt], add_special_tokens=False)  # which lets other threads run
-        offsets = encoding.offsets if places else []
-        tokens = [true_ids.get(token, token) for token in encoding.ids] if true_ids else encoding.ids
-        return tokens, [bisect_left(offsets, place, key=itemgetter(1)) for place in places]
+        if ESCAPE not in prompt:
+            tokens, cuts = _split(self._tokenizer, prompt, places)
+            if not self._has_stray_marker(prompt, tokens):
+                return tokens, cuts
+        # Aliases are cut out before the text is normalised, which can change the blanks beside them.
+        tokenizer, true_ids = self._aliased
+        tokens, cuts = _split(tokenizer, *self._with_aliases(prompt, places))
+        return [true_ids.get(token, token) for token in tokens], cuts
+
+    def _has_stray_marker(self, prompt: str, tokens: list[int]) -> bool:
+        """Whether the vocabulary made a marker where none is spelled, as it may of full-width brackets."""
+        watched = self._only_by_spelling
+        made = sum(token in watched for token in tokens) if watched else 0
+        return made > 0 and made > sum(number in watched for number, _, _ in self._find(prompt))
 
     def _with_aliases(self, text: str, places: Sequence[int]) -> tuple[str, list[int]]:
         """The text with aliases for its markers and without its escapes, and where the places have moved to."""
@@ -112,6 +119,28 @@ class Markers:
             true_ids[token["content"]] = token["id"]
         tokenizer = Tokenizer.from_str(json.dumps(definition))
         return tokenizer, {new: true_ids[token.content] for new, token in tokenizer.get_added_tokens_decoder().items()}
+
+
+def _split(tokenizer: Tokenizer, text: str, places: Sequence[int]) -> tuple[list[int], list[int]]:
+    [encoding] = tokenizer.encode_batch([text], add_special_tokens=False)  # which lets other threads run
+    offsets = encoding.offsets if places else []
+    return encoding.ids, [bisect_left(offsets, place, key=itemgetter(1)) for place in places]
+
+
+def _lists(tokenizer: Tokenizer, spelling: str, number: int) -> bool:
+    """Whether the vocabulary makes this token of its spelling. It needs single characters and bytes for other text."""
+    if len(spelling) == 1 or BYTE_PIECE.fullmatch(spelling):
+        return False
+    try:
+        return [each.id for each in tokenizer.model.tokenize(spelling)] == [number]
+    except Exception:  # the library has no narrower class for a character that it cannot spell
+        return False
+
+
+def _unknown(tokenizer: Tokenizer) -> int | None:
+    model = json.loads(tokenizer.to_str())["model"]
+    number: int | None = tokenizer.token_to_id(model["unk_token"]) if model.get("unk_token") else model.get("unk_id")
+    return number
 
 
 def _rename(model: dict[str, Any], names: dict[str, str]) -> None:

@@ -1,7 +1,6 @@
 """A Hugging Face tokenizer, its chat template, and what its model's files say ends a reply."""
 
 import json
-import re
 from collections.abc import Mapping, Sequence
 from functools import cached_property
 from hashlib import sha256
@@ -16,7 +15,7 @@ from transformers.convert_slow_tokenizer import bytes_to_unicode
 
 from draftcell.errors import UserError
 from draftcell.models.real.files import ModelFiles
-from draftcell.models.real.markers import Markers
+from draftcell.models.real.markers import BYTE_PIECE, Markers
 from draftcell.models.text import ChatMessage, Tool, ToolCall, reply_text
 from draftcell.models.tools import call_text, described, spelled_out
 
@@ -178,6 +177,6 @@ def _bytes_of(spelling: str, byte_level: bool) -> bytes:
     """Vocabularies spell bytes in one of two ways: GPT-2's printable alphabet, or SentencePiece's."""
     if byte_level:
         return bytes(_BYTE_OF[char] for char in spelling) if _BYTE_OF.keys() >= set(spelling) else spelling.encode()
-    if byte := re.fullmatch(r"<0x([0-9A-F]{2})>", spelling):
+    if byte := BYTE_PIECE.fullmatch(spelling):
         return bytes.fromhex(byte[1])
     return spelling.replace("▁", " ").encode()
