@@ -20,7 +20,7 @@ either back still ends every era.
 
 ## The tests
 
-`test_a_write_by_the_last_release_begins_an_era_for_its_own_cell_alone` in `tests/storage/test_breaks.py`. The test before it now puts the database back with each choice of the two files.
+`test_a_write_by_the_last_release_begins_an_era_for_its_own_cell_alone` in `tests/storage/test_breaks.py`. The test before it now puts the database back with each choice of the two files. A test that made a break by touching the database now touches the file of eras.
 On real servers of both releases, three such crashes then failed over in 0.6 to 1.3 s, where the cell had waited until the server returned.
 
 ## What it cost

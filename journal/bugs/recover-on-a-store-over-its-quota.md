@@ -16,6 +16,8 @@ Servers probed the store only by reading. A primary that doubts the store tries 
 
 The probe is now a transaction with a write whose condition never holds. etcd refuses that when it is over its quota, and otherwise changes nothing. `status` shows the failure, and a serving primary does not step down while it lasts.
 
+With SQLite the probe writes a row and rolls it back. At first it returned before the write, and the tester of this fix filled the disk and saw `status` stay green.
+
 ## The tests
 
 `test_a_serving_primary_does_not_step_down_for_a_recovery_that_the_store_would_refuse` in `tests/sim/test_doubt.py`. The tests of the quota and of probes in `tests/storage/test_records.py` use a real etcd.

@@ -22,4 +22,4 @@ A server looks at the folder again whenever its probe of the store succeeds, whi
 
 ## What it cost
 
-Nothing. My first try put the look in a loop that runs only during a drain, and the test caught that. The tester of the fix then restored the folder by moving a symbolic link, which was followed only at the start.
+Nothing. My first try put the look in a loop that runs only during a drain, and the test caught that. The tester of the fix then restored the folder by moving a symbolic link, which was followed only at the start, and found that a server with no cell never probed.

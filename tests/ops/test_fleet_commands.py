@@ -106,7 +106,7 @@ def test_a_dead_standby_that_has_left_the_fleet_file_is_given_up_by_a_cell_that_
         assert ask(fleet)
         with closing(sqlite3.connect(tmp_path / "records.sqlite", isolation_level=None)) as db:
             db.execute("BEGIN EXCLUSIVE")
-            os.utime(tmp_path / "records.sqlite")  # a change that no server made, and so a break
+            os.utime(tmp_path / "records.sqlite-rows")  # a change that no server made, and so a break
             fleet.kill("b")
         fleet.write(replace(fleet.settings, servers=tuple(s for s in fleet.settings.servers if s.name != "b")))
         assert fleet.run("reload").returncode == 0

@@ -1,5 +1,6 @@
 import asyncio
 import os
+import resource
 import shutil
 import signal
 import sqlite3
@@ -294,6 +295,18 @@ def test_a_store_that_is_over_its_quota_says_so(tmp_path):
             with pytest.raises(FailedError, match="over its quota: compact"):
                 await connect().swap(0, None, b"new")
             assert "over its quota: compact" in await connect().probe()
+
+    uvloop.run(run())
+
+
+def test_a_probe_fails_where_sqlite_can_be_read_but_not_written(tmp_path):
+    async def run():
+        async with store("sqlite", tmp_path) as (connect, _):
+            client = connect()
+            assert await client.swap(0, None, b"first") and await client.probe() == ""
+            resource.prlimit(client.records._store._worker.process.pid, resource.RLIMIT_FSIZE, (0, 0))
+            assert await client.read(0) == b"first"
+            assert "disk" in await client.probe()
 
     uvloop.run(run())
 

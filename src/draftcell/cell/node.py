@@ -76,7 +76,7 @@ class Node:
         runner = BatchRunner(verifier, prefill, cost, clock, on_batch)
         loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, clock)
         self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, self._listener, Stalls(clock))
-        self._probes = Probes(network)
+        self._probes = Probes(network, records)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
         self.round_trips_s = self._peers.steady_trips_s
         self.accept_phone = self._listener.accept

@@ -51,10 +51,10 @@ def transact(
             eras[str(cell)] = found, digest(value)
         if new is None:
             return {"era": found, "value": value}
-        if value != old or era not in (None, found):
-            return {"value": False}
         db.execute("CREATE TABLE IF NOT EXISTS records (cell INTEGER PRIMARY KEY, value BLOB NOT NULL)")
         db.execute("INSERT OR REPLACE INTO records VALUES (?, ?)", (cell, bytes.fromhex(new)))
+        if value != old or era not in (None, found):  # only now, so that a probe meets a full disk too
+            return {"value": False}
         db.execute("COMMIT")
         eras[str(cell)] = found, digest(new)
         return {"value": True}

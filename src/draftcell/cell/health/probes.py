@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from math import inf
 
 from draftcell.cell.cell import Cell
-from draftcell.ports import Link, Network
+from draftcell.ports import Link, Network, Records
 from draftcell.protocol.peer import PreVote
 from draftcell.protocol.phone import encode
 from draftcell.protocol.shaper import Shares
@@ -33,10 +33,11 @@ class ShaperProbe:
 class Probes:
     """Owns the probes that are under way, and the failures that the last ones met. `Peers` keeps those of servers."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, records: Records) -> None:
         self.records_failure = ""
         self.shapers: dict[int, ShaperProbe] = {}
         self._network = network
+        self._records = records
         self._due_at = -inf
 
     def tick(self, now: float, cells: Mapping[int, Cell], fleet: Fleet) -> None:
@@ -55,8 +56,7 @@ class Probes:
                 if shaper := cell.settings.shaper:
                     failure = before[number].failure if number in before else ""
                     self.shapers[number] = ShaperProbe(self._network, fleet.url(shaper), number, failure)
-        if cells:
-            next(iter(cells.values())).context.records.probe(self._probed)
+        self._records.probe(self._probed)
 
     def _probed(self, failure: str) -> None:
         self.records_failure = failure
