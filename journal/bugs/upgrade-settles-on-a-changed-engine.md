@@ -24,7 +24,9 @@ A server that holds text and has no hash, or that meets a server of 0.3.0 before
 Before it makes a token, it gives its engine saved replies as drafts (`cell/audit.py`).
 
 - If 192 tokens come back the same, its hash goes with the text, and the others take it.
-- If one differs, it makes no tokens, and still holds its copies. That ends when the session expires, so one bad reply cannot stop a fleet for good.
+- If one differs, it makes no tokens, and still holds its copies. That ends when the session expires, which it does not while its rider waits.
+  So if every engine has changed, one waiting rider keeps the cell stopped until the operator puts the engine back or changes its fingerprint, as the tester of this fix found.
+  That is meant: the only other ways are to drop a saved reply, or to go on with it wrongly.
 - With less text than that, it works, and checks two more replies each second, and two whenever it takes a cell over.
 
 The first version checked replies until they added up to 192 tokens, all in one go. After a quiet upgrade, the first crowd's replies had one token each, so 60 riders waited 7 s, as the tester of this fix found.

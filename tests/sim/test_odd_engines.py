@@ -196,6 +196,20 @@ def test_a_difference_bars_an_engine_only_until_that_session_expires(engines):
     assert not any(machine.node.status().problem for machine in sim.machines.values())
 
 
+def test_a_waiting_riders_reply_outlasts_its_retention_and_goes_on_when_its_engine_is_back(engines):
+    engines.last_release = {"s0", "s1", "s2"}
+    sim = running(LONG_REPLIES | {"count": 1}, retention_s=60, for_s=10)
+    for name in ("s0", "s1", "s2"):
+        engines.last_release.remove(name)
+        engines.change(sim, name, ODD)
+    sim.run_for(100)
+    assert all(machine.node.status().problem for machine in sim.machines.values())
+    for name in ("s0", "s1", "s2"):
+        engines.change(sim, name, MODEL_SEED)
+    assert len(flowing(sim)) == 1
+    sim.conclude(waits_from_s=sim.now_s)
+
+
 def test_two_pairs_that_settled_apart_pass_no_text(engines):
     sim = running(LONG_REPLIES, servers=5)
     for name in ("s2", "s3"):
