@@ -9,6 +9,7 @@ import struct
 import subprocess
 import time
 from contextlib import closing, contextmanager
+from itertools import product
 
 import aiohttp
 import pytest
@@ -196,6 +197,40 @@ def test_no_header_takes_a_packet_past_the_classes(tmp_path):
         assert not is_shaped(handset, 80, fragment=0x4000)  # "do not fragment"
         assert [words for words in range(1, 11) if not is_shaped(handset, port, b"\1" * 4 * words)] == []
         assert [bit for bit in range(14) if not is_shaped(handset, 80, fragment=1 << bit)] == []
+
+
+def classes_of(handset, tags, port, kind=0x0800):
+    """The addresses whose queues a frame with these VLAN tags goes through. "" stands for those with no share."""
+    source, station = socket.inet_aton(handset.address), socket.inet_aton(STATION)
+    header = struct.pack("!BxH4xBBxx4s4s", 0x45, 220, 64, 6, source, station)
+    checksum = -int.from_bytes(header) % 0xFFFF  # a bridge may check it
+    packet = header[:10] + checksum.to_bytes(2) + header[12:] + struct.pack("!HH196x", 9, port)
+    frame = b"\xff" * 6 + b"\2" * 6 + b"".join(struct.pack("!HH", tag, 0x4000) for tag in tags) + kind.to_bytes(2)
+
+    def counts():
+        shown = run("tc -s class show dev dcell0")
+        return set(re.findall(r"class htb (\S+) parent \S+ prio .*\n Sent (\d+) bytes", shown))
+
+    before = counts()
+    with inside(handset.namespace), socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as raw:
+        raw.sendto(frame + packet, ("air", 0))
+    is_shaped(handset, 80)  # which waits for a later packet to arrive
+    until(lambda: " backlog 0b " in run("tc -s qdisc show dev dcell0"))
+    filters = dict(re.findall(r"flowid (\S+).*\n\s+match (\w{8})/ffffffff", run("tc filter show dev dcell0")))
+    return [socket.inet_ntoa(bytes.fromhex(filters[name])) if name in filters else "" for name, _ in counts() - before]
+
+
+def test_no_vlan_tag_takes_a_packet_past_the_classes(tmp_path):
+    with station(1) as (handset,), enforcer_alone(tmp_path) as (_, enforcer):
+        asyncio.run(tell(({"a": 500_000}, {"a": handset.address})))
+        port, kinds = SERVERS[0].port, (0x8100, 0x88A8)
+        for tags in ((), *product(kinds)):
+            assert classes_of(handset, tags, port) == [handset.address]
+            assert classes_of(handset, tags, 80) == classes_of(handset, tags, port, kind=0x0806) == []
+        for tags in (*product(kinds, kinds), kinds * 3):
+            assert classes_of(handset, tags, port) == [""]
+        enforcer.terminate()
+        until(lambda: not run(f"tc filter show dev {BRIDGE} ingress"))
 
 
 @pytest.mark.parametrize("host", ["localhost", "198.18.0.2"])

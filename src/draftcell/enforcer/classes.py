@@ -16,7 +16,11 @@ MOST_ADDRESSES = 2000
 ROOT, JOINING = 1, 2
 LEAST_BIT_S = 8
 ACKS_BIT_S = 1056  # two a second, which a phone with a share may send however thin that is
-FILTER = "parent 1: protocol ip prio 1"
+FILTER = "parent 1: protocol all prio 3"
+# Linux takes a frame's first VLAN tag aside, and `tc` gives that tag's kind as the protocol. Further tags stay in
+# front of the IP header, in any number, so no filter can find the address or the port of such a frame.
+TAGS = (0x8100, 0x88A8)
+MORE_TAGS = tuple(f"match u16 {tag:#x} 0xffff at -2" for tag in TAGS)
 SMALL = "match u16 0 0xff80 at 2"  # under 128 bytes, as acks are even when they report a repeat
 
 
@@ -32,14 +36,18 @@ class Classes:
         self._free = list(reversed(range(MOST_ADDRESSES)))
 
     def set_up(self) -> Iterator[str]:
-        device = self._device
-        yield f"qdisc add dev {device} root handle 1: htb default {_numbers(MOST_ADDRESSES)[-1]:x}"
+        device, default = self._device, _numbers(MOST_ADDRESSES)[-1]
+        yield f"qdisc add dev {device} root handle 1: htb default {default:x}"
         yield self._class("add", 0, ROOT, WHOLE_UPLINK)
         yield self._class("add", ROOT, JOINING, self._rest)
         yield f"filter add dev {device} {FILTER} handle 2: u32 divisor {BUCKETS}"
         yield f"filter add dev {device} {FILTER} u32 match u32 0 0 hashkey mask 0x000000ff at 12 link 2:"
         for bucket in range(BUCKETS):
             yield from self._add(JOINING, MOST_ADDRESSES + bucket, 0, bucket, "0.0.0.0/0")
+        for prio, tag in enumerate(TAGS, 1):
+            for match in MORE_TAGS:
+                where = f"parent 1: protocol {tag:#x} prio {prio}"
+                yield f"filter add dev {device} {where} u32 {match} flowid 1:{default:x}"
 
     def change(self, shares: Mapping[str, int]) -> Iterator[str]:
         """From the last shares, by IPv4 address, to these. Cuts come first, so the sum never exceeds the capacity."""

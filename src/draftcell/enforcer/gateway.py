@@ -10,12 +10,13 @@ from contextlib import suppress
 from ipaddress import IPv4Address
 from typing import NoReturn
 
-from draftcell.enforcer.classes import Classes
+from draftcell.enforcer.classes import MORE_TAGS, TAGS, Classes
 from draftcell.errors import UserError
 from draftcell.protocol.limits import FLOOR_SHARE
 from draftcell.settings import CellSettings
 
-PREFERENCE = 7403  # of its filters on the phones' device, which may have others
+IPV4 = 0x0800
+PREFERENCES = dict(enumerate((IPV4, *TAGS), 7403))  # one for each protocol; the phones' device may have other filters
 FOR_JOINING = 0.25  # of each share above the floor; or one phone that filled the uplink would keep all others out
 LOOK_EVERY_S = 1.0
 QUEUE_PACKETS = 8  # in each of a phone's queues, which a thin share takes seconds to empty
@@ -81,7 +82,7 @@ class Gateway:
                 with suppress(UserError):
                     filters = await _run("tc", "filter", "show", "dev", self._device, "ingress")
                     ifb = await _run("ip", "link", "show", "dev", self._ifb, "up")
-                if f"pref {PREFERENCE} " not in filters or "qdisc htb" not in ifb:
+                if any(f"pref {preference} " not in filters for preference in PREFERENCES) or "qdisc htb" not in ifb:
                     self._broken = True
                     self._news.set()
 
@@ -95,13 +96,20 @@ class Gateway:
         await _batch(self._classes.set_up())
         if not await _run("tc", "qdisc", "show", "dev", device, "ingress"):
             await _run("tc", "qdisc", "add", "dev", device, "ingress")
-        tcp = f"filter add dev {device} ingress protocol ip prio {PREFERENCE} u32 match ip protocol 6 0xff"
-        matches = (*(f"ip dport {port} 0xffff" for port in sorted(self._ports)), *PORT_HIDDEN)
-        await _batch(f"{tcp} match {match} action mirred egress redirect dev {ifb}" for match in matches)
+        ports = (*(f"ip dport {port} 0xffff" for port in sorted(self._ports)), *PORT_HIDDEN)
+        plain = [f"match ip protocol 6 0xff match {port}" for port in ports]
+        tagged = [*(f"match u16 {IPV4:#x} 0xffff at -2 {match}" for match in plain), *MORE_TAGS]
+        redirect = f"action mirred egress redirect dev {ifb}"
+        await _batch(
+            f"filter add dev {device} ingress protocol {protocol:#x} prio {preference} u32 {match} {redirect}"
+            for preference, protocol in PREFERENCES.items()
+            for match in (tagged if protocol in TAGS else plain)
+        )
 
     async def take_down(self) -> None:
-        with suppress(UserError):
-            await _run("tc", "filter", "del", "dev", self._device, "ingress", "prio", str(PREFERENCE))
+        for preference in PREFERENCES:
+            with suppress(UserError):
+                await _run("tc", "filter", "del", "dev", self._device, "ingress", "prio", str(preference))
         with suppress(UserError):
             await _run("ip", "link", "del", "dev", self._ifb)
 
