@@ -4,9 +4,11 @@ import asyncio
 
 import openai
 import pytest
-from client.stub_cell import in_loop
+from client.stub_cell import StubCell, in_loop
 from gateway.test_gateway import CHAT, REPLY, serving, text_of
 
+from draftcell.client import Client
+from draftcell.gateway.pool import Pool
 from draftcell.protocol import phone as wire
 
 
@@ -37,3 +39,52 @@ async def test_denied_phones_are_an_error_when_none_is_left_and_serve_again_once
         await cell.hears(wire.Ask, 3)
         for task in asking:
             task.cancel()
+
+
+async def occupy(cell, sdk):
+    """The good phone has a reply that does not end while the cell stalls."""
+    cell.revoked, cell.stall_at = {"phone 1"}, 0
+    running = asyncio.create_task(ask(sdk))
+    await cell.hears(wire.Ask)
+    return running
+
+
+@in_loop
+async def test_a_request_that_queues_outlasts_every_try_of_a_revoked_name(monkeypatch):
+    monkeypatch.setattr("draftcell.gateway.pool.DENIED_REST_S", 0.4)
+    async with serving(phones=2, patience_s=30) as (cell, sdk):
+        running = await occupy(cell, sdk)
+        queued = asyncio.create_task(ask(sdk))
+        while len(cell.requests) < 7 and not queued.done():
+            await asyncio.sleep(0.01)
+        cell.stall_at = None
+        assert await asyncio.gather(running, queued) == [text_of(REPLY)] * 2
+
+
+@in_loop
+async def test_a_revoked_name_keeps_no_request_in_the_queue_for_ever(monkeypatch):
+    monkeypatch.setattr("draftcell.gateway.pool.DENIED_REST_S", 0.2)
+    monkeypatch.setattr("gateway.test_gateway.Pool", lambda make, size, queue, _: Pool(make, size, queue, wait_s=2))
+    async with serving(phones=2, patience_s=30) as (cell, sdk), asyncio.timeout(20):
+        running = await occupy(cell, sdk)
+        with pytest.raises(openai.RateLimitError, match="none came free"):
+            await ask(sdk)
+        running.cancel()
+
+
+@in_loop
+async def test_a_request_that_was_denied_does_not_go_to_the_back_of_a_full_queue():
+    served = []
+
+    async def request(name, left_s=None):
+        async with pool.lease("", left_s):
+            served.append(name)
+
+    async with StubCell(REPLY) as cell, Client(cell.urls, "ada") as client:
+        pool = Pool(lambda _: client, size=1, most_waiting=3, wait_s=30)
+        async with pool.lease(""):
+            waiting = [asyncio.create_task(request(name)) for name in "abc"]
+            waiting.append(asyncio.create_task(request("denied", left_s=30)))
+            await asyncio.sleep(0)
+        await asyncio.gather(*waiting)
+    assert served == ["a", "denied", "b", "c"]

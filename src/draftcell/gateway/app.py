@@ -14,7 +14,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
-from draftcell.client import ClientError, DeniedError, RefusedError, RequestError, UnavailableError
+from draftcell.client import Client, ClientError, RequestError, UnavailableError
 from draftcell.client.patience import awake_timeout
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
@@ -22,7 +22,7 @@ from draftcell.gateway.answers import Answer, Json
 from draftcell.gateway.bodies import Body, ChatBody, CompletionBody, Move
 from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
 from draftcell.gateway.fields import ANY_MODEL
-from draftcell.gateway.pool import Pool
+from draftcell.gateway.pool import SEAT_WITHIN_S, Pool
 from draftcell.gateway.stations import Stations
 from draftcell.models.text import Text
 from draftcell.protocol.phone import Request
@@ -31,7 +31,6 @@ from draftcell.protocol.requests import TOO_LONG, objection
 MAX_BODY_BYTES = 1 << 20  # the longest prompt fits, however its JSON is escaped
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
 READER_PATIENCE_S = 30.0
-SEAT_WITHIN_S = 1.0  # a short refusal, as for a phone that has just sent long prompts, is not worth a 429
 SHUTDOWN_S = 1.0
 STREAM_HEADERS = {"Content-Type": "text/event-stream", "Cache-Control": "no-cache"}
 
@@ -173,31 +172,24 @@ class Gateway:
         data = await http.read()
         reader = self._readers[len(data) > SHORT_BODY_BYTES]
         body, request, prompt_tokens = await asyncio.get_running_loop().run_in_executor(reader, self._read, kind, data)
-        until, denied = time.monotonic() + SEAT_WITHIN_S, False
-        while True:
-            try:
-                return await self._ask(http, body, request, prompt_tokens)
-            except (RefusedError, DeniedError) as error:
-                if isinstance(error, DeniedError) and not denied:  # a silent server delays it for the whole patience
-                    until, denied = time.monotonic() + SEAT_WITHIN_S, True
-                if time.monotonic() > until or not self._pool.has_another(error):
-                    raise
+        return await self._pool.run(request.text, partial(self._ask, http, body, request, prompt_tokens))
 
-    async def _ask(self, http: web.Request, body: Body, request: Request, prompt_tokens: int) -> web.StreamResponse:
-        async with self._pool.lease(request.text) as client:
-            if not request.prefix:
-                prefix, prompt = client.split(request.prompt)
-                request = replace(request, prefix=prefix, prompt=prompt)
-            with client.ask(request, seat_within_s=SEAT_WITHIN_S) as reply:
-                # The status is held back until here, so that a refusal is one that the caller's library retries.
-                try:
-                    await reply.admission()
-                except RequestError as error:
-                    raise from_client(error, body.grammar_field()) from None
-                answer = Answer(reply, body, self._name, prompt_tokens)
-                if body.stream:
-                    return await _stream(http, answer.chunks(body.stream_options))
-                return web.json_response(await answer.whole())
+    async def _ask(
+        self, http: web.Request, body: Body, request: Request, prompt_tokens: int, client: Client
+    ) -> web.StreamResponse:
+        if not request.prefix:
+            prefix, prompt = client.split(request.prompt)
+            request = replace(request, prefix=prefix, prompt=prompt)
+        with client.ask(request, seat_within_s=SEAT_WITHIN_S) as reply:
+            # The status is held back until here, so that a refusal is one that the caller's library retries.
+            try:
+                await reply.admission()
+            except RequestError as error:
+                raise from_client(error, body.grammar_field()) from None
+            answer = Answer(reply, body, self._name, prompt_tokens)
+            if body.stream:
+                return await _stream(http, answer.chunks(body.stream_options))
+            return web.json_response(await answer.whole())
 
 
 async def _stream(http: web.Request, chunks: AsyncIterator[Json]) -> web.StreamResponse:

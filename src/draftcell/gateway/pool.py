@@ -1,19 +1,25 @@
 """The gateway's phones. A credential holds one seat, so each request under way has a phone to itself."""
 
 import asyncio
+import math
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import ExitStack, asynccontextmanager, nullcontext
 from http import HTTPStatus
+from typing import TypeVar
 
 from draftcell.client import Client, DeniedError, RefusedError, UnavailableError
-from draftcell.client.patience import awake_timeout
+from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import TOKEN_DENIED
 from draftcell.gateway.errors import ApiError
+from draftcell.net.clock import RealClock
 from draftcell.protocol.limits import TOO_OFTEN
 
 RETRY_BUSY_S = 1.0
 DENIED_REST_S = 5.0
+SEAT_WITHIN_S = 1.0  # a short refusal, as for a phone that has just sent long prompts, is not worth a 429
+
+T = TypeVar("T")
 
 
 class Pool:
@@ -29,18 +35,49 @@ class Pool:
         self._denied: set[Client] = set()  # for their tokens, with no reply since; they are taken last
         self._size = size
         self._free = asyncio.Semaphore(size)
+        self._line = asyncio.Lock()  # only the first of the new requests waits at `_free`
         self._most_waiting = most_waiting
         self._wait_s = wait_s
         self._waiting = 0
 
+    async def run(self, text: str, ask: Callable[[Client], Awaitable[T]]) -> T:
+        """On one phone after another, while the trouble is that phone's own.
+
+        From its first denial, which a silent server delays, a request has `wait_s` to find a good phone. The try
+        after that is its last. The phone that was just denied is resting then, so one bad token never ends a request.
+        """
+        patience: Patience | None = None
+        until = math.inf
+        with ExitStack() as stack:
+            while True:
+                left_s = None if patience is None else patience.left_s
+                try:
+                    async with self.lease(text, left_s) as client:
+                        until = min(until, time.monotonic() + SEAT_WITHIN_S)
+                        return await ask(client)
+                except RefusedError as error:
+                    if time.monotonic() > until or not self._has_another(error):
+                        raise
+                except DeniedError as error:
+                    if left_s == 0 or not self._has_another(error):
+                        raise
+                    until = math.inf
+                    if patience is None:
+                        patience = Patience(RealClock(), self._wait_s, lambda: None)
+                        stack.callback(patience.cancel)
+
     @asynccontextmanager
-    async def lease(self, text: str) -> AsyncIterator[Client]:
-        """A phone can quote only its own sessions, so the idle one that has sent most of the text is taken."""
-        if self._free.locked() and self._waiting >= self._most_waiting:
+    async def lease(self, text: str, left_s: float | None = None) -> AsyncIterator[Client]:
+        """A phone can quote only its own sessions, so the idle one that has sent most of the text is taken.
+
+        A request that was denied gives what is left of its patience. It has queued once, so it skips the line.
+        """
+        if left_s is None and self._free.locked() and self._waiting >= self._most_waiting:
             raise self._busy("its queue is full")
         self._waiting += 1
+        line = self._line if left_s is None else nullcontext()
         try:
-            async with awake_timeout(self._wait_s):
+            async with awake_timeout(self._wait_s if left_s is None else left_s), line:
                 await self._free.acquire()
         except TimeoutError:
             raise self._busy(f"none came free in {self._wait_s:g} s") from None
@@ -62,7 +99,7 @@ class Pool:
         except DeniedError as error:
             if str(error).startswith(TOKEN_DENIED):
                 self._denied.add(client)
-                rests = self.has_another(error)
+                rests = self._has_another(error)
             raise
         finally:
             if rests:  # so that requests queue for the good phones, and do not keep failing on this one
@@ -70,7 +107,7 @@ class Pool:
             else:
                 self._give_back(client)
 
-    def has_another(self, error: RefusedError | DeniedError) -> bool:
+    def _has_another(self, error: RefusedError | DeniedError) -> bool:
         """Whether another phone could make the request. One long prompt or bad token must cost no other caller."""
         if isinstance(error, DeniedError):
             return str(error).startswith(TOKEN_DENIED) and len(self._denied) < self._size
