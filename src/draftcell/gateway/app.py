@@ -8,7 +8,9 @@ from collections.abc import AsyncIterator, Collection
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
+from typing import cast
 
+import aiofastnet
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -80,12 +82,15 @@ class Gateway:
         # Cancelling a handler whose caller has gone is what gives its seat back.
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None, shutdown_timeout=SHUTDOWN_S)
         await runner.setup()
+        loop, accept = asyncio.get_running_loop(), cast("web.Server", runner.server)
         try:
             try:
-                await web.TCPSite(runner, host, port, backlog=1024, ssl_context=tls).start()
+                # uvloop's own listener accepts one caller in each turn of the loop, and busy turns are long.
+                server = await aiofastnet.create_server(loop, accept, host, port, backlog=1024, ssl=tls)
             except OSError as error:
                 raise UserError(f"cannot listen on {host}:{port}: {error.strerror}") from error
-            yield runner.addresses[0][1]
+            with contextlib.closing(server):
+                yield server.sockets[0].getsockname()[1]
         finally:
             self._pool.close()
             await runner.cleanup()
