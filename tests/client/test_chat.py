@@ -12,6 +12,9 @@ from draftcell.cli.gateway import gateway
 from draftcell.cli.screen import ReplyScreen
 from draftcell.client import Client, ClientError, RequestError
 from draftcell.errors import UserError
+from draftcell.models.base import CRASHES
+from draftcell.models.plugin.recovery import BLAMED
+from draftcell.models.plugin.verifier import UNREADABLE
 from draftcell.models.standin.words import Words
 from draftcell.protocol.phone import Error
 
@@ -99,6 +102,24 @@ async def test_a_reply_that_fails_after_its_admission_is_not_asked_again_with_le
         client._phone.answered(Error(client._phone.session.ticket, "bad_request", "out of memory"), True)
         with pytest.raises(ClientError, match="out of memory"):
             await taking
+
+
+@pytest.mark.parametrize("reason", [UNREADABLE, BLAMED, CRASHES])
+@in_loop
+async def test_an_engine_that_fails_before_the_admission_costs_no_history(reason):
+    conversation, prompts = Conversation(Words(), None, 9), []
+
+    async def answer(prefix, prompt, max_tokens):
+        prompts.append("".join(prefix) + prompt)
+        if len(prompts) == 2:
+            raise RequestError("bad_request", reason)
+        return Said("Yes", 1, False)
+
+    await conversation.take_turn("A", answer)
+    with pytest.raises(RequestError, match=reason):
+        await conversation.take_turn("B", answer)
+    await conversation.take_turn("C", answer)
+    assert prompts[-1] == "user: A\nassistant: Yes\nuser: C\nassistant:"
 
 
 @in_loop

@@ -19,6 +19,7 @@ from draftcell.client import Client, ClientError, Finish, Request, RequestError,
 from draftcell.models.chats import escaped_reply
 from draftcell.models.text import ChatMessage, ReplyText, Text
 from draftcell.protocol.limits import MAX_REPLY_TOKENS, MAX_TEMPERATURE
+from draftcell.protocol.requests import ENGINE_FAILED
 
 HINT_AFTER_S = 2.0
 
@@ -111,7 +112,7 @@ class Conversation:
                         break
                     self._context_tokens = size + said.tokens
             except RequestError as error:
-                if error.code != "bad_request" or last:
+                if error.code != "bad_request" or str(error).startswith(ENGINE_FAILED) or last:
                     raise
             del turns[:2]
         self._turns = [*turns, ChatMessage("assistant", reply)]
