@@ -128,3 +128,9 @@ def test_a_standby_with_a_cold_cache_waits_a_moment_to_hear_from_the_other():
 def test_a_successor_never_counts_itself_absent_when_its_last_claim_landed_late(stored, absent):
     request = Handover(0, 5, 1, "its disk has stalled", unhealthy=True)
     assert verdict(B, {B: HEARS}, stored, request=request).absent == absent
+
+
+def test_a_recovery_is_not_left_to_a_server_that_a_restored_store_calls_a_spare():
+    """Only c remembers the record that names b, so b runs no election."""
+    answers = {A2: WIPED, B: says(known=LATER), C2: says(whole=False, known=Record(5, 11, A, (B, C))), D: LOST}
+    assert isinstance(verdict(A2, answers, stored=LATER, all_heard_s=0.1), Claim)

@@ -178,7 +178,8 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     def rank(member: Member) -> tuple[int, ...]:
         """A disk that is far behind would have much to fetch. Cells go home, or else spread over those that are up."""
         disk, away = poll.answers[member], member.name != poll.candidates[0]
-        unfit = disk.condition.stalled, member.name not in record.names, not disk.whole, latest - disk.clock > GIVE_UP_S
+        spare = member.name not in (newest_of(poll.stored, disk.known) or record).names  # as far as it knows
+        unfit = disk.condition.stalled, spare, not disk.whole, latest - disk.clock > GIVE_UP_S
         running = member in record.members and not record.quorum  # so it has the phones' links, and may take over
         return *unfit, disk.condition.draining, not running, away, disk.condition.cells, order.index(member.name)
 
