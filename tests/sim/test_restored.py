@@ -196,3 +196,21 @@ def test_the_shaper_takes_shares_after_the_store_and_every_disk_have_gone_back()
     Probe(sim).ask(LONG)
     sim.run_for(5)
     assert "probe" in sim.stations[0].table.shares
+
+
+def test_a_server_that_only_the_restored_record_names_still_works_for_a_recovery():
+    """It remembers a later record without it, and the server that took its place has forgotten that."""
+    sim = running(standbys=1)
+    snapshot = dict(sim.store.values)
+    sim.machines["s1"].node.drain()
+    sim.run_for(3)
+    assert sim.machines["s1"].node.copies[0].record.names == ["s0", "s2"]
+    starts = cut_power(sim)
+    sim.faults.wipe(sim.machines["s2"])
+    sim.store.restore(snapshot)
+    starts["s1"]()
+    starts["s2"]()
+    waits_for(sim, "s0")
+    starts["s0"]()
+    sim.settle()
+    sim.conclude(waits_from_s=sim.now_s)

@@ -87,6 +87,12 @@ def newest_of(*records: Record | None) -> Record | None:
     return max(filter(None, records), key=lambda record: (record.epoch, record.version), default=None)
 
 
+def electors(stored: Record | None, known: Record | None) -> list[str]:
+    """Who runs an election, as far as one server knows. After a restore, the others may know only the stored record."""
+    records = filter(None, (newest_of(stored, known), stored))
+    return list(dict.fromkeys(name for record in records for name in record.names))
+
+
 def decide(poll: Poll) -> Claim | str:
     """A claim, or what the server is waiting for."""
     record = poll.record
@@ -178,7 +184,7 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     def rank(member: Member) -> tuple[int, ...]:
         """A disk that is far behind would have much to fetch. Cells go home, or else spread over those that are up."""
         disk, away = poll.answers[member], member.name != poll.candidates[0]
-        spare = member.name not in (newest_of(poll.stored, disk.known) or record).names  # as far as it knows
+        spare = member.name not in (electors(poll.stored, disk.known) or record.names)
         unfit = disk.condition.stalled, spare, not disk.whole, latest - disk.clock > GIVE_UP_S
         running = member in record.members and not record.quorum  # so it has the phones' links, and may take over
         return *unfit, disk.condition.draining, not running, away, disk.condition.cells, order.index(member.name)

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
-from draftcell.replication.claims import Claim, Poll, decide, newest_of
+from draftcell.replication.claims import Claim, Poll, decide, electors, newest_of
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 
@@ -67,7 +67,7 @@ class Election:
         self.stored, self._busy, self._current = record, False, True
         self.newest = newest_of(self.newest, record)
         newest = newest_of(self.newest, context.copy.record)
-        names = newest.names if newest is not None else context.candidates[: context.standbys + 1]
+        names = electors(record, newest) or context.candidates[: context.standbys + 1]
         if context.me.name not in names and context.gone is None:
             self.spare_since = self.spare_since or now
             self.waiting_for, self.awaited = "", []
