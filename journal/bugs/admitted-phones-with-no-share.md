@@ -26,12 +26,17 @@ Once, in a small cell, a phone had no share for 0.14 s. Its rider had moved in a
 
 The first four in `tests/sim/test_shares_kept.py`. Three of them use a cell of 20 seats.
 
+The independent check was run with 1,100 phones on real processes. Before the fix, one run with kills and power cuts had 19 gaps, some of nearly 3 s. After it, that run and one with kills alone had none.
+All three had late resumes, on a machine so busy that the check itself ran seconds late.
+
 ## What it cost
 
 In an overfull cell the first shares of an epoch come one round trip to the shaper later. A shaper of 0.3.0 gives no table when it refuses, so there a phone can lack its share for one round trip.
 
 A rider who moves with no word to the old cell keeps a seat there for up to 10 s, where it was 0.3 s.
 
-## What is not known
+## What is left
+
+If the shaper has restarted and over 1,200 phones have recent unfinished sessions, an admitted phone may find no seat until inherited ones lapse, which takes 10 s. That was found by reading, and has no test.
 
 One traced phone had an unfinished reply, and why that one was left out was never found. The fix does not depend on which of a phone's sessions is looked at.

@@ -68,9 +68,14 @@ Five alarms were false, and the checks were made exact for them:
 - `drain --erase` may not be given the last copy if the record does not count on that server. That is the storm destroying it.
 - A cell that was removed and put back awaits every candidate, as after a power cut.
 
+[Six more](false-alarms-of-the-checks.md) were traced later.
+
 ## What is left
 
 The simulator has no files and no processes. So `chaos` runs no plug-in's worker, and cannot see damaged files, name lookups, logs or certificates. Tests on real processes cover those.
+
+No seed has more phones than a cell has shares, so `chaos` could not see [the shares that a new primary left out](admitted-phones-with-no-share.md). Scripts with 20 seats cover that.
+Its shaper takes no processor time, so it could not see [dials that waited to be accepted](late-resumes-seen-once.md).
 
 ## The tests
 
