@@ -34,3 +34,17 @@ Its 12 s was not restored. The cell refuses newcomers, and moves once enough rep
 
 So the estimate is about 3 s more patient than this run needed. It was left so, since a late drain breaks no promise and an early one can. The test keeps 15 s, and now
 also requires that newcomers are refused throughout, and that the move follows within 2 s of fitting.
+
+### A second attempt
+
+The gap of a move now comes from the one budget. An idle successor has no batch running, so that term was left out for it, which is 0.12 s here. On four seeds:
+
+| | The move came after | Longest wait |
+| --- | --- | --- |
+| With the running batch | 11.8 to 13.5 s | 1.72 to 1.92 s |
+| Without it | 5.6 to 7.6 s | 1.77 to 1.99 s |
+
+That meets the 12 s, but leaves no slack, and its reason is wrong: an idle verifier starts a batch with the first phones that resume, and the rest wait for it. So it was not kept.
+To meet the 12 s safely, replies must end sooner, as by giving spare turns to those that are nearest their ends. That was not built.
+
+That test also caught a cell that was found to fit for one look, by the median of the gaps, while the latest gap still ruled the move out. A cell that is being thinned now fits only once both agree.

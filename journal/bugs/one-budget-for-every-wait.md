@@ -15,8 +15,8 @@ All with caches, and mostly with batches of 100 ms or more or with verifiers nea
 | A primary is lost just after crowds have come to its heirs | 6.3 s | Fixed |
 | A helper is lost 3 s after a failover, as in `helper-lost` with jitter | 2.8 s | Fixed while caches have room for second copies |
 | A helper with 300 ms batches is lost | 2.7 s | Fixed for sessions that it had by choice |
-| A planned move home with 300 ms batches | 2.0 to 2.6 s | Open |
-| A weak phone in `scarce-uplink`, with seed 88104 | 2.17 s | Open. It was admitted 7 s before the return home, and had no spare link yet. |
+| A planned move home with 300 ms batches | 2.0 to 2.6 s | [Partly fixed](planned-moves-over-budget.md) |
+| A weak phone in `scarce-uplink`, with seed 88104 | 2.17 s | [Fixed](drain-with-no-spare-link.md): it had no spare link yet. |
 
 Of 44 random fleets of three or four busy servers, with 4 to 16 slots and batches of 100 to 300 ms, 29 resumed late after one primary was lost.
 
@@ -56,7 +56,7 @@ For hosting, the bound on what one helper alone holds was only an aim, and a bud
 
 - **A second loss before the copies are made.** A failover or a drain must put sessions on helpers, whatever the budget says. With batches of over about 100 ms, the loss of such a helper can take over 2 s however warm the text:
   at 300 ms the turn has waited up to 1.4 s there, noticing takes 0.4 s, and the next verifier needs 1.1 s. In a narrow pool whose caches have no room for second copies, new sessions are not refused on that account.
-- **Planned moves** allow neither for the successor's running chunk nor for the prefill that is left. `test_turns_go_on_through_a_move_home` now passes, but random fleets still find such moves.
+- **Planned moves** still leave out [the successor's own round](planned-moves-over-budget.md).
 
 ## What failed or was guessed wrong
 

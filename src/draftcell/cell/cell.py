@@ -215,9 +215,11 @@ class Cell:
         if not isinstance(role, Primary) and role.follows(sender, prepare.epoch):
             reached = reach.answering(self.connections, prepare.phones, now)
             waiting_for = self._get_ready(now) if prepare.planned else ""
-            self.context.send(
-                sender.name, peer.Prepared(prepare.cell, prepare.epoch, prepare.sync, reached, waiting_for)
-            )
+            pace = self._resources.prefill.pace
+            if prepare.tight:
+                pace.brief_until = now + ABSENT_S
+            answer = reached, waiting_for, pace.batch_s, self._resources.running_s(now)
+            self.context.send(sender.name, peer.Prepared(prepare.cell, prepare.epoch, prepare.sync, *answer))
 
     def _get_ready(self, now: float) -> str:
         """Work towards taking the cell in a planned handover, and say what is still lacking.

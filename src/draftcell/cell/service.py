@@ -83,6 +83,14 @@ class Resources:
         """For the sessions of a cell that moves here, beside those that are expected."""
         return max(capacity.sessions(self.cost, after_loss=True) - self.sessions() - expected, 0)
 
+    def running_s(self, now: float) -> float:
+        """The longest batch that a cell's turns could find running, if it moved here in a moment.
+
+        Even an idle verifier has one, since it starts with the first phones that resume.
+        """
+        pace = self.prefill.pace
+        return max(self.loop.runner.due_at - now, pace.batch_s + pace.unhurried_s(now) * self.prefill.needed)
+
     def shape(self) -> tuple[int, int, bool]:
         return len(self.fleet.servers), len(self.fleet.cells), self.fleet.lend
 
@@ -128,7 +136,7 @@ class Service:
         room = Capacity(controller, resources.cost, resources.loop.runner, *loads, resources.shape)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room)
         self.reach = Reach(links, self._drafting_s, self._asking_s, clock.time())
-        self.handover = Handover(context, primary, self.reach, self.guard.ready_for)
+        self.handover = Handover(context, primary, self.reach, self.guard)
         self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)])
         resources.loop.schedulers.append(self.scheduler)
@@ -180,7 +188,8 @@ class Service:
             self.reach.reset(now)
         relays = [name for phone, name in self.relayed().items() if phone not in bridged] if relayed else []
         self.handover.consider(now, own, self._plight(now, relays))
-        self.scheduler.deadlines.leaving = self.handover.leaving
+        deadlines, handover = self.scheduler.deadlines, self.handover
+        deadlines.leaving, deadlines.tight = handover.leaving, handover.tight and self._resources.prefill.needed
 
     def _plight(self, now: float, relays: list[str]) -> Plight:
         """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""

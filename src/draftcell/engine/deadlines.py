@@ -44,6 +44,7 @@ class Deadlines:
 
     def __init__(self, controller: Controller, binding: Callable[[], bool]) -> None:
         self.leaving = False  # a planned handover is about to add to every wait, so the pace is the quickest possible
+        self.tight = False  # and turns have no drafts, so that the successor's copies catch up with the texts
         self._controller = controller
         self._binding = binding  # says when even a baseline must keep them
         self._excused_s: dict[int, float] = {}

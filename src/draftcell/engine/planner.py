@@ -8,13 +8,14 @@ from math import ceil
 import numpy as np
 
 from draftcell.control.base import Room
-from draftcell.control.estimates.cost import TURNS_PART, VerifierCost
+from draftcell.control.estimates.cost import RESERVE_S, TURNS_PART, VerifierCost
 from draftcell.control.estimates.crowd import Ints
 from draftcell.engine.deadlines import Line
 from draftcell.engine.lending.lender import Guests, Lender
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import PRESSING, Prefill
 from draftcell.engine.prefill.text import Rank
+from draftcell.engine.recovery.bounds import MOVE_S
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.engine.seating.capacity import MARGIN_S
 from draftcell.models.base import NO_LIMIT, Job, Verifier
@@ -74,7 +75,7 @@ class BatchPlanner:
         guests += lender.take_offered(space)
         jobs += _jobs_of(guests)
         if not jobs and not queued and prefill.needed:
-            jobs = prefill.queue.take(Rank.SPARE, pace.chunk(pace.chunk_s), space.slots, space)
+            jobs = prefill.queue.take(Rank.SPARE, pace.chunk(pace.unhurried_s(now)), space.slots, space)
             prefills = len(jobs)
         return Batch(jobs, prefills, taken, guests, space.reserved) if jobs else None
 
@@ -106,7 +107,8 @@ class BatchPlanner:
             slots = 2 * texts
         spare_s, slots = spare_s - top_ups * cost.prefill_token_s, min(slots, space.slots - owed)
         jobs = self._prefills(spare_s, slots, kept, space) if prefill.needed else []
-        self._most_drafted = 0 if recovering else self._for_drafts(line, top_ups + sum(job.prefill for job in jobs))
+        bare = recovering or any(cell.deadlines.tight for cell in cells)
+        self._most_drafted = 0 if bare else self._for_drafts(line, top_ups + sum(job.prefill for job in jobs))
         self._look_at = starts_at + LOOK_EVERY_S * (owed < cost.max_batch)
         return jobs, guests, due
 
@@ -130,7 +132,12 @@ class BatchPlanner:
             return 0, 0.0
         slots = min(max(int(PREFILL_SLOTS * size), size - wanted, 1), 2 * texts)
         late_s = MARGIN_S if prefill.queue.waiting[Rank.URGENT] else 0.0
-        spare_s = min(line.spare_s(max(size - slots, 1), checks_s, paced=True, late_s=late_s), prefill.pace.chunk_s)
+        spare_s = line.spare_s(max(size - slots, 1), checks_s, paced=True, late_s=late_s)
+        if late_s and (tokens := prefill.queue.tokens(Rank.URGENT, most := prefill.pace.tokens(MOVE_S))) <= most:
+            # A move leaves so little, and its budget counts on it being done at once. That may spend half the reserve.
+            left_s = line.spare_s(max(size - slots, 1), checks_s, paced=False) + RESERVE_S / 2
+            spare_s = max(spare_s, min(left_s, tokens * self._cost.prefill_token_s + self._least_s))
+        spare_s = min(spare_s, prefill.pace.chunk_s)
         return (slots, spare_s) if spare_s >= self._least_s else (min(slots, 1), self._least_s)
 
     def _prefill_alone(self, line: Line, checks_s: float, starts_at: float, space: Space) -> list[Job]:
@@ -157,6 +164,8 @@ class BatchPlanner:
         """So many of the batch's tokens are `kept` for its turns, up to three quarters."""
         queue, pace = self._prefill.queue, self._prefill.pace
         spare_s = max(spare_s, self._least_s if queue.waiting[Rank.URGENT] else 0.0)
+        if space.now < pace.brief_until and not queue.waiting[Rank.URGENT]:
+            spare_s = min(spare_s, pace.unhurried_s(space.now))
         tokens = min(pace.chunk(spare_s), max(space.tokens - kept, space.tokens // 4, 1))
         jobs: list[Job] = []
         for rank in PRESSING if slots > 0 else ():

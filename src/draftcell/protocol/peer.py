@@ -245,11 +245,14 @@ class Prepare(Step):
 
     phones: list[str]  # to try to reach; if none, any that have a link
     planned: bool  # so there is time to get ready
+    tight: bool = False  # the move is about to be made, and fits only if the standby keeps its batches short
 
 
 class Prepared(Step):
     reached: bool  # most of those phones have just answered it
     waiting_for: str  # what it lacks for a planned handover, if anything
+    batch_s: Seconds = 0.0  # on its verifier; the last release does not say
+    running_s: Seconds = 0.0  # the longest batch that the cell's first turns could find running there
 
 
 class FromRelay(Message):

@@ -4,7 +4,6 @@ An unplanned handover follows `rule.py`, and is asked for at once. A planned one
 to be rid of relays. It earns no extra time, so the successor is first asked to get ready.
 """
 
-from collections.abc import Callable
 from math import inf
 
 from draftcell.cell.handover import rule
@@ -12,6 +11,7 @@ from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Plight
 from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
+from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
@@ -31,19 +31,19 @@ UNREACHED = "phones do not reach it"
 class Handover:
     """Owns the cell's cooldown and the progress of a handover, during one epoch."""
 
-    def __init__(self, context: Context, primary: Primary, reach: Reach, warm: Callable[[str, float], bool]) -> None:
-        """`warm` has the cell's text prefilled for a successor, and says whether enough of it has been."""
+    def __init__(self, context: Context, primary: Primary, reach: Reach, guard: RecoveryGuard) -> None:
         self.successors = Successors(context, primary)
         self.held = ""  # why a planned handover is not being made
         self.held_since = 0.0
         self.unsafe = False  # it would break the 2 s
         self.closing = False  # to new sessions, so that it becomes quick enough
         self.leaving = False  # it will be made as soon as the waits in progress are at their shortest
+        self.tight = False  # and only once the successor's batches are short, and its copies have caught up
         self.reason = ""  # for which a standby is being asked to take the cell
         self._context = context
         self._primary = primary
         self._reach = reach
-        self._warm = warm
+        self._guard = guard
         self._began_at = now = context.clock.time()
         request = primary.request
         self._cooldown_s = min(request.cooldown_s, rule.LONGEST_COOLDOWN_S) if request else 0.0
@@ -51,6 +51,7 @@ class Handover:
         self._awaited = ("", False, inf)  # who should act, whether it was asked to take the cell, and since when
         self._cleared_at = inf  # since when nothing else has stood in a planned move's way
         self._draining_since = inf
+        self._thinning = False  # at the last look, it had too many sessions for a planned move
         self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
 
     def consider(self, now: float, own: Condition, plight: Plight) -> None:
@@ -64,6 +65,7 @@ class Handover:
         fit = self.successors.fit(now, own.phones, plight)
         if not (self._unplanned(fit, plight, now) or self._planned(fit, own, plight, now)):
             self._awaited = "", False, inf
+        self.tight &= self.leaving
         self.closing |= closed and (own.draining or self.leaving)  # or those who were refused would fill it again
 
     def _unplanned(self, fit: list[Successor], plight: Plight, now: float) -> bool:
@@ -101,7 +103,11 @@ class Handover:
         forced = now > self._draining_since + PATIENCE_S and (plight.stopping or not self.unsafe)
         if forced or not self.held:
             self.leaving, overdue = True, now > self._cleared_at + PROMISED_WAIT_S
-            if (forced and overdue) or rule.timely(plight, max(successor.gap_s, successor.gaps_s[-1]), overdue):
+            gap_s = max(successor.gap_s, successor.gap_now_s(plight.load.batch_s, self._guard.move_s))
+            if self._guard.hosted:
+                gap_s += plight.load.batch_s  # a helper first runs the loans that the move makes useless
+            self.tight |= plight.load.longest_wait_s(gap_s) + plight.load.batch_s > PROMISED_WAIT_S
+            if (forced and overdue) or rule.timely(plight, gap_s, overdue):
                 self._cleared_at = -inf
                 self._ask(successor, reason, 0.0, now)
             else:
@@ -118,11 +124,14 @@ class Handover:
 
     def _prepare(self, successor: Successor, own: Condition, plight: Plight, now: float) -> None:
         """Ask the successor to get ready, and note anything for which the move would not keep every promise."""
-        name, theirs, gap_s = successor.name, successor.condition, successor.gap_s
+        name, theirs = successor.name, successor.condition
+        # A cell that is being thinned fits only once the latest estimate agrees, since the move is timed by that too.
+        gap_s = max(successor.gap_s, successor.gaps_s[-1] * self._thinning)
         sessions, load = plight.sessions, plight.load
         crowded = theirs.lacks(sessions) > 0
         wait_s = load._replace(all=max(load.all, crowded * (theirs.seats + load.own))).longest_wait_s(gap_s)
         self.unsafe = sessions > 0 and plight.wait_s < PROMISED_WAIT_S < wait_s
+        self._thinning = self.unsafe
         self.closing = self.unsafe and (own.draining or (gap_s < LONGEST_WAIT_S and not crowded))
         if self._primary.membership.trouble:
             self.held = f"the record store fails: {self._primary.membership.trouble}"
@@ -130,11 +139,10 @@ class Handover:
             trip = f"with a round trip of {successor.round_trip_s * 1000:.0f} ms to {name}"
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
         no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
-        if own.draining or self.closing or not self.held:
-            self._poll(successor, planned=True)  # also with no room, since a slow verifier is then measured again
-            if not no_room and not self._warm(name, now):
-                self.unsafe = sessions > 0
-                self.held = self.held or f"the sessions are still being prefilled for {name}"
+        self._poll(successor, planned=True)  # whatever holds the move, since a slow verifier is then measured again
+        if (own.draining or self.closing or not self.held) and not no_room and not self._guard.ready_for(name, now):
+            self.unsafe = sessions > 0
+            self.held = self.held or f"the sessions are still being prefilled for {name}"
         if not successor.linked:
             self.held = self.held or f"phones are still opening spare links to {name}"
             # Phones that keep arriving would otherwise leave the last of them with no link when the drain goes ahead.
@@ -144,7 +152,7 @@ class Handover:
     def _poll(self, successor: Successor, planned: bool) -> None:
         step = self._context.cell, self._primary.epoch, successor.follower.sync
         phones = self._reach.linked() if planned else list(self._reach.sample)
-        self._context.send(successor.name, peer.Prepare(*step, phones, planned))
+        self._context.send(successor.name, peer.Prepare(*step, phones, planned, self.tight))
 
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
         context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from math import ceil
 from typing import NamedTuple
 
+from draftcell.control.estimates.budget import most_waited_s
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S
@@ -89,12 +90,14 @@ def next_cooldown_s(cooldown_s: float, led_s: float, doubling: bool) -> float:
     return min(max(2 * carried_s, PROMISED_RESUME_S), LONGEST_COOLDOWN_S) if doubling else carried_s
 
 
-def gap_s(batch_s: float, round_trip_s: float, lag_s: float) -> float:
+def gap_s(round_trip_s: float, lag_s: float, batch_s: float, running_s: float, prefill_s: float = 0.0) -> float:
     """What a planned move adds to each wait. It earns no extra time, so this and a round must fit in the promise.
 
-    It takes five round trips between servers, three saves that may lag, two batches, the swap and the resumes.
+    The successor has the turns after five round trips between servers, three saves that may lag, the swap and the
+    resumes. The rest is the budget of any wait, with the successor's batches.
     """
-    return 5 * round_trip_s + 3 * lag_s + 2 * batch_s + 2 * HEARTBEAT_S
+    noticing_s = 5 * round_trip_s + 3 * lag_s + HEARTBEAT_S
+    return PROMISED_WAIT_S - most_waited_s(noticing_s, batch_s, running_s - batch_s, prefill_s, tokens_s=1)
 
 
 def timely(own: Plight, gap_s: float, overdue: bool) -> bool:

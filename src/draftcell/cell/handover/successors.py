@@ -7,6 +7,7 @@ from statistics import median
 
 from draftcell.cell.handover import rule
 from draftcell.cell.handover.lag import Delays
+from draftcell.engine.prefill.pace import TOP_UP_PART
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Condition, Prepared
 from draftcell.replication.context import Context
@@ -28,7 +29,10 @@ class Successor:
     most_links: tuple[int, float]  # that phones have had to it and to the primary at once, and when
     linked: bool = False  # the phones that keep spare links have them, and so will resume in a round trip
     round_trip_s: float = 0.0
-    gaps_s: deque[float] = field(default_factory=lambda: deque(maxlen=GAPS_KEPT))  # that a planned move would have had
+    gaps_s: deque[float] = field(default_factory=lambda: deque(maxlen=GAPS_KEPT))  # of a planned move at its best
+    lag_s: float = 0.0
+    batch_s: float = 0.0  # of its verifier, and the longest that may be running there
+    running_s: float = 0.0
     answered_at: float = -inf
     waiting_for: str = ""
     reached_from: float = inf  # since when its answers have kept saying that the phones reach it
@@ -43,6 +47,12 @@ class Successor:
     def gap_s(self) -> float:
         """A move that waits to fit must not be made on one lucky estimate."""
         return median(self.gaps_s)
+
+    def gap_now_s(self, own_batch_s: float, prefill_s: float, brief: bool = False) -> float:
+        """One that has not described its verifier is taken to be like this server's. `brief` is for short batches."""
+        batch_s, running_s = (self.batch_s, self.running_s) if self.batch_s else (own_batch_s, own_batch_s)
+        running_s = min(running_s, (1 + TOP_UP_PART) * batch_s) if brief else running_s
+        return rule.gap_s(self.round_trip_s, self.lag_s, batch_s, running_s, prefill_s)
 
     def reached(self, now: float) -> bool:
         """The silent phones have answered it for a while, so they are not just coming back to every server together.
@@ -87,8 +97,8 @@ class Successors:
             each.linked = said.phones >= phones or now > each.most_links[1] + patience_s
             if said.phones or not plight.sessions:
                 each.linked_at = now
-            lag_s = max(said.lag_s, self._delays.repeated_s)
-            each.gaps_s.append(rule.gap_s(plight.load.batch_s, each.round_trip_s, lag_s))
+            each.lag_s = max(said.lag_s, self._delays.repeated_s)
+            each.gaps_s.append(each.gap_now_s(plight.load.batch_s, 0.0, brief=True))
         home = self._context.candidates[0]
         fit = [s for s in self.listed if s.follower.confirming and s.condition.healthy and s.name not in in_sync.late]
         return sorted(fit, key=lambda s: (s.passed_over_at, s.condition.rank(plight.sessions, s.name == home)))
@@ -99,3 +109,4 @@ class Successors:
                 since = each.reached_from if now - each.answered_at < ABSENT_S else inf
                 each.reached_from = min(since, now) if answer.reached else inf
                 each.answered_at, each.waiting_for = now, answer.waiting_for
+                each.batch_s, each.running_s = answer.batch_s, answer.running_s

@@ -20,6 +20,7 @@ class PrefillPace:
 
     def __init__(self, cost: VerifierCost, max_batch_tokens: int) -> None:
         self.spare_s = inf  # for prefill, that the deadlines left in the last batch
+        self.brief_until = -inf  # a cell is about to move here, and its turns must find no long batch running
         self._cost = cost
         self._max_batch_tokens = max_batch_tokens
 
@@ -52,6 +53,10 @@ class PrefillPace:
     def with_checks(self) -> int:
         """The most that a cell's checks may prefill in one batch."""
         return max(min(self.chunk(min(self.spare_s, self.chunk_s)), self._max_batch_tokens // 4), self.top_up)
+
+    def unhurried_s(self, now: float) -> float:
+        """The longest chunk of the prefill that no admitted phone is waiting for."""
+        return min(TOP_UP_PART * self.batch_s, self.chunk_s) if now < self.brief_until else self.chunk_s
 
     def chunk(self, seconds: float) -> int:
         """For one batch to prefill in that time."""

@@ -157,6 +157,16 @@ class RecoveryGuard:
         self._may_start -= at_home
         return True
 
+    @property
+    def hosted(self) -> bool:
+        """Some sessions are checked on other verifiers."""
+        return self._placement.away > 0
+
+    @property
+    def move_s(self) -> float:
+        """Of prefill, that the planned handover would leave to do."""
+        return self._movers.seconds() if self._movers is not None and self._placement.texts else 0.0
+
     def ready_for(self, successor: str, now: float) -> bool:
         """Move text for a planned handover, and say whether it could be made now. Ask until it is made."""
         if successor != self._successor:

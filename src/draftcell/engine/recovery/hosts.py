@@ -2,17 +2,21 @@
 
 So after a loss every helper prefills a part of the cold text, and goes on checking that part. After a handover or a
 rider's move, the verifier that checked a session goes on doing so. A copy that is nearly whole draws a session away
-from a verifier that is leaving, and any whole copy draws it home if there are turns for it.
+from a verifier that is leaving, as soon as its wait allows. Any whole copy draws it home if there are turns for it.
 """
 
 import numpy as np
 
+from draftcell.control.estimates.budget import most_waited_s
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.engine.prefill.pace import PrefillPace
+from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import MOVE_S
 from draftcell.engine.recovery.holdings import Holdings
 from draftcell.engine.recovery.placement import NOWHERE, Placement
+from draftcell.replication.timing import HEARTBEAT_S
 
 WORK_WEIGHT = 3  # a text goes where more of it is warm, unless that verifier's queue is much the longest
 TURNS = 4  # that a session takes from its host's prefill during a recovery
@@ -37,6 +41,8 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     staying = holdings.staying
     nearest = cold[staying].min(axis=0, initial=NEVER)
     drawn = holdings.leaving[host] & (nearest <= NEARLY_WHOLE * pace.top_up) & (nearest < holdings.whole)
+    if drawn.any():
+        drawn = _in_time(holdings, drawn, placement.waits_s(seats, now), pace)
     loose = (host == NOWHERE) | (waiting & (~ordered | ((nearest <= little) & holdings.admitted))) | drawn
     if not (loose.any() or waiting.any()):
         return
@@ -74,6 +80,22 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
         queued[row] += lacks[row] + TURNS * pace.slot_tokens
         room[row] -= whole
         holdings.sessions[row] += 1
+
+
+def _in_time(holdings: Holdings, drawn: Flags, waits_s: Floats, pace: PrefillPace) -> Flags:
+    """Those whose next turns fit the budget on their new hosts. The others stay until they have had a turn."""
+    rows, queued, fitting = np.flatnonzero(holdings.staying), holdings.urgent.copy(), drawn.copy()
+    columns = np.flatnonzero(drawn)
+    for column in columns[waits_s[columns].argsort()].tolist():
+        lacks = holdings.cold[:, column]
+        row = rows[lacks[rows].argmin()]
+        cold = queued[row] + lacks[row]
+        most_s = most_waited_s(REFRESH_EVERY_S + HEARTBEAT_S, pace.batch_s, pace.chunk_s, cold, holdings.rates[row])
+        if lacks[row] <= pace.top_up:  # it needs no queue, so a moment just after a turn is the best that there is
+            most_s = max(most_s, REFRESH_EVERY_S)
+        fitting[column] = waits_s[column] <= most_s
+        queued[row] += lacks[row] * fitting[column]
+    return fitting
 
 
 def _overflow(holdings: Holdings, waiting: Flags, deadlines: Floats, queued: Floats, slack_s: float) -> Flags:

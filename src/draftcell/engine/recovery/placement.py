@@ -173,6 +173,13 @@ class Placement:
         deadlines[waiting] = now + promised_s
         return deadlines[seats]
 
+    def waits_s(self, seats: Ints, now: float) -> Floats:
+        """How long each has waited for its turn, or 0 if it is having one."""
+        waits_s = np.zeros(MAX_SEATS)
+        waiting, (*_, promised_s) = self._left_s(now)
+        waits_s[waiting] = LONGEST_WAIT_S - promised_s
+        return waits_s[seats]
+
     def await_phone(self, seat: int, now: float) -> None:
         """The text was inherited, but its phone may have left. Until the phone claims it, others' texts come first."""
         if seat in self.texts:

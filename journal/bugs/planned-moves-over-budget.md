@@ -1,0 +1,50 @@
+# Planned moves and drains left terms out of the budget
+
+State: partly fixed
+
+Found by: the review of 0.3.0
+
+## How it showed
+
+With caches and batches of 150 to 300 ms, a return home or a drain cost waits of 2.03 to 3.0 s in the simulator. Of 40 random fleets of that kind with one such move, four broke the 2 s.
+
+## What caused it
+
+- The gap of a move allowed for two of the *primary's* batches. The successor could just have begun 0.69 s of copies, and up to 0.6 s of the cell's own text was still cold.
+- A drain drew a session to another verifier whatever it had waited, and drew many at once.
+- A text that a phone was waiting for had only the time that the other turns' pace left. On a busy verifier that was a tenth of each batch, where the estimates count on over half.
+
+## The fix
+
+1. A standby that is asked to get ready reports its batch, and the longest that could be running. The gap is `most_waited_s` with those and the prefill that is left, and one more batch if helpers check some sessions (`cell/handover/rule.py`).
+2. If that is tight, the successor cuts its chunks to a quarter of a batch, and the primary gives turns without drafts. The copies then catch up, and the move soon fits.
+3. A drain draws a session only when its wait so far, and the text that is queued before it, fit the same budget (`recovery/hosts.py`).
+4. When phones wait for no more than 0.6 s of prefill in all, it may spend half of the reserve (`engine/planner.py`).
+
+A standby of the last release reports nothing, and is taken to be like the primary.
+
+## The tests
+
+`tests/sim/test_tight_moves.py`, and the test of the gap in `tests/core/test_handover_rule.py`.
+
+## What it cost
+
+Moves among slow, full verifiers come later, and newcomers are refused while one is overdue. These are 18 fresh random fleets with caches, 4 or 8 slots and batches of 300 ms, each with one drain or return home:
+
+| | Without | With |
+| --- | --- | --- |
+| Fleets that broke the 2 s | 1, by 0.02 s | 1, by 0.08 s |
+| A drain: the median, and the slowest fifth | 3.0 s; from 14.4 s | 3.8 s; from 26.7 s |
+| A return home: the same | 5.5 s; from 6.5 s | 6.7 s; from 13.8 s |
+| Refusals meanwhile | 1,126 | 1,899 |
+
+So that sample shows the cost, and no gain. Of seven fleets that had failed at some point in this work, two broke the 2 s without the fix, by 0.35 and 0.56 s, and none with it.
+
+## What is left
+
+The gap leaves out the successor's own round. A cell that fills its successor to the last seat leaves it almost no time for prefill, and one wait was 2.08 s. That was a drain among three such verifiers, with 8 slots, 15 riders each and no lending. The run passed after unrelated changes, so no test shows it.
+Counting that round as a wait so far should mend it, at the cost of still later moves. It was not built.
+
+## What failed
+
+Letting such prefill ignore the pace, but not the longest wait, changed nothing: on those verifiers the pace already was the longest wait.

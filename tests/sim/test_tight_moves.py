@@ -1,0 +1,44 @@
+"""Planned moves among verifiers with caches and batches of 300 ms, where every term of the budget counts."""
+
+from simulated import fleet
+
+
+def slow_fleet(slots, prefill_token_ms, cache_tokens, cells, **keys):
+    """Each cell is a count of riders, their longest prompt and their longest round trip."""
+    verifier = {"max_batch": slots, "fixed_ms": 300, "prefill_token_ms": prefill_token_ms, "cache_tokens": cache_tokens}
+    groups = [
+        {"cell": cell, "count": count, "prompt_bytes": [30, prompt], "round_trip_ms": [10, trip]}
+        for cell, (count, prompt, trip) in enumerate(cells)
+    ]
+    sim = fleet(verifier, *groups, servers=len(cells), **keys)
+    sim.run_for(12)
+    return sim
+
+
+def drain(sim):
+    old = sim.primary()
+    sim.faults.inject("drain")
+    sim.run_until(lambda: not old.process.alive, 90, "the drain to end")
+    sim.conclude()
+
+
+def test_a_drain_allows_for_the_prefill_that_its_successor_has_left():
+    cells = [(31, 300, 40), (31, 900, 40), (9, 300, 150), (31, 300, 40)]
+    drain(slow_fleet(16, 1.0, 23_200, cells, lend=False, seed=11))
+
+
+def test_a_drain_draws_sessions_to_busy_helpers_only_as_their_waits_allow():
+    cells = [(15, 900, 40), (15, 300, 40), (15, 900, 150), (15, 300, 150)]
+    drain(slow_fleet(8, 2.5, 6450, cells, lend=True, seed=16))
+
+
+def test_a_return_home_allows_for_the_homes_running_batch():
+    sim = slow_fleet(
+        8, 1.0, 18_300, [(24, 300, 150), (24, 300, 150), (24, 900, 150), (24, 300, 40)], lend=True, seed=147
+    )
+    home, repair = sim.primary(), sim.faults.inject("pause")
+    sim.run_for(9)
+    repair()
+    since_s = sim.now_s
+    sim.run_until(lambda: sim.primary() is home, 60, "the return home")
+    sim.conclude(waits_from_s=since_s)
