@@ -20,8 +20,7 @@ class Heirs:
         self._refused, self._pace = NO_LIMIT, holdings.pace
         among = rows if rows.any() else np.arange(len(rows)) == 0
         cold = holdings.cold[rows] if rows.any() else holdings.whole[None]
-        # How much quicker each is than this verifier would be in its place.
-        self._speeds = (holdings.rates / holdings.pace.rates(holdings.sessions.astype(float)))[among]
+        self._speeds = holdings.speeds[among]
         self._own, self._inherited = (holdings.running * rows)[among], int(holdings.running[0])
         self._prefixes = (holdings.prefixes * rows)[among]
         least, admitted = cold.min(axis=0), holdings.admitted

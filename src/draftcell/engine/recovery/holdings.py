@@ -55,7 +55,9 @@ class Holdings:
 
         self.sessions: Ints = np.bincount(self.host[self.host > 0], minlength=len(stocks))
         self.sessions += [stock.sessions for stock in stocks]  # that each checks, for any cell
-        self.running: Floats = self.sessions - np.array([s.starting for s in stocks], float)  # of those, the admitted
+        self.starting: Floats = np.array([stock.starting for stock in stocks], float)  # of those, the newcomers
+        # How much quicker each is than this verifier would be in its place.
+        self.speeds: Floats = self.rates / self.pace.rates(self.sessions.astype(float))
 
         self.cold: Ints = np.tile(self.whole, (len(stocks), 1))
         self.rank: Ints = np.full_like(self.cold, Rank.NONE)
@@ -80,9 +82,13 @@ class Holdings:
         working = self.rank <= np.where(self.free <= 0, Rank.NEW, Rank.NEEDED)[:, None]
         self.planned: Ints = np.where(working, np.minimum(unsent, self.cold), self.cold)  # once its queue is done
 
-    def overload_s(self) -> Floats:
+    @property
+    def running(self) -> Floats:
+        return self.sessions - self.starting
+
+    def overload_s(self, newcomers: bool = True) -> Floats:
         """By how much each one's round of turns would be too long, with one more session."""
-        return np.maximum((self.sessions + 1) / self.turns_s - ROUND_S, 0)
+        return np.maximum(((self.sessions if newcomers else self.running) + 1) / self.turns_s - ROUND_S, 0)
 
     def elsewhere(self, lacking: Ints, rows: Flags, holders: Ints) -> Ints:
         """The least of each text that these rows lack, by that table, once its holder is lost."""

@@ -10,12 +10,14 @@ import numpy as np
 from draftcell.control.estimates.budget import most_waited_s
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.engine.lending.overflow import ROUND_S
 from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import MOVE_S
 from draftcell.engine.recovery.holdings import Holdings
 from draftcell.engine.recovery.placement import NOWHERE, Placement
+from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.replication.timing import HEARTBEAT_S
 
 WORK_WEIGHT = 3  # a text goes where more of it is warm, unless that verifier's queue is much the longest
@@ -44,6 +46,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     if drawn.any():
         drawn = _in_time(holdings, drawn, placement.waits_s(seats, now), pace)
     loose = (host == NOWHERE) | (waiting & (~ordered | ((nearest <= little) & holdings.admitted))) | drawn
+    loose |= (shed := _shed(placement, holdings, now))
     if not (loose.any() or waiting.any()):
         return
     waiting &= ~loose
@@ -52,11 +55,13 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     others = holdings.urgent * ((deadlines[waiting | loose] > now + LONGEST_WAIT_S).mean() > 1 / 2)
     ahead = waiting & holdings.admitted  # a newcomer's prompt holds up no reply, since it is prefilled after them all
     queued = np.maximum(others, np.bincount(host[ahead], cold[host, columns][ahead], len(cold))) + holdings.prefixes
-    loose |= _overflow(holdings, ahead, deadlines, queued, pace.chunk_s)
+    rates = holdings.speeds * pace.rates(holdings.running)  # and no verifier admits one during a recovery
+    loose |= _overflow(holdings, rates, ahead, deadlines, queued, pace.chunk_s)
 
     cached = (cold <= little) & ~(holdings.leaving[:, None] & drawn)
     favour = np.where(cached, -NEVER * (2 - holdings.leaving[:, None]), NEVER * holdings.leaving[:, None])
     favour[~holdings.checkers] = np.inf
+    favour[0, shed] = 2 * NEVER
     for row, helper in enumerate(holdings.helpers, start=1):
         if barred := placement.barred(helper):
             favour[row, np.isin(seats, barred)] = np.inf
@@ -70,7 +75,8 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     order = np.lexsort([key[chosen] for key in keys])
     for column in chosen[order].tolist():
         whole, lacks = holdings.whole[column], cold[:, column]
-        done_s = (queued + WORK_WEIGHT * lacks) / holdings.rates + NEVER / 2 * ((room < whole) + holdings.overload_s())
+        overload_s = holdings.overload_s(newcomers=not holdings.admitted[column])
+        done_s = (queued + WORK_WEIGHT * lacks) / rates + NEVER / 2 * ((room < whole) + overload_s)
         row = int((done_s + favour[:, column]).argmin())
         placement.texts[seat := int(seats[column])].deadline = float(deadlines[column])
         placement.assign(seat, holdings.helpers[row - 1] if row else None, cached[row, column])
@@ -80,6 +86,17 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
         queued[row] += lacks[row] + TURNS * pace.slot_tokens
         room[row] -= whole
         holdings.sessions[row] += 1
+
+
+def _shed(placement: Placement, holdings: Holdings, now: float) -> Flags:
+    """Inherited sessions that this verifier has cached but has no turns for, while they have the time to move."""
+    shed, others = np.zeros_like(holdings.admitted), holdings.staying & (np.arange(len(holdings.rates)) > 0)
+    turns = (np.floor(ROUND_S * holdings.turns_s) - holdings.running)[others].clip(0).sum()
+    if (count := int(min(placement.at_home - holdings.starting[0] - placement.most_at_home, turns))) > 0:
+        patient = placement.deadlines(holdings.seats, now) > now + PROMISED_WAIT_S
+        columns = np.flatnonzero(patient & holdings.admitted & placement.ready[holdings.seats])
+        shed[columns[holdings.cold[others][:, columns].min(axis=0).argsort()[:count]]] = True
+    return shed
 
 
 def _in_time(holdings: Holdings, drawn: Flags, waits_s: Floats, pace: PrefillPace) -> Flags:
@@ -98,13 +115,14 @@ def _in_time(holdings: Holdings, drawn: Flags, waits_s: Floats, pace: PrefillPac
     return fitting
 
 
-def _overflow(holdings: Holdings, waiting: Flags, deadlines: Floats, queued: Floats, slack_s: float) -> Flags:
+def _overflow(
+    holdings: Holdings, rates: Floats, waiting: Flags, deadlines: Floats, queued: Floats, slack_s: float
+) -> Flags:
     """Take the last texts out of each queue that outlasts the others.
 
     The first division cannot foresee another cell's recovery on the same verifiers, or a rider who moves in.
     """
-    rates, taken = holdings.rates, np.zeros_like(waiting)
-    staying = holdings.staying
+    taken, staying = np.zeros_like(waiting), holdings.staying
     level_s = queued[staying].sum() / max(rates[staying].sum(), 1)
     for row in np.flatnonzero(staying & (queued / rates > level_s + slack_s)).tolist():
         columns: Ints = np.flatnonzero(waiting & (holdings.host == row))
