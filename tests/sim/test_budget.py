@@ -76,3 +76,31 @@ def test_crowds_that_wait_for_admission_do_not_count_as_turns_and_keep_themselve
     sim = fleet(verifier, *(riders | {"cell": cell} for cell in range(3)), lend=True)
     sim.run_for(4)
     assert all(sim.primary(cell).node.resources.loop.running() >= 7 for cell in range(3))
+
+
+def crowds(*rows):
+    """Each row has a cell's count, when they join, and whether prompts and replies are long."""
+    return [
+        {"cell": cell, "count": count, "join_s": join_s, "prefix": "trips", "channel": [0.2, 1]}
+        | {"prompt_bytes": [100, 900] if prompts else [30, 300], "reply_tokens": [100, 600] if replies else [20, 200]}
+        for cell, (count, join_s, prompts, replies) in enumerate(rows)
+    ]
+
+
+def test_a_new_primary_passes_on_cached_sessions_that_it_has_no_turns_for():
+    verifier = {"max_batch": 4, "fixed_ms": 300, "jitter": 0.3, "per_token_ms": 3.75, "prefill_token_ms": 1}
+    groups = crowds((18, [0, 1], 0, 1), (9, [7, 9], 1, 1), (4, [7, 9], 0, 1), (4, [0, 5], 1, 0), (9, [7, 9], 1, 1))
+    keys = {"lend": True, "servers": 5, "prefix_bytes": {"trips": 1200}, "seed": 5056}
+    sim = fleet(verifier | {"cache_tokens": 6000}, *groups, **keys)
+    sim.run_for(8.79)
+    sim.faults.inject("pause")
+    sim.conclude()
+
+
+def test_heirs_share_the_cold_text_although_newcomers_wait_on_one():
+    verifier = {"max_batch": 8, "fixed_ms": 150, "jitter": 0.1, "per_token_ms": 0.9375, "prefill_token_ms": 1.25}
+    groups = crowds((28, [0, 5], 1, 1), (38, [0, 5], 1, 0), (62, [0, 5], 0, 1))
+    sim = fleet(verifier | {"cache_tokens": 96_000}, *groups, lend=True, prefix_bytes={"trips": 1200}, seed=5060)
+    sim.run_for(9.51)
+    sim.faults.inject("hang_verifier")
+    sim.conclude()

@@ -31,3 +31,12 @@ def test_turns_go_on_through_a_move_home():
     sim.run_for(8)
     repair()
     sim.conclude(waits_from_s=sim.now_s)
+
+
+@known("without lending, admission counts on a spare server that is not one of the cell's standbys")
+def test_a_busy_standby_has_turns_for_a_cell_whose_spare_server_is_far_away():
+    riders = {"count": 50, "reply_tokens": 600}
+    sim = fleet({"max_batch": 4, "fixed_ms": 100}, *(riders | {"cell": cell} for cell in range(4)), servers=5)
+    sim.run_for(4)
+    sim.faults.inject("kill")
+    sim.conclude()
