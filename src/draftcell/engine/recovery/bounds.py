@@ -35,7 +35,7 @@ def hosting(batch_s: float, chunk_s: float) -> tuple[float, float]:
     The two share what the budget leaves.
     """
     left_s = max(_hosting_s(batch_s, chunk_s), LEAST_HOSTING_S)
-    return 0.45 * left_s, 0.5 * left_s
+    return 0.45 * left_s, 0.55 * left_s
 
 
 def recoverable(rates: Floats, warm: Floats, most_s: float) -> float:
