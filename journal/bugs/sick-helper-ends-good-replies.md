@@ -23,6 +23,9 @@ The first fix still ended a reply that only the primary's own engine failed on. 
 It ends if that helper objects too, or if none takes it for 5 s. A request that has crashed a freshly started engine all by itself is not passed on,
 since it would most likely cost the helper's riders two restarts too.
 
+A phone that asked the same again was still told `bad_request`, without its saved tokens, as the tester of this fix found. The engine's objection was given before the session was looked for.
+An objection now stops only a new session, so asking again is like resuming: `test_asking_again_for_a_reply_that_the_primarys_engine_fails_on_is_like_resuming_it`.
+
 ## What is left
 
 With `lend = false` no other engine may be asked, so the reply ends. So does one that crashes only the primary's engine. Its tokens stay saved, and it can be resumed after a minute or a failover.

@@ -390,6 +390,27 @@ def test_a_reply_that_every_engine_fails_on_is_tried_on_one_other_at_most(cache,
     assert sum(map(bool, failed)) == 1 + lend
 
 
+@pytest.mark.parametrize("away_s", [0, 3, 15])
+@pytest.mark.parametrize("lend", [False, True])
+@pytest.mark.parametrize("cache", [False, True])
+def test_asking_again_for_a_reply_that_the_primarys_engine_fails_on_is_like_resuming_it(cache, lend, away_s):
+    sim, _, _ = with_one_sick_reply(cache, lend=lend)
+    (probe := Probe(sim)).ask(simulated.LONG)
+    sim.run_for(1)
+    fail_on(sim.primary(), simulated.LONG)
+    sim.run_for(2)
+    probe.link.close()
+    sim.run_for(away_s)
+    saved = len(simulated.stored(sim, simulated.LONG))
+    (again := Probe(sim)).send(wire.Ask(1, simulated.LONG))
+    for _ in range(8):
+        sim.run_for(1)
+        again.send(wire.Alive())
+    assert again.tokens() == simulated.target(simulated.LONG)[: len(again.tokens())]
+    assert len(again.tokens()) > saved + 10 if lend else len(again.tokens()) == saved > 0
+    assert [error.code for error in again.all(wire.Error)] == ([] if lend else ["bad_request"])
+
+
 def test_a_reply_that_crashes_the_primarys_engine_is_given_to_no_other():
     sim, errors, request = with_one_sick_reply(cache=False)
     fail_on(sim.primary(), request)

@@ -289,15 +289,16 @@ class SessionManager:
         self._seat_vetted(now)
 
     def _seat_vetted(self, now: float) -> None:
-        for connection, ask, request in self._vetting.passed(now):
-            self._open(connection, ask, request, now)
+        for connection, ask, request, objection in self._vetting.finished(now):
+            self._open(connection, ask, request, objection, now)
 
-    def _open(self, connection: PhoneConnection, ask: Ask, request: Request, now: float) -> None:
+    def _open(self, connection: PhoneConnection, ask: Ask, request: Request, objection: str, now: float) -> None:
+        """An objection stops only a new session. One that is saved has tokens to give, and may go on at a helper."""
         name = self._composer.session_id(connection.phone, request)
         if (session := self._table.get(name)) is not None:
             self._resume(connection, Resume(ask.ticket, name, 0), now, new=not session.tokens)
             return
-        if reason := self._guard.objection(name, request, now):
+        if reason := objection or self._guard.objection(name, request, now):
             self._send(connection, Error(ask.ticket, "bad_request", reason))
             return
         if self._contested(connection, ask.ticket) or self._overdrawn(connection, ask.ticket, name, request, now):

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from draftcell.engine.seating.admission import RETRY_S
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.models.base import UNVETTED, Verifier
-from draftcell.protocol.phone import Ask, Error, Refuse, Request, encode
+from draftcell.protocol.phone import Ask, Refuse, Request, encode
 from draftcell.protocol.requests import objection, unobeyed
 
 
@@ -29,8 +29,8 @@ class Vetting:
         else:
             self._verifier.vet(request.laid_out(), done)
 
-    def passed(self, now: float) -> Iterator[tuple[PhoneConnection, Ask, Request]]:
-        """The others are told what is wrong with them."""
+    def finished(self, now: float) -> Iterator[tuple[PhoneConnection, Ask, Request, str]]:
+        """Each with the objection to it, if any. One that the verifier could not look over is told to ask again."""
         while self._finished:
             connection, ask, request, reason, seconds = self._finished.popleft()
             connection.account.vetted(seconds, now)
@@ -38,7 +38,5 @@ class Vetting:
                 del self.asks[connection]
                 if reason == UNVETTED:
                     connection.send(encode(Refuse(ask.ticket, int(RETRY_S * 1000), reason)))
-                elif reason:
-                    connection.send(encode(Error(ask.ticket, "bad_request", reason)))
                 else:
-                    yield connection, ask, request
+                    yield connection, ask, request, reason
