@@ -14,11 +14,18 @@ A new request was vetted in a process of its own, and that result was thrown awa
 
 ## The fix
 
-Vetting keeps the request's parts (`models/plugin/splits.py`). A server that is sent a long text reads it on the vetting thread, and does not hold it until that is done. The primary sends it again.
+Vetting keeps the request's parts (`models/plugin/splits.py`). A server that is sent a long text reads it in a process that no new request uses, and does not hold it until that is done. The primary sends it again.
 
 A server that takes a cell over does the same with each long prompt that it was never sent. The phone's seat is kept, and its resume waits until the count is there, while the others go on.
 
+A standby also counts the prompts of running replies ahead of time, short ones too, so a takeover seldom finds one uncounted. It does so in that process, 0.1 s at a time.
+The loop waits 50 ms at most for all the long prompts that come together, and earns that time back only by running.
+
 ## What was guessed wrong or missed
+
+The tester of the gateway and the enforcer broke the first fix. The loop waited 50 ms for each count, so with 260 counts of 25 ms it waited for them all, and bystanders waited 7.5 s.
+With counts of 70 ms the loop was free, but the long prompts' own phones waited up to 19 s. The simulator's test replaces the verifier's side, and saw neither.
+Those counts also shared a queue with new requests, so a rider who moved in behind 200 of them waited 8 s.
 
 It was thought that a session would need a state in which it has a seat and no size. An inherited seat is already that, until its phone resumes.
 
@@ -26,10 +33,12 @@ A request was vetted in the blocks that the server chose, but an engine with no 
 
 ## The tests
 
-`test_the_loop_does_not_wait_for_a_long_prompt_to_be_counted` and the test after it in `tests/plugin/test_failures.py`, and `tests/sim/test_slow_count.py`.
+`test_the_loop_does_not_wait_for_a_long_prompt_to_be_counted` and the four tests after it in `tests/plugin/test_failures.py`, and `tests/sim/test_slow_count.py`.
 The last replaces that test's case "at a takeover", which asked the verifier for a size that nothing had yet counted, and so could never pass.
 
 ## What it cost
 
-A text of over 4,096 characters may be warmed a poll later, and waits behind the new requests that its server is vetting.
-After a takeover such prompts are counted one at a time, so their own phones resume that much later. Shorter prompts are still counted on the loop.
+A text of over 4,096 characters may be warmed a poll later. A server has one more process for a plug-in's tokenizer.
+Every server that holds a cell now runs a plug-in's `parts` once for each of its requests, and a resume's count may wait 0.1 s and one count behind that.
+A standby that has only just caught up, or whose tokenizer cannot keep up with all its cells, still has prompts to count at a takeover. Long ones are then counted one at a time,
+so their own phones resume that much later, and short ones are counted on the loop.

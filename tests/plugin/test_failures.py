@@ -7,8 +7,10 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -22,6 +24,7 @@ from draftcell.models.base import CRASHES, Job, Part, Verdict
 from draftcell.models.chats import rendered
 from draftcell.models.conformance import verify
 from draftcell.models.plugin import ChatMessage, EngineError
+from draftcell.models.plugin.splits import Splits
 from draftcell.models.plugin.verifier import BLAMED, UNREADABLE, PluginVerifier
 from draftcell.models.text import reply_text
 from draftcell.net.clock import RealClock
@@ -166,11 +169,13 @@ def test_a_reading_process_that_is_killed_or_stopped_costs_no_request(engine, nu
     async def script(verifier):
         assert await vet(verifier, Request("Hi", 0, 9)) == ""
         readers = [each for each in psutil.Process().children() if "draftcell.models.plugin.reading" in each.cmdline()]
-        assert len(readers) == 2
+        assert len(readers) == 3
         for reader in readers:
             reader.send_signal(number)
         assert await vet(verifier, Request("Hello", 0, 9)) == ""
         assert await verify(verifier, [job("Hello")]) == [FIRST]
+        await asyncio.to_thread(until, partial(verifier.at_hand, SLOW_TO_READ))
+        assert SLOW_TO_READ in verifier._splits._kept
 
     engine.run(script)
 
@@ -227,6 +232,45 @@ def test_the_loop_does_not_wait_for_a_long_prompt_to_be_counted(engine, learns):
         assert verifier.parts(b"session", SLOW_TO_READ)[-1] == Part(b"session", len(SLOW_TO_READ.prompt))
 
     engine.run(script)
+
+
+def test_the_loop_does_not_wait_for_one_brief_count_after_another():
+    reader = SimpleNamespace(call=lambda *_: time.sleep(0.01) or (Part(b"", 1),))
+    splits, requests = Splits(reader), [replace(SLOW_TO_READ, seed=seed) for seed in range(100)]
+    with ThreadPoolExecutor(1) as thread:
+        waited_for = [request for request in requests if splits.at_hand(request, reader, thread)]
+    assert len(waited_for) < 50
+    assert all(splits.at_hand(request, reader, thread) for request in requests)
+
+
+def test_prompts_that_are_read_ahead_need_no_count_later_though_one_before_them_fails(engine):
+    async def script(verifier):
+        saved, short = replace(SLOW_TO_READ, layout=Layout((5,), 0)), Request("parts is slow", 0, 9)
+        requests = Request("parts exits", 0, 9), saved, short
+        while short not in verifier._splits._kept:
+            verifier.read_ahead((b"%d" % number, request) for number, request in enumerate(requests))
+            await asyncio.sleep(0.01)
+        engine.order("parts waits")
+        for request in requests[1:]:
+            assert sum(part.tokens for part in verifier.parts(b"session", request)) == len(request.text)
+
+    engine.run(lambda verifier: asyncio.wait_for(script(verifier), 60))
+
+
+def test_a_saved_prompt_is_not_counted_behind_new_requests(engine, monkeypatch):
+    monkeypatch.setattr("draftcell.models.plugin.reader.QUICK_S", 600)
+
+    async def script(verifier):
+        engine.order("parts waits")
+        new = asyncio.create_task(vet(verifier, SLOW_TO_READ))
+        await asyncio.sleep(0)
+        while not verifier.at_hand(Request("a rider's prompt " * 300, 0, 9)):
+            await asyncio.sleep(0.01)
+        assert not new.done()
+        engine.order("")
+        assert await new == ""
+
+    engine.run(lambda verifier: asyncio.wait_for(script(verifier), 20))
 
 
 def test_a_vetted_prompt_is_not_counted_again_for_a_job_that_has_it_as_it_was_saved(engine):

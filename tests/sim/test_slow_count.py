@@ -42,3 +42,18 @@ def test_only_its_own_phone_waits_for_a_prompt_to_be_counted_at_a_takeover(monke
     acks = [ack for ack in again.all(wire.Ack) if ack.tokens]
     assert acks and all(ack.tokens == target(SLOW)[ack.position :][: len(ack.tokens)] for ack in acks)
     assert acks[0].position == held
+
+
+def test_a_standby_has_the_prompts_of_running_replies_read_before_it_takes_over(monkeypatch):
+    read = {}
+
+    def read_ahead(verifier, requests):
+        read[verifier] = {request.text for _, request in requests}
+
+    monkeypatch.setattr(Accelerator, "read_ahead", read_ahead, raising=False)
+    sim = running(6)
+    Probe(sim).ask(SLOW)
+    Probe(sim, name="brief").ask(wire.Request("soon over", 1, 1))
+    sim.run_for(0.5)
+    for standby in sim.members()[1:]:
+        assert read[standby.verifier] & {SLOW.text, "soon over"} == {SLOW.text}

@@ -1,6 +1,6 @@
 """One server, free of sockets and clocks: the cells that it holds, its verifier, and its links."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
 from draftcell.cell.agreement import Agreement
@@ -28,6 +28,7 @@ from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
 from draftcell.protocol.peer import Member, PeerMessage
+from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context, logger
 from draftcell.replication.copies import Copies
 from draftcell.replication.standby import Standby
@@ -228,11 +229,19 @@ class Node:
             cell.tick(now, elapsed_s)
             if cell.context.former() and not cell.replica.spare:
                 self._former.served(cell.settings.id, cell.context.copy.table.clock, self.resources.fleet.retention_s)
+        self.resources.verifier.read_ahead(self._running_elsewhere())
         self.resources.prefill.tick(now)
         self.lender.texts.tick(now)
         self.resources.loop.tick(now)
         self._removals.tick(now, elapsed_s, self.cells)
         self.copies.tick(now, self.resources.fleet.retention_s)
+
+    def _running_elsewhere(self) -> Iterator[tuple[bytes, Request]]:
+        """The replies under way in the cells that this server may have to take over."""
+        for cell in self.cells.values():
+            if cell.service is None:
+                sessions = cell.context.copy.table.sessions.values()
+                yield from ((session.id, session.head.request) for session in sessions if not session.finish)
 
     def _calm(self, now: float) -> bool:
         resources = self.resources

@@ -1,6 +1,6 @@
 """The two roles that a model can fill."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Protocol, runtime_checkable
 
 from msgspec import Struct
@@ -91,6 +91,9 @@ class Verifier(Protocol):
 
     def at_hand(self, request: Request) -> bool:
         """Whether `parts` would answer without delay. If not, the request is read elsewhere, for a later call."""
+
+    def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
+        """These sessions may come to this server all at once. It may read them elsewhere, to have them at hand."""
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """How it would cache the request: the parts that others may share, in order, then the rest under `session`.

@@ -1,17 +1,21 @@
 """How a plug-in caches each request. Its tokenizer may be slow, so a server's loop should find the answer waiting."""
 
+import time
+from collections.abc import Iterable
 from concurrent.futures import Executor, Future, wait
+from contextlib import suppress
 from threading import Lock
 
 from draftcell.models.base import Part
 from draftcell.models.plugin import reading
-from draftcell.models.plugin.reader import Reader
+from draftcell.models.plugin.reader import Reader, ReadError
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
 
 MOST_KEPT = 4 * MAX_SEATS
 SHORT_CHARS = 4096  # even a tokenizer in plain Python reads these within a heartbeat
-WAIT_S = 0.05  # for a longer one, so that a quick tokenizer loses no poll
+WAIT_S = 0.05  # for all the longer ones that come together, so that a quick tokenizer loses no poll
+AHEAD_S = 0.1  # between looks for requests to read ahead, and the longest that it starts more while a resume may wait
 
 
 class Splits:
@@ -21,7 +25,11 @@ class Splits:
         self._reader = reader
         self._kept: dict[Request, tuple[Part, ...]] = {}
         self._lock = Lock()
-        self._reading: dict[Request, Future[object]] = {}
+        self._reading: dict[Request, Future[None]] = {}
+        self._repaid_at = 0.0  # by when the loop will have run for as long as it has waited
+        self._ahead: Future[None] | None = None
+        self._look_at = 0.0
+        self._tried: set[bytes] = set()  # the sessions that were read ahead, well or not
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """Blocks if they are not at hand, and may raise `ReadError`."""
@@ -42,7 +50,35 @@ class Splits:
             return True
         if (work := self._reading.get(request)) is None:
             self._reading = {each: work for each, work in self._reading.items() if not work.done()}
-            work = thread.submit(lambda: self.keep(request, reader.call(reading.parts, b"", request)))
-            wait([work], 0 if self._reading else WAIT_S)
+            work = thread.submit(self._read, request, reader)
+            if not self._reading:
+                self._wait_for(work)
             self._reading[request] = work
         return work.done()
+
+    def read_ahead(self, requests: Iterable[tuple[bytes, Request]], reader: Reader, thread: Executor) -> None:
+        """Call it often. It never waits, and reads each session's request once, a few at a time."""
+        if (now := time.monotonic()) < self._look_at or not (self._ahead is None or self._ahead.done()):
+            return
+        self._look_at, running = now + AHEAD_S, dict(requests)
+        self._tried.intersection_update(running)
+        if new := {session: request for session, request in running.items() if session not in self._tried}:
+            self._ahead = thread.submit(self._read_some, new, reader)
+
+    def _read_some(self, requests: dict[bytes, Request], reader: Reader) -> None:
+        until = time.monotonic() + AHEAD_S
+        for session, request in requests.items():
+            self._tried.add(session)
+            with suppress(ReadError):
+                self._read(request.laid_out(), reader)
+            if time.monotonic() > until:
+                break
+
+    def _read(self, request: Request, reader: Reader) -> None:
+        if request not in self._kept:
+            self.keep(request, reader.call(reading.parts, b"", request))
+
+    def _wait_for(self, work: Future[None]) -> None:
+        owed_s = max(self._repaid_at - (began := time.monotonic()), 0)
+        wait([work], max(WAIT_S - owed_s, 0))
+        self._repaid_at = (now := time.monotonic()) + owed_s + (now - began)

@@ -3,13 +3,13 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from functools import lru_cache, partial
 from hashlib import blake2b
 from threading import Event, Lock
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
@@ -33,6 +33,7 @@ GRAMMAR_WITHIN_S = 10.0
 UNREADABLE = "the engine cannot read this request"
 
 T = TypeVar("T")
+Queue = Literal["new", "grammars", "saved"]
 
 log = logging.getLogger(__name__)
 
@@ -53,10 +54,11 @@ class PluginVerifier:
             self._splits = Splits(self._reader)
             self._parts = self._splits.parts
             self._objection = lru_cache(4 * MAX_SEATS)(self._ask_objection)
-            self._vetters: dict[bool, tuple[Reader, ThreadPoolExecutor]] = {}
+            self._vetters: dict[Queue, tuple[Reader, ThreadPoolExecutor]] = {}
             self._stack = stack
             if forgiving:
-                self._vetter(grammars=False)
+                self._vetter("new")
+                self._vetter("saved")
             self._supervisor = Supervisor(settings, self._parts, self._blame, self._closed)
             stack.callback(lambda: self._supervisor.process.close())  # the process may be replaced
             self.text = ReadText(self._reader)
@@ -97,7 +99,7 @@ class PluginVerifier:
     def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
         """In a process of its own, so a request that hangs the reading delays only other new requests."""
         grammar = bool(request.decoding and request.decoding.grammar)
-        reader, thread = self._vetter(grammar)
+        reader, thread = self._vetter("grammars" if grammar else "new")
 
         def objection() -> str:
             reason, split = reader.call(reading.first_read, request, self.context_tokens)
@@ -115,7 +117,11 @@ class PluginVerifier:
         self._run_on(thread, read, lambda answer: done(*answer))
 
     def at_hand(self, request: Request) -> bool:
-        return self._splits.at_hand(request, *self._vetter(grammars=False))
+        return self._splits.at_hand(request, *self._vetter("saved"))
+
+    def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
+        if not self._closed.is_set():
+            self._splits.read_ahead(requests, *self._vetter("saved"))
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """A session that another server admitted may fail here. It is then held as one token until its turn ends it."""
@@ -151,12 +157,12 @@ class PluginVerifier:
     def _ask_objection(self, request: Request) -> str:
         return self._reader.call(reading.read, request, self.context_tokens)[0]
 
-    def _vetter(self, grammars: bool) -> tuple[Reader, ThreadPoolExecutor]:
-        """Apart, so that a request with no grammar never waits for another's."""
-        if grammars not in self._vetters:
+    def _vetter(self, queue: Queue) -> tuple[Reader, ThreadPoolExecutor]:
+        """Apart, so that a request with no grammar never waits for another's, nor a saved one for a new one."""
+        if queue not in self._vetters:
             reader = self._stack.enter_context(closing(self._new_reader()))
-            self._vetters[grammars] = reader, self._stack.enter_context(ThreadPoolExecutor(1, "requests"))
-        return self._vetters[grammars]
+            self._vetters[queue] = reader, self._stack.enter_context(ThreadPoolExecutor(1, "requests"))
+        return self._vetters[queue]
 
     def _read(self, request: Request, objection: Callable[[], str]) -> str:
         try:
@@ -172,7 +178,7 @@ class PluginVerifier:
                 await asyncio.sleep(LOOK_EVERY_S)
                 self._forgive()
                 await self._loop.run_in_executor(self._thread, self._supervisor.revive)
-                await self._loop.run_in_executor(self._vetter(grammars=False)[1], self._reader.ready)
+                await self._loop.run_in_executor(self._vetter("new")[1], self._reader.ready)
         except Exception as error:
             self._loop.call_exception_handler({"message": "the engine cannot start again", "exception": error})
 

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache, partial
 
@@ -101,6 +101,9 @@ class RealVerifier:
 
     def at_hand(self, request: Request) -> bool:
         return True
+
+    def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
+        pass
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         prompt = self._prompt(request)

@@ -100,6 +100,9 @@ class HashVerifier:
     def at_hand(self, request: Request) -> bool:
         return True
 
+    def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
+        pass
+
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         return hashed_cache.parts(session, request)
 
