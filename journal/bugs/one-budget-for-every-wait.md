@@ -44,7 +44,8 @@ For hosting, the bound on what one helper alone holds was only an aim, and a bud
 - Copies go ahead of new prompts once a recovery needs four fifths of its bound, or one helper alone holds more than its loss has time for. In a narrow pool that holds before a failover too.
 - Such copies, and a recovery's prefill, take every slot that no due turn needs.
 - Second copies go to the most exposed helper first, and a crowded cache no longer releases the only other copy of a text that a helper checks.
-- Newcomers' prompts do not count against a verifier when resumes are shared out, since they are prefilled last.
+- Newcomers' prompts do not count against a verifier when resumes are shared out, since they are prefilled last. Nor do their turns.
+- A new primary passes on the inherited sessions that it has cached but has no turns for, if others have.
 
 `Warm` and `Stock` each have a new last field, which 0.3.0 ignores. An heir on 0.3.0 takes no notice of its limit.
 
@@ -52,8 +53,32 @@ For hosting, the bound on what one helper alone holds was only an aim, and a bud
 
 `tests/sim/test_budget.py`, `tests/control/test_wait_budget.py`, and `test_a_turn_is_lent_only_if_there_would_be_time_to_do_it_again` in `tests/sim/test_waits.py`. `benchmarks/random_fleets.py` searches for more.
 
+| Random fleets, by `benchmarks/random_fleets.py` | Broke a promise |
+| --- | --- |
+| Seeds from 0, 100 and 156, about 125 fleets, while the fix and the generator were being changed | 2, both in a return home |
+| About 180 from seed 5000, before the last two changes above and the fix of planned moves | 6 |
+| Seeds 7000 to 7299, with everything | 5, all without lending; none of those with lending |
+
+A second checker, which shares no code with the product, judged them too.
+
+## What it cost
+
+Goodput in the simulator, and the longest wait outside failovers, before the last changes to how a failover is shared out. The two fleets were cut to 58 s, with their first fault at 50 s.
+
+| Scenario | 0.3.0 | With the fix |
+| --- | --- | --- |
+| `rush-hour`, which refused nobody | 6,330; 0.78 s | 6,328; 0.78 s |
+| `assistant` | 3,617; 0.94 s | 3,617; 0.94 s |
+| `assistant-fleet` | 24,348; 1.26 s | 24,026; 1.38 s |
+| `network` | 21,615; 1.29 s | 21,612; 1.25 s |
+| `helper-lost` | 4,511; 1.80 s | 4,028; 1.53 s |
+
+Busy fleets with slow verifiers seat fewer phones, and fill more slowly.
+
 ## What is left
 
+- **Without lending,** three of those five fleets had [a spare server that is no standby](spare-server-that-is-no-standby.md), which is probably their cause: seeds 7086, 7165 and 7171. In seed 7132, with no cache and 300 ms batches, a return home took 2.36 s.
+  In seed 7107 a verifier hung just after a crowd had come to the only warm standby. The cell went to the cold one, probably since only that had turns for it, and resumed after 7.8 s. `tests/sim/test_open_waits.py` has a test of that which is expected to fail.
 - **A second loss before the copies are made.** A failover or a drain must put sessions on helpers, whatever the budget says. With batches of over about 100 ms, the loss of such a helper can take over 2 s however warm the text:
   at 300 ms the turn has waited up to 1.4 s there, noticing takes 0.4 s, and the next verifier needs 1.1 s. In a narrow pool whose caches have no room for second copies, new sessions are not refused on that account.
 - **Planned moves** still leave out [the successor's own round](planned-moves-over-budget.md).

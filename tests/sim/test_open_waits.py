@@ -40,3 +40,15 @@ def test_a_busy_standby_has_turns_for_a_cell_whose_spare_server_is_far_away():
     sim.run_for(4)
     sim.faults.inject("kill")
     sim.conclude()
+
+
+@known("without lending, a hung verifier's cell goes to a cold standby with turns, not to the warm one without")
+def test_replies_resume_when_a_crowd_has_just_come_to_the_only_warm_standby():
+    verifier = {"max_batch": 4, "fixed_ms": 150, "jitter": 0.3, "per_token_ms": 1.875, "prefill_token_ms": 1.25}
+    riders = {"prompt_bytes": [100, 900], "reply_tokens": [100, 600]}
+    cells = {"count": 42, "join_s": [0, 1], "reply_tokens": [20, 200]}, {"count": 5}, {"count": 11, "join_s": [7, 9]}
+    groups = [riders | keys | {"cell": cell} for cell, keys in enumerate(cells)]
+    sim = fleet(verifier | {"cache_tokens": 56_000}, *groups, seed=7107)
+    sim.run_for(8.59)
+    sim.faults.inject("hang_verifier")
+    sim.conclude()
