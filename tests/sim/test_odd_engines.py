@@ -1,6 +1,7 @@
 """Engines with one fingerprint, each of which agrees with itself, and which do not agree with each other."""
 
 from functools import partial
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -169,6 +170,43 @@ def test_the_first_crowd_after_a_quiet_upgrade_waits_for_no_long_check(engines, 
     sim.run_for(25)
     assert set(engines.kept.values()) == {MODEL_SEED}
     sim.conclude()
+
+
+def fail_over_in_an_upgrade(engines, riders, token_ms, *others):
+    """The longest wait of riders with long prompts, whose standbys were upgraded just before the primary died."""
+    engines.last_release = {"s0", "s1", "s2"}
+    long = {"count": riders, "prompt_bytes": 13000, "reply_tokens": 3000, "draft_tokens_s": 5, "agreement": 0.4}
+    sim = fleet_on({"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": token_ms}, long, *others)
+    sim.run_for(12)
+    for name in ("s1", "s2"):
+        engines.last_release.remove(name)
+        sim.faults.kill(sim.machines[name])()
+        sim.run_for(2)
+    since_s, killed_at = sim.now_s, sim.world.now
+    sim.faults.kill(sim.primary())
+    sim.run_for(20)
+    acks = [row for row in events(sim, "ack", since_s) if row["tokens"]]
+    times = [[killed_at, *(row["t"] for row in acks if row["phone"] == n), sim.world.now] for n in range(riders)]
+    return max(later - earlier for each in times for earlier, later in pairwise(each))
+
+
+def one_token_replies(count):
+    return {"count": count, "reply_tokens": 1, "think_s": 500, "join_s": [0, 10]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each check prefills the prompt again, and drops it")
+@pytest.mark.parametrize(("riders", "token_ms"), [(1, 1), (2, 0.5)])
+def test_a_failover_in_an_upgrade_prefills_a_long_prompt_once_for_its_check_and_its_rider(engines, riders, token_ms):
+    assert fail_over_in_an_upgrade(engines, riders, token_ms) < 5
+
+
+def test_a_failover_in_an_upgrade_waits_for_no_check_of_many_short_replies(engines):
+    assert fail_over_in_an_upgrade(engines, 3, 0.05, one_token_replies(200)) < 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="checks of short replies slow the prefill of long ones")
+def test_a_cold_standby_that_is_still_checking_short_replies_takes_over_long_prompts_in_time(engines):
+    assert fail_over_in_an_upgrade(engines, 3, 0.3, one_token_replies(60)) < 5
 
 
 def test_odd_servers_with_no_text_lend_nothing_during_an_upgrade(engines):
