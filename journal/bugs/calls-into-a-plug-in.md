@@ -58,3 +58,6 @@ the guilty one costs the second restart. To run every new request alone at first
 ## What it cost
 
 A server with a plug-in has two more processes that hold its tokenizer, and a third once a grammar has come. A gateway has one. An `Engine`'s `text` and its verifier no longer share a process with the server.
+
+Putting new requests off after a restart broke `test_failed_batches_and_crashes_change_no_token`, which took the empty verdict for a wrong one. Nobody had run that test with the change.
+It now gives such a turn again, as a server does, and still fails on a request that is blamed or a begun reply that gets no token.
