@@ -1,6 +1,6 @@
 """A verifier that is slow from its start has no quicker past to be compared with."""
 
-from simulated import longest_gap_s, running
+from simulated import flowing, longest_gap_s, running
 
 
 def test_a_cell_that_recovers_on_a_verifier_with_no_room_moves_to_one_that_has():
@@ -25,3 +25,12 @@ def test_a_cell_returns_to_a_home_that_started_slow_and_is_now_quick():
     repair()
     sim.run_for(20)
     assert sim.primary() is home
+
+
+def test_an_empty_cell_goes_home_although_a_move_there_would_be_too_slow_for_any_rider():
+    sim = running({"count": 1, "join_s": 40}, max_batch=4, fixed_ms=1000)
+    home = sim.primary()
+    sim.faults.inject("kill")()
+    sim.run_to(39)
+    assert sim.primary() is home
+    assert flowing(sim, 6)

@@ -103,4 +103,4 @@ def gap_s(round_trip_s: float, lag_s: float, batch_s: float, running_s: float, p
 def timely(own: Plight, gap_s: float, overdue: bool) -> bool:
     """A planned move is made when waits are at their shortest. If that is `overdue`, it need only break none."""
     shortest = own.wait_s + gap_s <= own.load.longest_wait_s(gap_s) + own.load.batch_s
-    return (shortest or overdue) and not own.wait_s < PROMISED_WAIT_S < own.wait_s + gap_s
+    return not own.sessions or ((shortest or overdue) and not own.wait_s < PROMISED_WAIT_S < own.wait_s + gap_s)
