@@ -22,4 +22,5 @@ The last one in `tests/sim/test_erasure.py`.
 
 ## What it cost
 
-A read and a swap for each removed cell of which a server still has a copy. A copy whose lines differ from the record's adds nothing, since its seconds would mean something else there.
+A read and a swap for each removed cell of which a server still has a copy. A copy adds nothing if its seconds would mean something else there:
+see [erasure-ages-a-removed-cell](erasure-ages-a-removed-cell.md).

@@ -112,3 +112,19 @@ def test_an_erasure_takes_what_was_asked_before_it_and_nothing_else_in_whatever_
     for each in rng.sample(copies, len(copies)):
         meet(table, each)
     assert set(table.sessions) == set().union(*wanted.values())
+
+
+@pytest.mark.parametrize(
+    ("clock", "ours", "theirs", "same"),
+    [
+        (80, {A: 0, B: 50}, {A: 0, B: 50}, True),
+        (80, {A: 0, B: 50}, {A: 0, B: 70}, False),  # the line has moved since
+        (80, {A: 0, B: 50}, {A: 0}, False),
+        (49, {A: 0}, {A: 0, B: 50}, True),  # merely stale
+        (50, {A: 0}, {A: 0, B: 50}, False),  # it ran on
+        (80, {}, {B: 50}, False),  # and so did this folder of the last release
+        (80, {}, {}, True),
+    ],
+)
+def test_where_an_erasure_means_the_same(clock, ours, theirs, same):
+    assert lines.means_the_same(lines.erasure_second(Summary(ours, clock, {})), ours, theirs) == same

@@ -413,3 +413,23 @@ def test_one_servers_wrong_fleet_file_expires_nothing_in_a_cell_that_has_dropped
         wake()
     sim.run_for(4)
     assert resumable(sim)
+
+
+@pytest.mark.parametrize("blank", [False, True])
+def test_an_erasure_from_a_copy_that_ran_on_ages_nothing_in_a_cell_that_is_out_of_the_fleet_file(blank):
+    sim = running(QUIET, QUIET, retention_s=30)
+    fleet, old = sim.fleet, [{}, {}] if blank else backups(sim)[:-1]
+    sim.run_for(40)
+    ask_and_leave(sim, name="lately")
+    start = without_the_last(sim, old)
+    ask_and_leave(sim)
+    sim.reload(replace(fleet, cells=fleet.cells[1:]))
+    start()
+    sim.run_for(1)
+    erasings = [Erasing(machine.node, Erasure("lately")) for machine in sim.machines.values()]
+    sim.watch.excuse(wire.session_id("lately", SHORT))
+    sim.run_for(1)
+    assert not any(0 in erasing.unconfirmed for erasing in erasings)
+    sim.reload(fleet)
+    sim.run_for(8)
+    assert [resumable(sim, name=name) for name in ("probe", "lately")] == [True, False]

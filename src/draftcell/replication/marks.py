@@ -70,7 +70,8 @@ def with_erasure(value: bytes | None, table: Table, name: bytes) -> bytes | None
         return None
     marks, before = Marks.read(value), table.erasures.get(name, 0)
     room = name in marks.erasures or len(marks.erasures) < MOST_ERASURES
-    if not (room and before > marks.erasures.get(name, marks.expired) and lines.within(table.lines, marks.lines)):
+    news = before > marks.erasures.get(name, marks.expired)
+    if not (room and news and lines.means_the_same(before, table.lines, marks.lines)):
         return None
     if isinstance(puts := fields.get("puts"), int):
         fields["puts"] = puts + 1

@@ -79,9 +79,13 @@ def join(table: Table, theirs: Lines) -> None:
         table.lines = dict(newest)
 
 
-def within(ours: Lines, theirs: Lines) -> bool:
-    """Our seconds mean the same to the other, since it has each of our lines where we do."""
-    return _named(ours).items() <= theirs.items()
+def means_the_same(erasure: int, ours: Lines, theirs: Lines) -> bool:
+    """The other has each of our lines where we do, and had begun no other by the second in which it was made.
+
+    Otherwise it would pass for a later second of that line, and all of the line's sessions would age to it.
+    """
+    lacking = (since for line, since in _named(theirs).items() if line not in ours)
+    return _named(ours).items() <= theirs.items() and all(erasure - AHEAD_S < since for since in lacking)
 
 
 def crossed(ours: Lines, theirs: Lines | None) -> bool:
