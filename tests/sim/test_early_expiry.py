@@ -1,15 +1,12 @@
 """A session is kept for `retention_s` of the time in which its cell is served."""
 
-import pytest
 from simulated import Probe, running, stored
 
-from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import phone as wire
 
 SHORT = wire.Request("And the first train?", 1, 3)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="each recovery moves the cell's clock on by a second")
 def test_recoveries_take_no_time_from_a_sessions_retention():
     sim = running(1, retention_s=15)
     probe = Probe(sim)
@@ -22,3 +19,26 @@ def test_recoveries_take_no_time_from_a_sessions_retention():
         sim.run_until(sim.serving, 5, "a recovery")
     sim.run_for(9)
     assert stored(sim, SHORT) is not None
+
+
+def test_the_seconds_that_recoveries_took_are_not_paid_back_while_nobody_is_served():
+    sim = running(1, retention_s=15)
+    probe = Probe(sim)
+    probe.ask(SHORT)
+    probe.finish()
+    probe.send(wire.Leave())
+    sim.run_for(0.5)
+    for _ in range(8):
+        restart = sim.faults.inject("power_cut")
+        sim.run_for(1)
+        restart()
+        sim.run_until(sim.serving, 5, "a recovery")
+    repairs = [sim.faults.inject("pause", each) for each in sim.machines.values() if each is not sim.primary()]
+    sim.run_for(12)
+    for repair in repairs:
+        repair()
+    sim.run_until(sim.serving, 5, "the cell to be served")
+    sim.run_for(10)
+    assert stored(sim, SHORT) is not None
+    sim.run_for(10)
+    assert stored(sim, SHORT) is None

@@ -4,6 +4,7 @@ import pytest
 from checker import test_checker
 from planted import BUGS, planted
 from sim import test_found as found
+from sim.test_expiry_by_line import from_old_disks
 from simulated import running
 
 from draftcell.client.links import Links
@@ -33,6 +34,18 @@ def test_a_clock_that_is_taken_from_a_standby_begins_a_new_second():
     assert sim.run_until(lambda: table.clock > taken + 1, 3, "two seconds more", step_s=0.001) > 1.99
 
 
+def test_so_does_one_that_is_taken_while_the_cell_is_served():
+    sim, start_newer = from_old_disks()
+    table = sim.primary().node.copies[0].table
+    began = table.clock
+    sim.run_until(lambda: table.clock > began, 2, "a second", step_s=0.001)
+    sim.run_for(0.3)
+    start_newer()
+    sim.run_until(lambda: table.clock > began + 100, 2, "the merge", step_s=0.001)
+    taken = table.clock
+    assert sim.run_until(lambda: table.clock > taken, 2, "a second more", step_s=0.001) > 0.99
+
+
 def lose_a_fill():
     with pytest.MonkeyPatch.context() as monkeypatch:
         found.test_a_catch_up_starts_again_when_one_of_its_messages_is_lost(peer.Fill, monkeypatch)
@@ -59,7 +72,7 @@ REPLAYS = {  # by seeds: the script, and the edits that undo the fix
         ],
     ),
     "161": (
-        test_a_clock_that_is_taken_from_a_standby_begins_a_new_second,
+        test_so_does_one_that_is_taken_while_the_cell_is_served,
         [(Primary.receive, "self.table.clock > clock", "False")],
     ),
     "521 1085": (

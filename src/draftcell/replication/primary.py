@@ -151,7 +151,7 @@ class Primary:
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
         if reviewing := now >= self._reviewed_at + HEARTBEAT_S or not self.calm(now):
             self._review(now)
-        self._keep_time(now)
+        self._keep_time(now, elapsed_s)
         if now - self._wrote_at >= HEARTBEAT_S:
             self.write([])
         if reviewing:
@@ -292,10 +292,12 @@ class Primary:
         if before != self._listed:
             self._context.log(f"the standbys in step are {', '.join(m.name for m in self._listed)}{dropped}")
 
-    def _keep_time(self, now: float) -> None:
+    def _keep_time(self, now: float, elapsed_s: float) -> None:
         """The cell's clock runs one second ahead of what is saved at most, so a deposed primary expires nothing."""
         table, retention_s = self.table, self._copy.retention_s
         served = self.serving(now) and self._occupant.open
+        if not served:
+            self._second_at = min(self._second_at + elapsed_s, now)
         due = now >= self._second_at + 1 and served and self._released >= self._second_seq
         if due and now >= (due_at := self._second_at + lines.second_s(table)):
             self._second_at = max(due_at, now - HEARTBEAT_S)
