@@ -27,7 +27,7 @@ With 100,000 short sessions in a real folder, the longest step of the loop fell 
 
 - One more field in a log's checkpoints. The archive's format is the same.
 - Until a second's rows have gone, sessions that belong in that second wait in memory, and text that expires meanwhile stays on the disk.
-- A standby of 0.3.0 moves nothing itself, so it has to catch up again.
+- A standby of 0.3.0 moves nothing itself, so it is still sent the whole line in one write, and the stall remains until it is upgraded: see [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md).
 
 ## What was tried, and guessed wrong
 

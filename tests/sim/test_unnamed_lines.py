@@ -1,15 +1,18 @@
 """Copies and records of the last release name no lines, and their epochs and seconds may come again."""
 
 import json
+from math import inf
 
 import pytest
 from msgspec.structs import replace
-from sim.test_expiry_by_line import QUIET, ask_and_leave, backups, erase, restart_from, resumable
+from sim.test_expiry_by_line import QUIET, SHORT, ask_and_leave, backups, erase, from_old_disks, restart_from, resumable
 from simulated import running
 
 from draftcell.protocol.peer import Holdings, encode
+from draftcell.protocol.phone import session_id
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.log_format import entries
+from draftcell.replication.standby import Standby
 from draftcell.sessions import lines
 
 
@@ -57,3 +60,41 @@ def test_a_blank_primary_that_merges_only_the_last_releases_copies_has_followed_
     assert inheritance.review(True, inheritance.began_at)
     assert lines.behind(lines.Summary(stale, 30, {}), table) is None
     assert any(line.endswith(lines.MIXED) for line in table.lines)
+
+
+@pytest.mark.parametrize("erased", [False, True])
+def test_a_standby_of_the_last_release_takes_a_lines_clock_and_sessions_in_one_write(monkeypatch, erased):
+    """It may take over after any message, and its mark would then expire whatever had been left behind."""
+    reply, meet, receive, ages_s = Standby._reply, Standby._meet, Standby.receive, []
+
+    def old(standby):
+        return standby._context.me.name == "s1"
+
+    def jump(standby, theirs, erase):
+        if not old(standby):
+            return meet(standby, theirs, erase)
+        standby._copy.table.clock = max(standby._copy.table.clock, theirs.clock)
+        return True
+
+    def nameless(standby, primary, pieces, message):
+        stripped = old(standby) and isinstance(message, Holdings)
+        reply(standby, primary, pieces, replace(message, lines=None) if stripped else message)
+
+    def watched(standby, *args):
+        receive(standby, *args)
+        if old(standby):
+            session = (table := standby._copy.table).get(session_id("probe", SHORT))
+            ages_s.append(table.clock - session.touched if session else inf)
+
+    monkeypatch.setattr(Standby, "_meet", jump)
+    monkeypatch.setattr(Standby, "_reply", nameless)
+    sim, start_newer = from_old_disks()
+    if erased:
+        erase(sim)
+    ask_and_leave(sim)
+    sim.run_for(10)
+    monkeypatch.setattr(Standby, "receive", watched)
+    start_newer()
+    sim.run_for(3)
+    assert sim.machines["s1"].node.copies[0].table.clock > 200
+    assert max(ages_s) < 20

@@ -68,7 +68,7 @@ class CatchUp:
         """`step` is the cell, the epoch and the attempt's number. Unless it `gives`, it only takes."""
         self.gives = gives
         self.comparing = True
-        self.holdings = Holdings(*step, False, 0, 0, [], {}, False, {})  # the page in hand
+        self.holdings = Holdings(*step, False, 0, 0, [], {}, False, {}, lines={})  # the page in hand
         self.taken = False  # the primary has all that the other copy had
         self.asked_seq = 0  # the last write before the Compare or Fill that has yet to be answered
         self.moved_bytes = 0

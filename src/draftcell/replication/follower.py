@@ -67,6 +67,11 @@ class Follower:
         return self.catch_up is not None and self.catch_up.gives
 
     @property
+    def must_be_sent_moves(self) -> bool:
+        """It runs the last release, which names no lines and so moves no session itself."""
+        return self.catch_up is not None and self.catch_up.gives and self.catch_up.holdings.lines is None
+
+    @property
     def owes_since(self) -> float:
         return self._owed[0][1] if self._owed else inf
 

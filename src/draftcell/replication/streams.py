@@ -32,6 +32,7 @@ class Streams:
         self.seq = 0  # of the last write
         self.heard_at = context.clock.time()  # from any follower
         self.erasures: Erasures = {}  # for the next write
+        self.moved_since: int | None = None  # likewise: the second at which the lines that have just moved begin
         self._context = context
         self._in_sync = primary.in_sync
         self._primary = primary
@@ -50,13 +51,17 @@ class Streams:
         if self._complete:
             context.copy.in_step_seq = self.seq
         news = self.erasures, None if table.lines is self._told_lines else table.lines
-        self.erasures, self._told_lines = {}, table.lines
-        for follower in self._in_sync.followers.values():
+        followers, moved = self._in_sync.followers.values(), []
+        if self.moved_since is not None and any(follower.must_be_sent_moves for follower in followers):
+            moved = lines.moved_pieces(table, self.moved_since, self.erasures)
+        self.erasures, self.moved_since, self._told_lines = {}, None, table.lines
+        for follower in followers:
             follower.owe(self.seq, now)
             if follower.catch_up is not None:
                 step = (context.cell, self._primary.epoch, follower.sync, self.seq, now)
                 standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock, table.mark)
-                context.send(follower.name, peer.Write(*step, *standing, pieces if follower.fed else [], *news))
+                sent = moved + pieces if follower.must_be_sent_moves else pieces if follower.fed else []
+                context.send(follower.name, peer.Write(*step, *standing, sent, *news))
 
     def tick(self, now: float, record: Record, deaf: bool) -> None:
         context, to_merge = self._context, self._in_sync.to_merge
@@ -139,12 +144,15 @@ class Streams:
             follower.restart(now)
             return False
         late = lines.behind(table, theirs, serving)
-        for each in self._in_sync.followers.values() if late else ():
-            # A server of the last release moves no session itself, so a catch-up must.
-            if each.catch_up is not None and (each.stage != Stage.IN_STEP or each.catch_up.holdings.lines is None):
+        followers = self._in_sync.followers.values()
+        outdated = [each for each in followers if late and each.catch_up is not None and each.stage != Stage.IN_STEP]
+        for each in outdated:
+            if not each.must_be_sent_moves:  # a new Compare would give it the clock ahead of the sessions
                 each.restart(now)
         if late or lines.forked(table.lines, theirs.lines or {}):
             self._primary.carry(theirs, serving)
+        for each in outdated:
+            each.restart(now)
         if late:
             return False
         if waiting := self._complete and lines.crossed(table.lines, theirs.lines):  # it has taken nothing yet

@@ -140,6 +140,15 @@ def carry(table: Table, theirs: Copy, erase: Callable[[Erasures], object], servi
     return [] if serving is theirs and crossed(table.lines, theirs.lines) else _spare(table, theirs)
 
 
+def moved_pieces(table: Table, since: int, erased: Erasures) -> list[Piece]:
+    """A move from that second on, for a copy of the last release, which moves nothing itself.
+
+    It applies the erasures that moved first, and so needs their riders' later sessions again in full.
+    """
+    moved = table.touched_since(since)
+    return [each.piece(0 if owner(each.head.phone) in erased else len(each.tokens)) for each in moved]
+
+
 def _spare(table: Table, theirs: Copy) -> list[Piece]:
     """Where the order of two lines is unknown, the erasures of one take nothing that the other served."""
     if theirs.lines is None or not forked(table.lines, theirs.lines):
