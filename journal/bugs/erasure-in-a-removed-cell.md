@@ -16,11 +16,14 @@ Only a primary wrote erasures to the record, and such a cell has none.
 
 Each server that erases from its copy of such a cell adds the erasure to the stored value, and answers only once that is there. The record's version stays, so the swap makes nobody sure of the store.
 
+The first form left out copies that had been dropped after `retention_s`, as the tester of expiry found. They still have their clocks, so they now record the erasure too.
+
 ## The test
 
-The last one in `tests/sim/test_erasure.py`.
+The last two in `tests/sim/test_erasure.py`.
 
 ## What it cost
 
-A read and a swap for each removed cell of which a server still has a copy. A copy adds nothing if its seconds would mean something else there:
+A read and a swap for each removed cell of which a server has or has dropped a copy. That record keeps up to 10,000 hashed names until the cell is put back.
+A copy adds nothing if its seconds would mean something else there:
 see [erasure-ages-a-removed-cell](erasure-ages-a-removed-cell.md).

@@ -17,9 +17,7 @@ class Erasing:
     def __init__(self, node: Node, erasure: Erasure) -> None:
         self.before = dict(erasure.before)
         self.sessions = 0  # in the cells that this server leads
-        self.unconfirmed: set[int] = (
-            set()
-        )  # cells whose second may have been named by a deposed primary, or is not recorded
+        self.unconfirmed: set[int] = set()  # cells whose second is not recorded, or may be a deposed primary's
         self.left: list[int] = []  # cells whose copy here has a later session of the rider, or is fetching one
         self._led: dict[int, Primary] = {}
         self._name = name = owner(erasure.phone)
@@ -36,7 +34,7 @@ class Erasing:
                 # A cell that has left the fleet file has no primary, and its clock has stopped.
                 copy.erase({name: self.before.get(number, 0) if cell else copy.table.clock + AHEAD_S})
                 copy.save([])
-            if cell is None and name in copy.table.erasures:
+            if cell is None and (copy.removed or name in copy.table.erasures):
                 self.unconfirmed.add(number)
                 self._record(node, number)
             fetching = cell and cell.service and cell.service.session_manager.fetching(erasure.phone)

@@ -62,13 +62,15 @@ class Marks(Struct, frozen=True, omit_defaults=True):
 def with_erasure(value: bytes | None, table: Table, name: bytes) -> bytes | None:
     """The stored value of a cell that has no primary, with that erasure of this copy. None if there is nothing to add.
 
+    A copy that has been dropped keeps no erasures, but still has its clock and lines.
+
     The record itself stays as it is, so nobody becomes sure of the store, and a write by hand still shows in its puts.
     """
     try:
         fields = msgspec.json.decode(value or b"", type=dict[str, object])
     except msgspec.DecodeError:
         return None
-    marks, before = Marks.read(value), table.erasures.get(name, 0)
+    marks, before = Marks.read(value), table.erasures.get(name, lines.erasure_second(table))
     room = name in marks.erasures or len(marks.erasures) < MOST_ERASURES
     news = before > marks.erasures.get(name, marks.expired)
     if not (room and news and lines.means_the_same(before, table.lines, marks.lines)):
