@@ -77,7 +77,7 @@ Busy fleets with slow verifiers seat fewer phones, and fill more slowly.
 
 ## What is left
 
-- **Without lending,** three of those five fleets had [a spare server that is no standby](spare-server-that-is-no-standby.md), which is probably their cause: seeds 7086, 7165 and 7171. In seed 7132, with no cache and 300 ms batches, a return home took 2.36 s.
+- **Without lending,** three of those five fleets had [a spare server that is no standby](spare-server-that-is-no-standby.md), and pass since that was fixed. In seed 7132, with no cache and 300 ms batches, a return home took 2.36 s.
   In seed 7107 a verifier hung just after a crowd had come to the only warm standby. The cell went to the cold one, probably since only that had turns for it, and resumed after 7.8 s. `tests/sim/test_open_waits.py` has a test of that which is expected to fail.
 - **A second loss before the copies are made.** A failover or a drain must put sessions on helpers, whatever the budget says. With batches of over about 100 ms, the loss of such a helper can take over 2 s however warm the text:
   at 300 ms the turn has waited up to 1.4 s there, noticing takes 0.4 s, and the next verifier needs 1.1 s. In a narrow pool whose caches have no room for second copies, new sessions are not refused on that account.

@@ -1,20 +1,26 @@
-# Without lending, admission counts on a spare server that cannot take the cell
+# Without lending, admission counted on a spare server that could not take the cell
 
-State: open
+State: fixed
 
 Found by: `benchmarks/random_fleets.py`
 
-## How it shows
+## How it showed
 
-Five servers have four full cells, and `lend = false`. The first cell's primary is lost. Its heir then has two full cells, and phones of both wait 2.1 to 2.3 s a turn in the simulator, until replies end.
+Five servers had four full cells, and `lend = false`. The first cell's primary was lost. Its heir then had two full cells, and phones of both waited 2.1 to 2.3 s a turn in the simulator, until replies ended.
 
-## What causes it
+## What caused it
 
-`surviving` in `engine/seating/capacity.py` gives a cell all of its verifier's turns whenever the fleet has more servers than cells. That holds with lending. Without it, only a standby can inherit,
-and both standbys of that cell lead cells of their own.
+`surviving` in `engine/seating/capacity.py` gave a cell all of its verifier's turns whenever the fleet had more servers than cells. That holds with lending. Without it only a standby can inherit,
+and both standbys of that cell led cells of their own.
 
-## What to do next
+## The fix
 
-Without lending, count a spare server only if every cell has one among its standbys, and check that it is the one that takes over. That halves the seats of such fleets, so it was not made without a run of every test.
+Without lending, spare servers count only if every cell has one among its standbys.
 
-`test_a_busy_standby_has_turns_for_a_cell_whose_spare_server_is_far_away` in `tests/sim/test_open_waits.py` is expected to fail.
+## The test
+
+`test_a_busy_standby_has_turns_for_a_cell_whose_spare_server_is_far_away` in `tests/sim/test_budget.py`. Seeds 7086, 7165 and 7171 of the random fleets now pass too.
+
+## What it cost
+
+Such a fleet seats as many as one with no spare server, which is about half. That is so for every cell, even one that could not have been an heir. A fleet that lends, as by default, is not affected.

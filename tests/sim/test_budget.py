@@ -104,3 +104,11 @@ def test_heirs_share_the_cold_text_although_newcomers_wait_on_one():
     sim.run_for(9.51)
     sim.faults.inject("hang_verifier")
     sim.conclude()
+
+
+def test_a_busy_standby_has_turns_for_a_cell_whose_spare_server_is_far_away():
+    riders = {"count": 50, "reply_tokens": 600}
+    sim = fleet({"max_batch": 4, "fixed_ms": 100}, *(riders | {"cell": cell} for cell in range(4)), servers=5)
+    sim.run_for(4)
+    sim.faults.inject("kill")
+    sim.conclude()

@@ -33,15 +33,6 @@ def test_turns_go_on_through_a_move_home():
     sim.conclude(waits_from_s=sim.now_s)
 
 
-@known("without lending, admission counts on a spare server that is not one of the cell's standbys")
-def test_a_busy_standby_has_turns_for_a_cell_whose_spare_server_is_far_away():
-    riders = {"count": 50, "reply_tokens": 600}
-    sim = fleet({"max_batch": 4, "fixed_ms": 100}, *(riders | {"cell": cell} for cell in range(4)), servers=5)
-    sim.run_for(4)
-    sim.faults.inject("kill")
-    sim.conclude()
-
-
 @known("without lending, a hung verifier's cell goes to a cold standby with turns, not to the warm one without")
 def test_replies_resume_when_a_crowd_has_just_come_to_the_only_warm_standby():
     verifier = {"max_batch": 4, "fixed_ms": 150, "jitter": 0.3, "per_token_ms": 1.875, "prefill_token_ms": 1.25}

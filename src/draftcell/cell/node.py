@@ -20,6 +20,7 @@ from draftcell.engine.loop import BatchLoop
 from draftcell.engine.planner import BatchPlanner
 from draftcell.engine.prefill.state import Prefill, slots
 from draftcell.engine.runner import BatchRunner, OnBatch
+from draftcell.engine.seating.capacity import surviving
 from draftcell.engine.seating.connections import PhoneListener
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
@@ -88,7 +89,7 @@ class Node:
 
     def reload(self, fleet: Fleet) -> None:
         """Take on a changed fleet file. A cell's own settings and the policy apply from its next epoch."""
-        self.resources.fleet = fleet
+        self.resources.fleet, self.resources.surviving = fleet, surviving(fleet)
         links = (link for cell in self.cells.values() for link in cell.links())
         self._listener.rename(fleet.prefixes, links)
         self._peers.reload(fleet)

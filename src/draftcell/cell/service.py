@@ -62,6 +62,7 @@ class Resources:
     draining: bool = False
     stopping: bool = False  # the drain's deadline is near
     generation: int = 0  # of the fleet's model
+    surviving: float = 1.0  # `capacity.surviving` of the fleet
     corpus: "Corpus | None" = None
 
     def seats(self) -> int:
@@ -91,8 +92,8 @@ class Resources:
         pace = self.prefill.pace
         return max(self.loop.runner.due_at - now, pace.batch_s + pace.unhurried_s(now) * self.prefill.needed)
 
-    def shape(self) -> tuple[int, int, bool]:
-        return len(self.fleet.servers), len(self.fleet.cells), self.fleet.lend
+    def shape(self) -> tuple[float, int, bool]:
+        return self.surviving, len(self.fleet.cells), self.fleet.lend
 
     def holders(self, cell: int) -> list[str]:
         return next((self.fleet.candidates(settings) for settings in self.fleet.cells if settings.id == cell), [])

@@ -13,6 +13,7 @@ from draftcell.control.base import Controller
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, TURNS_PART, VerifierCost
 from draftcell.engine.runner import BatchRunner
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S
+from draftcell.settings import Fleet
 
 KEPT_BACK = 50  # one seat in this many, for riders who come from other cells
 MARGIN_S = (1 - TURNS_PART) * RESERVE_S  # a batch this near its end is as good as over
@@ -36,11 +37,16 @@ def sessions(cost: VerifierCost, after_loss: bool = False, resuming: bool = Fals
     return max(int((size - prefills) * min(reserve_left, 1.0)), 1) * (batches - (prefills and size == 1))
 
 
-def surviving(servers: int, cells: int, lend: bool) -> float:
-    """The part of its usual verifier time that a cell can count on, once a server is lost."""
-    if servers > cells:
-        return 1.0
-    return (servers - 1) / cells if lend else 1 / (cells // servers + 1)
+def surviving(fleet: Fleet) -> float:
+    """The part of its usual verifier time that a cell can count on, once a server is lost.
+
+    Without lending only a standby can inherit, so a server that is no cell's home helps only those that it follows.
+    """
+    servers, cells, homes = len(fleet.servers), len(fleet.cells), {cell.home for cell in fleet.cells}
+    if fleet.lend:
+        return 1.0 if servers > cells else (servers - 1) / cells
+    spared = all(not homes.issuperset(fleet.candidates(cell)[1 : 1 + fleet.standbys]) for cell in fleet.cells)
+    return 1.0 if servers > cells and spared else 1 / (max(cells // servers, 1) + 1)
 
 
 class Capacity:
@@ -53,10 +59,10 @@ class Capacity:
         runner: BatchRunner,
         elsewhere: Callable[[], int],
         hosted: Callable[[], int],
-        fleet: Callable[[], tuple[int, int, bool]],
+        fleet: Callable[[], tuple[float, int, bool]],
     ) -> None:
         """`elsewhere` counts the sessions of this server's other cells, and `hosted` those that it checks for other
-        servers. `fleet` gives the terms of `surviving`."""
+        servers. `fleet` gives `surviving`, the count of cells, and whether they lend."""
         self._controller = controller
         self._cost = cost
         self._runner = runner
@@ -65,11 +71,11 @@ class Capacity:
         self._fleet = fleet
 
     def for_new(self) -> int:
-        servers, cells, lend = self._fleet()
+        part, cells, lend = self._fleet()
         calm, after_loss, elsewhere = sessions(self._cost), sessions(self._cost, after_loss=True), self._elsewhere()
         # Without lending, the reserve is kept for riders who resume, and those who left have no other helper.
         shared = after_loss if lend else calm - self._hosted()
-        seats = min(calm, int(after_loss * surviving(servers, cells, lend)), shared - elsewhere)
+        seats = min(calm, int(after_loss * part), shared - elsewhere)
         seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats)
         return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
 
