@@ -1,6 +1,6 @@
 # A cell whose home moved far was founded again, and lost every reply
 
-State: fixed
+State: partly fixed
 
 Found by: the second testers of the core and of the operator's tools, each alone
 
@@ -29,7 +29,10 @@ My first version counted a server's own time between elections. The tester of th
 
 For `retention_s` after an edit, a recovery also waits for the servers that the edit took from the cell's candidates. `recover --without` gives them up like any other.
 
-If all eight new candidates have blank disks, and the record is lost too, nobody remembers and the cell is founded again.
+## What is left
+
+If all eight new candidates have blank disks, and the record is lost too, nobody remembers and the cell is founded again. That looks just like a first start, and only asking the whole fleet would tell them apart.
+The test of it is expected to fail.
 
 ## What else was weighed
 

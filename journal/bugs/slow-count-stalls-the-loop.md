@@ -1,6 +1,6 @@
 # A plug-in's slow tokenizer stalled the server
 
-State: fixed
+State: partly fixed
 
 Found by: the tester of the clients
 

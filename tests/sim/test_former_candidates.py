@@ -45,6 +45,21 @@ def test_a_cell_whose_record_is_lost_is_not_founded_again_at_a_far_home(store_do
     reaches_the_mark(sim, probe)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no new candidate remembers the earlier fleet file")
+def test_nor_is_it_founded_again_on_eight_new_servers():
+    sim, _ = with_a_reply(servers=16)
+    for number in range(8):
+        sim.faults.inject("pause", sim.machines[f"s{number}"])
+    starts = [sim.faults.inject("wipe", sim.machines[f"s{number}"]) for number in range(8, 16)]
+    sim.faults.inject("lose_record")
+    sim.store.on_change = lambda cell, value: None  # or the watch would end the run at the founding
+    sim.reload(at_home(sim.fleet, "s8"))
+    for start in starts:
+        start()
+    sim.run_for(5)
+    assert not sim.store.values
+
+
 def test_a_former_home_is_merged_when_every_server_of_the_record_has_lost_its_disk():
     sim, probe = with_a_reply(servers=9)
     sim.reload(at_home(sim.fleet, "s1"))
