@@ -8,6 +8,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Bug | State | Found by |
 | --- | --- | --- |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | open | the review of 0.3.0 |
+| [A busy gateway left new callers waiting for ten seconds](busy-gateway-accepts-slowly.md) | open | a search for siblings of the bench's slow shaper |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
@@ -38,7 +39,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [`status` advised a command that was refused](advice-that-recover-refused.md) | fixed | the tester of the operator's tools |
 | [The gateway logged its API key](api-key-in-the-log.md) | fixed | the review of 0.3.0 |
 | [A fleet file could choose a policy that broke the 2 s](baseline-policy-drops-the-deadlines.md) | fixed | the review of 0.3.0 |
-| [A busy gateway left new callers waiting for ten seconds](busy-gateway-accepts-slowly.md) | fixed | a search for siblings of the bench's slow shaper |
 | [Moving a line's sessions stalled the cell](carry-stalls-the-cell.md) | fixed | the tester of expiry |
 | [A catch-up passed as whole though a damaged index hid a session from it](catch-up-passes-over-a-hidden-row.md) | fixed | the tester of the data folder |
 | [A new cell left its home while the verifier there was being measured](cell-leaves-a-verifier-that-is-starting.md) | fixed | the test of `slow-verifier`, after the fix that takes a cell from a verifier that never starts |

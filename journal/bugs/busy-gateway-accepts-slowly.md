@@ -1,6 +1,6 @@
 # A busy gateway left new callers waiting for ten seconds
 
-State: fixed
+State: open
 
 Found by: a search for siblings of the bench's slow shaper
 
@@ -13,15 +13,13 @@ They waited in the kernel's queue, where `--queue` and `--patience-s` do not app
 
 uvloop's listener accepts one connection in each turn of the loop, and a busy gateway's turn takes tens of milliseconds.
 
-## The fix
+## The fix that was undone
 
-The gateway listens through `aiofastnet`, as a server's ports do. It accepts all who wait. In the same scene `/health` took 0.5 s. The last of a first crowd had its status after 5.3 s, and that of a second after 0.9 s.
-Each side was run once.
+In b4ddfff the gateway listened through `aiofastnet`, which accepts all who wait. In the same scene `/health` took 0.5 s, in one run.
+
+The tester of that fix then ran a gateway out of files with idle connections. That library's back-off is broken in 1.2.0, so the gateway spun and logged 3 MB a second, which anyone could cause and which can fill a disk.
+That is worse than a slow accept. The servers' ports avoid it with `net/gate.py`, which drops the oldest stranger, but here that would be a caller in mid-stream.
 
 ## The test
 
-`tests/gateway/test_crowd.py`.
-
-## What it cost
-
-A crowd's requests are now read together. The running streams' longest gap was 0.9 s.
+`tests/gateway/test_crowd.py`, which is expected to fail.

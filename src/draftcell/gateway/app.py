@@ -8,9 +8,7 @@ from collections.abc import AsyncIterator, Collection
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
-from typing import cast
 
-import aiofastnet
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -82,15 +80,12 @@ class Gateway:
         # Cancelling a handler whose caller has gone is what gives its seat back.
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None, shutdown_timeout=SHUTDOWN_S)
         await runner.setup()
-        loop, accept = asyncio.get_running_loop(), cast("web.Server", runner.server)
         try:
             try:
-                # uvloop's own listener accepts one caller in each turn of the loop, and busy turns are long.
-                server = await aiofastnet.create_server(loop, accept, host, port, backlog=1024, ssl=tls)
+                await web.TCPSite(runner, host, port, backlog=1024, ssl_context=tls).start()
             except OSError as error:
                 raise UserError(f"cannot listen on {host}:{port}: {error.strerror}") from error
-            with contextlib.closing(server):
-                yield server.sockets[0].getsockname()[1]
+            yield runner.addresses[0][1]
         finally:
             self._pool.close()
             await runner.cleanup()
