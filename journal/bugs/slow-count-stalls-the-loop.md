@@ -42,3 +42,6 @@ A text of over 4,096 characters may be warmed a poll later. A server has one mor
 Every server that holds a cell now runs a plug-in's `parts` once for each of its requests, and a resume's count may wait 0.1 s and one count behind that.
 A standby that has only just caught up, or whose tokenizer cannot keep up with all its cells, still has prompts to count at a takeover. Long ones are then counted one at a time,
 so their own phones resume that much later, and short ones are counted on the loop.
+
+The tester of the counting ahead then found that 4,800 short requests pushed a running reply's count out of a standby's memory, and a takeover took 10 s again. A standby now renews those counts.
+`test_requests_that_come_and_go_do_not_push_out_the_count_of_a_running_reply` shows it.

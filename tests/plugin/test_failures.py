@@ -427,3 +427,17 @@ def test_work_that_a_stop_cuts_short_is_no_internal_error(engine):
     errors = []
     engine.run(script)
     assert not errors
+
+
+def test_requests_that_come_and_go_do_not_push_out_the_count_of_a_running_reply(monkeypatch):
+    monkeypatch.setattr("draftcell.models.plugin.splits.MOST_KEPT", 16)
+    monkeypatch.setattr("draftcell.models.plugin.splits.AHEAD_S", 0)
+    calls = []
+    reader = SimpleNamespace(call=lambda _, session, request: calls.append(request) or (Part(session, 1),))
+    splits, running = Splits(reader), Request("A long reply", 0, 9)
+    for number in range(100):
+        with ThreadPoolExecutor(1) as thread:
+            splits.read_ahead([(b"running", running)], reader, thread)
+        splits.keep(Request("Yes or no?", number, 1), (Part(b"", 1),))
+    splits.parts(b"running", running)
+    assert len(calls) == 1

@@ -29,6 +29,7 @@ class Splits:
         self._repaid_at = 0.0  # by when the loop will have run for as long as it has waited
         self._ahead: Future[None] | None = None
         self._look_at = 0.0
+        self._keeps = 0  # since the running replies' were last renewed
         self._tried: set[bytes] = set()  # the sessions that were read ahead, well or not
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
@@ -40,6 +41,7 @@ class Splits:
 
     def keep(self, request: Request, split: tuple[Part, ...]) -> None:
         with self._lock:
+            self._keeps += 1
             self._kept[request] = self._kept.pop(request, split)
             if len(self._kept) > MOST_KEPT:
                 del self._kept[next(iter(self._kept))]
@@ -62,6 +64,11 @@ class Splits:
             return
         self._look_at, running = now + AHEAD_S, dict(requests)
         self._tried.intersection_update(running)
+        if self._keeps > MOST_KEPT // 8:  # nothing else uses them on a standby, so finished ones would push them out
+            for request in map(Request.laid_out, running.values()):
+                if split := self._kept.get(request):
+                    self.keep(request, split)
+            self._keeps = 0
         if new := {session: request for session, request in running.items() if session not in self._tried}:
             self._ahead = thread.submit(self._read_some, new, reader)
 
