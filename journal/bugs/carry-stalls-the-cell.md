@@ -26,7 +26,7 @@ With 100,000 short sessions in a real folder, the longest step of the loop fell 
 ## What it cost
 
 - One more field in a log's checkpoints. The archive's format is the same.
-- Until a second's rows have gone, sessions that belong in that second wait in memory, and text that expires meanwhile stays on the disk.
+- Until a second's rows have gone, sessions that belong in that second wait in memory, and text that expires meanwhile stays on the disk. `erase` waits for that.
 - A standby of 0.3.0 moves nothing itself, so it is still sent the whole line in one write, and the stall remains until it is upgraded: see [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md).
 
 ## What was tried, and guessed wrong
@@ -34,3 +34,4 @@ With 100,000 short sessions in a real folder, the longest step of the loop fell 
 - Leaving the line in place whenever its clock had overtaken the other's brought erased sessions back in a random test.
 - An offset alone, with no rewriting, leaves no seconds to store the returning copy's sessions under.
 - The first form let a row that had just been erased, but was still on the disk, move past its erasure. The test with a real folder showed that.
+- At first `erase` did not wait, and exited with 0 while a rider's expired text stayed for some seconds more. The tester of expiry found that, and the last test in `test_moved_seconds.py` shows it.

@@ -23,6 +23,7 @@ It stays in step, and the write that brings it the clock also brings the new sec
 ## What it cost
 
 While a standby runs 0.3.0, the primary reads the whole line in one step, and that standby logs it in one. A cell with very many sessions stalls for that time.
+With 13,805 sessions on busy cores, riders waited 2.9 s in one run, the epoch rose by three, and nothing was lost. The catch-up had made them wait 6.6 s with 10,770.
 
 ## What is left
 

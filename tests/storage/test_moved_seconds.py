@@ -72,3 +72,25 @@ def test_every_session_has_its_new_second_whatever_happens_before_its_row_is_wri
         assert b"<prompt" not in files_bytes(path)
 
     asyncio.run(run())
+
+
+def test_a_purge_waits_for_expired_text_that_a_move_keeps_on_the_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(session_log, "MOVED_A_COMPACTION", 2)
+    monkeypatch.setattr(session_log, "COMPACT_EVERY_ENTRIES", 2)
+    fill(tmp_path, [piece(number, touched=number // 3) for number in range(300)])
+
+    async def run():
+        async with opened(tmp_path) as (folder, copy), asyncio.timeout(60):
+            copy.table.move(0, 200)
+            copy.save([])
+            while copy.synced < 10:  # the first rows are under their new seconds by then
+                await asyncio.sleep(0)
+            copy.table.expire(210)
+            copy.save([])
+            while copy.purging:
+                await asyncio.sleep(0)
+            copy._compact = lambda pieces: None  # so that the disk is seen as it is now
+            await swept(folder)
+            assert [each.name for each in tmp_path.iterdir() if b"<prompt 0>" in each.read_bytes()] == []
+
+    asyncio.run(run())

@@ -61,6 +61,7 @@ class SessionLog:
         self._purge = False  # the log holds text that has to go
         self._scrub = False  # the older logs do
         self._scrub_write = 0  # the last that deleted such logs
+        self._rows_kept = False  # the archive has expired rows, which stay until a move's rows are written again
         self._compactions = 0  # under way
         self._entries_since = self._bytes_since = self._rewritten_bytes = 0
         self._log_bytes = sum(map(len, stored.entries))
@@ -73,8 +74,8 @@ class SessionLog:
 
     @property
     def purging(self) -> bool:
-        """Text that has been dropped from the table may still be in a log."""
-        return self._purge or self._scrub or self.synced < self._scrub_write
+        """Text that has been dropped from the table may still be in a log, or in the archive."""
+        return self._purge or self._scrub or self._rows_kept or self.synced < self._scrub_write
 
     @property
     def progress(self) -> Progress:
@@ -252,6 +253,8 @@ class SessionLog:
         self._begin_write()
         if scrub:
             self._scrub_write = self.written
+        self._purge |= self._rows_kept and change.mark >= table.mark  # they go now, and must be overwritten
+        self._rows_kept = change.mark < table.mark
         more, written = rewriting or room_bytes <= 0, [(session, session.version) for session in resting]
         self._disk.compact(self._cell, compaction, partial(self._compacted, written, clear, more))
 
