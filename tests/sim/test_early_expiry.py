@@ -7,13 +7,18 @@ from draftcell.protocol import phone as wire
 SHORT = wire.Request("And the first train?", 1, 3)
 
 
-def test_recoveries_take_no_time_from_a_sessions_retention():
+def with_a_finished_reply():
     sim = running(1, retention_s=15)
     probe = Probe(sim)
     probe.ask(SHORT)
     probe.finish()
     probe.send(wire.Leave())
     sim.run_for(0.5)
+    return sim
+
+
+def test_recoveries_take_no_time_from_a_sessions_retention():
+    sim = with_a_finished_reply()
     for _ in range(10):
         sim.faults.inject("power_cut")()
         sim.run_until(sim.serving, 5, "a recovery")
@@ -22,12 +27,7 @@ def test_recoveries_take_no_time_from_a_sessions_retention():
 
 
 def test_the_seconds_that_recoveries_took_are_not_paid_back_while_nobody_is_served():
-    sim = running(1, retention_s=15)
-    probe = Probe(sim)
-    probe.ask(SHORT)
-    probe.finish()
-    probe.send(wire.Leave())
-    sim.run_for(0.5)
+    sim = with_a_finished_reply()
     for _ in range(8):
         restart = sim.faults.inject("power_cut")
         sim.run_for(1)

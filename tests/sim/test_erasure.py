@@ -209,6 +209,15 @@ def test_a_rider_who_moves_cannot_fetch_them_from_a_spare_servers_old_disk(prima
     assert (moved.tokens(), holders(sim)) == ([], ["s5"])
 
 
+def put_back(sim, fleet, backups):
+    starts = [sim.faults.restore(*each) for each in zip(sim.machines.values(), backups, strict=True)]
+    sim.watch.give_up()  # in the other cell
+    sim.reload(fleet)
+    for start in starts:
+        start()
+    sim.run_until(sim.serving, 8, "a recovery")
+
+
 def test_an_erasure_in_a_cell_whose_copies_were_dropped_outlasts_old_disks():
     sim = running(1, 1, retention_s=15)
     probe = Probe(sim)
@@ -220,12 +229,7 @@ def test_an_erasure_in_a_cell_whose_copies_were_dropped_outlasts_old_disks():
     backups = [machine.folder.copy() for machine in machines]
     sim.run_until(lambda: not holders(sim), 30, "the copies to be dropped", step_s=1)
     assert not erase(sim, *machines).unconfirmed
-    starts = [sim.faults.restore(*each) for each in zip(machines, backups, strict=True)]
-    sim.watch.give_up()  # in the other cell
-    sim.reload(fleet)
-    for start in starts:
-        start()
-    sim.run_until(sim.serving, 8, "a recovery")
+    put_back(sim, fleet, backups)
     sim.run_for(3)
     assert holders(sim) == []
 
@@ -238,11 +242,6 @@ def test_an_erasure_in_a_cell_that_is_out_of_the_fleet_file_outlasts_old_disks()
     backups, record = [machine.folder.copy() for machine in machines], sim.record(0)
     assert not erase(sim, *machines).unconfirmed
     assert sim.record(0) == record
-    starts = [sim.faults.restore(*each) for each in zip(machines, backups, strict=True)]
-    sim.watch.give_up()  # in the other cell
-    sim.reload(fleet)
-    for start in starts:
-        start()
-    sim.run_until(sim.serving, 8, "a recovery")
+    put_back(sim, fleet, backups)
     sim.run_for(5)
     assert holders(sim) == []
