@@ -18,9 +18,11 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A failover during an upgrade waits for the standby's check of saved text](checks-slow-a-failover-in-an-upgrade.md) | partly fixed | the tester of the engines' fixes |
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
+| [An erasure in a cell that was out of the fleet file was not recorded](erasure-in-a-removed-cell.md) | partly fixed | the tester of operations |
 | [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | partly fixed | the tester of expiry |
 | [Files that were overwritten in place killed a server before it had saved its memory](files-overwritten-in-place.md) | partly fixed | the tester of the operator's procedures |
 | [A cell whose home moved far was founded again, and lost every reply](founded-again-at-a-far-home.md) | partly fixed | the second testers of the core and of the operator's tools, each alone |
+| [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | partly fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | partly fixed | the review of 0.3.0 |
 | [Two tests of drains had their limits loosened](loosened-drain-limits.md) | partly fixed | the review of 0.3.0 |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
@@ -60,7 +62,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Engines that differed between servers passed every trial](engines-differ-between-servers.md) | fixed | the review of 0.3.0 |
 | [`erase` exited with 0, and the text was still there](erase-left-text.md) | fixed | the review of 0.3.0 |
 | [Erasing one rider expired the others' replies in a cell that was out of the fleet file](erasure-ages-a-removed-cell.md) | fixed | the tester of expiry, in the fix of [erasure-in-a-removed-cell](erasure-in-a-removed-cell.md) |
-| [An erasure in a cell that was out of the fleet file was not recorded](erasure-in-a-removed-cell.md) | fixed | the tester of operations |
 | [An error overtook the acks that came before it](error-overtakes-an-ack.md) | fixed | the review of 0.3.0 |
 | [Sessions expired under a primary that served nobody](expiry-under-a-primary-that-does-not-serve.md) | fixed | the stricter `chaos` |
 | [Six alarms in which no promise was broken](false-alarms-of-the-checks.md) | fixed | `chaos`, and [the last check of the promises](../promise-checks.md) |
@@ -71,7 +72,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [One grammar hung every server that replayed it](grammar-hangs-every-server.md) | fixed | the review of 0.3.0 |
 | [A phone could tell which grammar another had sent](grammar-shows-by-timing.md) | fixed | the review of 0.3.0 |
 | [A test of a plug-in's corpus failed on a busy machine](guess-gauge-test-failed-now-and-then.md) | fixed | a run of the tests at a load average of 40 |
-| [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
 | [A sound primary handed its cell over as soon as it could serve again](handover-after-a-stop.md) | fixed | the tester of the core |
 | [Phones with heavy trees lost their seats when a crowd came](heavy-tree-loses-its-seat.md) | fixed | the review of 0.3.0 |
 | [A move's resume that arrived late replaced a reply that had been shown](late-move-replaces-a-text.md) | fixed | the second tester of the core |

@@ -1,6 +1,6 @@
 # An erasure in a cell that was out of the fleet file was not recorded
 
-State: fixed
+State: partly fixed
 
 Found by: the tester of operations
 
@@ -27,3 +27,8 @@ The last two in `tests/sim/test_erasure.py`.
 A read and a swap for each removed cell of which a server has or has dropped a copy. That record keeps up to 10,000 hashed names until the cell is put back.
 A copy adds nothing if its seconds would mean something else there:
 see [erasure-ages-a-removed-cell](erasure-ages-a-removed-cell.md).
+
+## What is left
+
+`erase` still exits with 0 if such a cell's record is missing or full, or if no copy's seconds fit it. The running disks are erased, but a restore of all of them brings the text back.
+The case of a missing record is expected to fail in that test.

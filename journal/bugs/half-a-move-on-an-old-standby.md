@@ -1,6 +1,6 @@
 # A standby of 0.3.0 took a line's new clock before its sessions
 
-State: fixed
+State: partly fixed
 
 Found by: the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md)
 

@@ -56,6 +56,17 @@ def leave(sim, probe):
     return probe.tokens()
 
 
+def diverge(sim):
+    """The rider moves to cell 4, and a resume that TCP delivers late makes cell 0 go on too."""
+    first = begin(sim)
+    early = first.tokens()
+    second = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(0.5)
+    resume(first, early)
+    sim.run_for(2)
+    return early, second
+
+
 def test_the_old_cell_stops_the_reply_though_it_never_heard_the_phone_leave():
     sim = fleet()
     first = begin(sim)
@@ -133,12 +144,7 @@ def test_a_move_during_the_old_cells_failover_is_served_as_soon_as_that_ends(fau
 
 def test_a_cell_that_went_on_with_nobody_reading_gives_way_when_the_rider_returns():
     sim = fleet()
-    first = begin(sim)
-    early = first.tokens()
-    second = resume(Probe(sim, cell=4), early, from_cell=0)
-    sim.run_for(0.5)
-    resume(first, early)  # which TCP has delivered late
-    sim.run_for(2)
+    early, second = diverge(sim)
     shown = early + leave(sim, second)
     assert not agree(held(sim, 0), shown)
     back = resume(Probe(sim), early, from_cell=4)
@@ -149,12 +155,8 @@ def test_a_cell_that_went_on_with_nobody_reading_gives_way_when_the_rider_return
 
 def test_a_move_that_tcp_delivers_late_replaces_no_text():
     sim = fleet()
-    first, late = begin(sim), Probe(sim, cell=4)
-    early = first.tokens()
-    second = resume(Probe(sim, cell=4), early, from_cell=0)
-    sim.run_for(0.5)
-    resume(first, early)
-    sim.run_for(2)
+    late = Probe(sim, cell=4)
+    early, second = diverge(sim)
     shown = early + leave(sim, second)
     assert not agree(held(sim, 0), shown)
     resume(late, early, from_cell=0)
@@ -185,12 +187,7 @@ def test_a_move_that_tcp_delivers_late_replaces_no_text_although_its_link_had_an
 @pytest.mark.parametrize("away", ["s1", "s2", "s3"])
 def test_a_disk_that_missed_a_move_in_the_same_epoch_does_not_bring_back_the_other_text(away):
     sim = fleet()
-    first = begin(sim)
-    early = first.tokens()
-    second = resume(Probe(sim, cell=4), early, from_cell=0)
-    sim.run_for(0.5)
-    resume(first, early)
-    sim.run_for(2)
+    early, second = diverge(sim)
     shown = early + leave(sim, second)
     start = sim.faults.inject("kill", sim.machines[away])
     sim.run_for(1)
@@ -207,12 +204,7 @@ def test_a_disk_that_missed_a_move_in_the_same_epoch_does_not_bring_back_the_oth
 
 def test_a_move_that_is_repeated_keeps_the_tokens_that_are_on_their_way_to_the_phone():
     sim = fleet()
-    first = begin(sim)
-    early = first.tokens()
-    second = resume(Probe(sim, cell=4), early, from_cell=0)
-    sim.run_for(0.5)
-    resume(first, early)
-    sim.run_for(2)
+    early, second = diverge(sim)
     shown = early + second.tokens()
     assert not agree(held(sim, 0), shown)
     resume(second, early, from_cell=0)
