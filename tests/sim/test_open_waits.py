@@ -1,7 +1,8 @@
 """Waits that are still too long. Each has its file in journal/bugs, and its mark goes when it is mended."""
 
 import pytest
-from simulated import fleet
+from simulated import events, fleet
+from warm import shared
 
 from draftcell.lab.sim.world import ViolationError
 
@@ -43,3 +44,25 @@ def test_replies_resume_when_a_crowd_has_just_come_to_the_only_warm_standby():
     sim.run_for(8.59)
     sim.faults.inject("hang_verifier")
     sim.conclude()
+
+
+def outgrown():
+    verifier = {"max_batch": 16, "fixed_ms": 120, "prefill_token_ms": 1.0, "cache_tokens": 100_000}
+    full = {"count": 200, "join_s": [0, 5], "prompt_bytes": [100, 300], "reply_tokens": [800, 1000]}
+    others = [{"cell": cell, "count": 40, "join_s": [20, 22], "reply_tokens": [20, 60]} for cell in (1, 2)]
+    sim = fleet(verifier, full | {"draft_tokens_s": [5, 60]}, *others, seed=6)
+    sim.run_for(50)
+    return sim
+
+
+@known("replies grow faster than their heir can copy them")
+def test_a_full_cell_of_long_replies_resumes_in_time():
+    sim = shared(outgrown)
+    sim.faults.inject("kill")
+    sim.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cell that is over its budget leaves its heir no turns")
+def test_a_full_cell_of_long_replies_does_not_shut_the_cell_of_its_heir():
+    admitted = {row["phone"] for row in events(shared(outgrown), "admit", 25)}
+    assert admitted & set(range(200, 240)) and admitted & set(range(240, 280))

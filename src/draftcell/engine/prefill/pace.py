@@ -76,17 +76,13 @@ class PrefillPace:
         turns = sessions * batch_s / self._cost.max_batch / LONGEST_WAIT_S
         return np.maximum(np.minimum(chunk_s / (chunk_s + batch_s), 1 - turns), 1 - TURNS_PART) / prefill_s
 
-    @property
-    def batch_turns(self) -> int:
-        """Beside a slot for prefill."""
-        return max(self._cost.max_batch - 1, 1)
-
     def crowded_rates(self, sessions: Floats) -> Floats:
         """The same, erring low. A round takes whole batches, and prefill has a slot in each."""
-        return self.rates(self._cost.max_batch * np.ceil(sessions / self.batch_turns))
+        slots = self._cost.max_batch
+        return self.rates(slots * np.ceil(sessions / max(slots - 1, 1)))
 
     def most_sessions(self, rates: Floats) -> Floats:
         """With which `crowded_rates` are at least these, or as high as they can be. Endless if they always are."""
         parts = np.minimum(rates, self.tokens_s(0)) * self._cost.prefill_token_s
         batches = np.floor((1 - parts) * LONGEST_WAIT_S / self.batch_s + 1e-9).clip(1)
-        return np.where(parts > 1 - TURNS_PART + 1e-9, batches * self.batch_turns, inf)
+        return np.where(parts > 1 - TURNS_PART + 1e-9, batches * max(self._cost.max_batch - 1, 1), inf)

@@ -55,11 +55,7 @@ class Heirs:
         return fits
 
     def most_sessions(self, part: float) -> dict[int, int]:
-        """By row, the sessions with which each would keep that part of its rate, if any number would be too many.
-
-        Each may fill the batches that the inherited turns would take anyway, since that costs no prefill.
-        """
-        inherited = self._inherited / len(self._own)
-        most = self._pace.most_sessions(part * self.rates() / self._speeds) - inherited
+        """By row, the sessions with which each would keep that part of its rate, if any number would be too many."""
+        most = self._pace.most_sessions(part * self.rates() / self._speeds) - self._inherited / len(self._own)
         rows = zip(np.flatnonzero(self.rows).tolist(), most.tolist(), strict=False)
-        return {row: int(max(sessions, -inherited % self._pace.batch_turns)) for row, sessions in rows if sessions < np.inf}
+        return {row: max(int(sessions), 0) for row, sessions in rows if sessions < np.inf}
