@@ -2,7 +2,6 @@
 
 import pytest
 from simulated import events, fleet
-from warm import shared
 
 from draftcell.lab.sim.world import ViolationError
 
@@ -57,12 +56,12 @@ def outgrown():
 
 @known("replies grow faster than their heir can copy them")
 def test_a_full_cell_of_long_replies_resumes_in_time():
-    sim = shared(outgrown)
+    sim = outgrown()
     sim.faults.inject("kill")
     sim.conclude()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cell that is over its budget leaves its heir no turns")
 def test_a_full_cell_of_long_replies_does_not_shut_the_cell_of_its_heir():
-    admitted = {row["phone"] for row in events(shared(outgrown), "admit", 25)}
+    admitted = {row["phone"] for row in events(outgrown(), "admit", 25)}
     assert admitted & set(range(200, 240)) and admitted & set(range(240, 280))
