@@ -38,12 +38,12 @@ it. It is now read and dropped (`test_work_that_a_stop_cuts_short_is_no_internal
 The tester of expiry suspected, and a test showed, that a process which was killed or stopped twice in a row ended a good request, for good. Such an end now counts a quarter, and a server
 forgets its blame after a minute. It cannot count for nothing, since a request can draw the kernel's killer every time. Such a request now costs five restarts.
 
-Other phones then waited for both of a crashing request's restarts in one go: 4.5 s and, on a busy machine, 6.2 s with an engine that loads in 2 s. Now the batch's new requests get no tokens
-for 2 s after the first restart, while the replies under way have their turns (`test_a_reply_under_way_waits_for_one_restart_at_a_time`). An innocent new request in that batch waits those 2 s too.
+Other phones wait for both of a crashing request's restarts in one go: 4.5 s and, on a busy machine, 6.2 s with an engine that loads in 2 s. In 94839be the batch's new requests were put off for 2 s, so that replies under way had a turn between the two.
+That halved the wait, and was undone. A request that then ran alone, long after the restart, could meet the next crash of an unsteady engine, and was blamed for it. Ending an innocent reply is worse than the wait.
 
 ## What is left
 
-A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for each. If it does so only in mid-reply, nothing marks it out, and the two come in one wait.
+A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for both.
 In a fleet of three whose engine loads in 2 s, one such request cost six restarts in all, and 40 other phones waited up to 5.0 s.
 
 The first cannot be avoided, since only running a request shows that it crashes the engine, and an accelerator has room for one copy of the model. It says only that some job of the batch
@@ -59,5 +59,4 @@ the guilty one costs the second restart. To run every new request alone at first
 
 A server with a plug-in has two more processes that hold its tokenizer, and a third once a grammar has come. A gateway has one. An `Engine`'s `text` and its verifier no longer share a process with the server.
 
-Putting new requests off after a restart broke `test_failed_batches_and_crashes_change_no_token`, which took the empty verdict for a wrong one. Nobody had run that test with the change.
-It now gives such a turn again, as a server does, and still fails on a request that is blamed or a begun reply that gets no token.
+That attempt broke `test_failed_batches_and_crashes_change_no_token`. I first changed the test to give such a turn again. It then failed once in a full run, on a blamed request, which showed the fault. The test is as it was again.

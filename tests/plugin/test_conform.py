@@ -64,20 +64,12 @@ def test_an_engine_that_cannot_be_loaded_gets_one_line(model, said):
     assert said in complaint
 
 
-class Patient(Examiner):
-    """After a restart, a request with no token yet is put off. A server then gives it the turn again."""
-
-    def _take(self, case, job, verdict):
-        if verdict.tokens or job.position or not job.check or self._verifier.objection(job.request):
-            super()._take(case, job, verdict)
-
-
 def test_failed_batches_and_crashes_change_no_token(caplog):
     async def run():
         with load("plugin:announcer") as sound, load("plugin:planted:Flaky") as flaky:
             requests = make_requests(sound, 1, 6000, 200)
             replies = await Examiner(sound, ALONE, requests, None, 1).run()
-            assert await Patient(flaky, TRIALS[-1], requests, replies, 1).run() == replies
+            assert await Examiner(flaky, TRIALS[-1], requests, replies, 1).run() == replies
 
     asyncio.run(run())
     for sign in ("MemoryError", "outside its vocabulary", "not a path", "answers to", "starting again"):

@@ -193,24 +193,6 @@ def test_a_request_that_needs_a_new_process_costs_two_whatever_the_batch(engine,
     engine.run(script)
 
 
-@pytest.mark.parametrize("fault", ["exits", "hangs", "breaks"])
-def test_a_reply_under_way_waits_for_one_restart_at_a_time(engine, fault):
-    async def script(verifier):
-        for _ in range(2):
-            await verify(verifier, [job("Hi")])
-        begun, good, bad = job("Hi", 1), job("Hi", 2), job(f"verify {fault}", 3)
-        begun.tokens, begun.position, begun.prefill = FIRST.tokens, 1, begun.prefill + 1
-        verdicts = await verify(verifier, [bad, good, begun])
-        assert ([bool(each.tokens) for each in verdicts], len(engine.starts())) == ([False, False, True], 1 + 1)
-        assert not verifier.objection(bad.request)
-        while (verdicts := await verify(verifier, [bad, good])) == [NOTHING, NOTHING]:
-            assert not verifier.objection(good.request)
-        await verify(verifier, [bad])
-        assert (verdicts, len(engine.starts()), verifier.objection(bad.request)) == ([NOTHING, FIRST], 1 + 2, CRASHES)
-
-    engine.run(script)
-
-
 SLOW_TO_READ = Request("parts is slow" + " and long" * 1000, 0, 9)
 
 

@@ -1,10 +1,8 @@
 """Running a plug-in's batches through its failures. The server's picture of the cache stays true, at a cost in time."""
 
 import logging
-import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from math import inf
 from threading import Event
 
 from msgspec.structs import replace
@@ -14,13 +12,10 @@ from draftcell.models.plugin.child import Program, weight
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.models.plugin.process import WORKER, Deadlines, VerifierProcess
 from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
-from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings
 
 TRIES_ALONE = 3
-EMPTY_BATCH_S = 0.05  # so that a suspect's turns do not spin
-MOST_SUSPECTS = 1024
 BLAMED = "the engine keeps failing on this request, and answers others"
 CANARY_KEY, CANARY = b"canary", Request("Hello", 0, 1)
 
@@ -45,9 +40,6 @@ class Supervisor:
         self._parts = parts
         self._blame = blame
         self._rehearsal: Rehearsal | None = None
-        self._closed = closed
-        self._suspects: dict[Request, float] = {}  # each runs alone next, and not before then
-        self._under_way_at = -inf  # when a batch last had a reply that had begun
 
     def rehearse(self, rehearsal: Rehearsal) -> Tokens:
         """From now on, each new process must give the same replies."""
@@ -57,36 +49,16 @@ class Supervisor:
     def run(self, batch: list[Work]) -> list[list[int]]:
         """A failed batch is halved until it passes. A job that only ever fails gets no tokens, and is blamed.
 
-        After a restart each job runs alone, and the guilty one costs another. So new requests, which are the likeliest
-        to be guilty, first get no tokens until the replies under way have each had a turn.
-
         Raises `EngineError` if the verifier cannot answer anything.
         """
         self.revive()
-        if any(job.position for job, _ in batch):
-            self._under_way_at = time.monotonic()
-        if not (self._suspects and any(job.request in self._suspects for job, _ in batch)):
-            return self._halving(batch)
-        apart = [job.request in self._suspects for job, _ in batch]
-        others = [work for work, suspect in zip(batch, apart, strict=True) if not suspect]
-        if not others:
-            self._closed.wait(EMPTY_BATCH_S)
-        answers = iter(self._halving(others) if others else ())
-        return [self._alone(work) if suspect else next(answers) for work, suspect in zip(batch, apart, strict=True)]
-
-    def _halving(self, batch: list[Work]) -> list[list[int]]:
-        busy = time.monotonic() < self._under_way_at + PROMISED_WAIT_S
         for _ in range(TRIES_ALONE if len(batch) == 1 else 1):
             if not isinstance(answers := self._try(batch), EngineError):
                 return answers
             if self._mend():
-                new = dict.fromkeys((job.request for job, _ in batch if busy and not job.position), inf)
-                self._suspects = dict(list((self._suspects | new).items())[-MOST_SUSPECTS:])
-                answers = [self._alone(work) for work in batch]
-                self._suspects |= dict.fromkeys(new, time.monotonic() + PROMISED_WAIT_S)
-                return answers
+                return [self._alone(work) for work in batch]
         if half := len(batch) // 2:
-            return self._halving(batch[:half]) + self._halving(batch[half:])
+            return self.run(batch[:half]) + self.run(batch[half:])
         self._blame(batch[0][0].request, BLAMED)
         return [[]]
 
@@ -111,10 +83,6 @@ class Supervisor:
 
     def _alone(self, work: Work) -> list[int]:
         """Its batch cost a restart, and halves would cost one each. A crash or a hang on it alone is proof enough."""
-        if time.monotonic() < self._suspects.get(request := work[0].request, -inf):
-            self.detours += 1
-            return []
-        self._suspects.pop(request, None)
         errors, restarts = 0, 0.0
         while errors < TRIES_ALONE and restarts < 1:
             if not isinstance(answers := self._try([work]), EngineError):
@@ -123,7 +91,7 @@ class Supervisor:
                 restarts += weight(answers)
             else:
                 errors += 1
-        self._blame(request, CRASHES if restarts else BLAMED)
+        self._blame(work[0].request, CRASHES if restarts else BLAMED)
         return []
 
     def _lost(self, batch: list[Work]) -> Iterator[Job]:
