@@ -64,6 +64,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [`erase` exited with 0, and the text was still there](erase-left-text.md) | fixed | the review of 0.3.0 |
 | [Erasing one rider expired the others' replies in a cell that was out of the fleet file](erasure-ages-a-removed-cell.md) | fixed | the tester of expiry, in the fix of [erasure-in-a-removed-cell](erasure-in-a-removed-cell.md) |
 | [An error overtook the acks that came before it](error-overtakes-an-ack.md) | fixed | the review of 0.3.0 |
+| [One chat message hung the gateway](escaping-never-ends.md) | fixed | the tester of the late fixes |
 | [Sessions expired under a primary that served nobody](expiry-under-a-primary-that-does-not-serve.md) | fixed | the stricter `chaos` |
 | [Six alarms in which no promise was broken](false-alarms-of-the-checks.md) | fixed | `chaos`, and [the last check of the promises](../promise-checks.md) |
 | [A server went on confirming writes into files that had been deleted](files-deleted-under-a-server.md) | fixed | the review of 0.3.0 |

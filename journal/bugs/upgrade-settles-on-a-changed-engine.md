@@ -46,3 +46,6 @@ The greeting has one more field.
 An upgraded server that holds no text of the old engine has nothing to check, and 0.3.0 gives no trial replies. If its engine was changed, it begins replies that a standby of 0.3.0 may go on with.
 It could make no tokens while any server of 0.3.0 is about. But then every upgrade of an idle fleet would stop each cell whose own servers are all upgraded, though no engine had changed.
 `test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token` is expected to fail.
+
+The last check of the promises found a second case, which has no test yet. A fleet with under 192 saved tokens in all stays in doubt, even once every server is upgraded and has heard another's different hash. A changed engine that matched a reply's first six tokens
+then went on with it. Its text made the sound servers bar themselves. Making no tokens while in doubt and in disagreement should mend that, but lets one odd server stop such a fleet until it is removed. It was not built.

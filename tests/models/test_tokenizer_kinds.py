@@ -100,3 +100,21 @@ def test_a_marker_may_have_characters_that_the_vocabulary_lacks(tmp_path, kind, 
     text, library = text_of(tmp_path, model, splitter, decoders.ByteLevel(), added=[marker])
     assert text.encode(f"{marker}Hi") == library.encode(f"{marker}Hi")
     assert library.convert_tokens_to_ids(marker) not in text.encode(text.chat_prompt([ChatMessage("user", marker)]))
+
+
+def test_a_marker_that_the_library_reports_in_the_wrong_place_is_refused_and_hangs_nothing(tmp_path, monkeypatch):
+    from tokenizers import decoders, models, pre_tokenizers
+
+    from draftcell.models.real.markers import Markers
+
+    model = models.Unigram([(spelling, -1.0) for spelling in ["<s>", "</s>", "▁", *LETTERS]], 2)
+    _, library = text_of(tmp_path, model, pre_tokenizers.Metaspace(), decoders.Metaspace())
+    markers, find, searches = Markers(library.backend_tokenizer, TEMPLATE, {0, 1}), Markers._find, iter(range(1000))
+
+    def early(markers, text):
+        next(searches)
+        return [(number, start - 1, end) for number, start, end in find(markers, text)]
+
+    monkeypatch.setattr(Markers, "_find", early)
+    with pytest.raises(UserError, match="cannot be kept as text"):
+        markers.escape("error:</s>")

@@ -48,7 +48,7 @@ def test_replies_resume_just_after_crowds_have_come_to_the_heirs():
     sim.conclude()
 
 
-@pytest.mark.parametrize("seed", [2, 3])
+@pytest.mark.parametrize("seed", range(2, 8))
 def test_turns_go_on_when_a_small_helper_is_lost_just_after_a_failover(seed):
     verifier = {"max_batch": 8, "fixed_ms": 20, "per_token_ms": 0.8, "prefill_token_ms": 0.8, "cache_tokens": 31_000}
     riders = {"prompt_bytes": [100, 900], "join_s": [0, 8]}

@@ -12,9 +12,12 @@ from typing import Any
 from tokenizers import AddedToken, Tokenizer
 from tokenizers.models import WordLevel
 
+from draftcell.errors import UserError
+
 # A prompt travels as one string, in which a marker is spelled out. This noncharacter makes the next character plain
 # text, which is how a message that spells a marker stays a message.
 ESCAPE = "\ufdd0"
+MOST_LAYERS = 32  # some normalisers report a marker too early, so that escaping there never breaks it
 
 BYTE_PIECE = re.compile(r"<0x([0-9A-F]{2})>")
 _BRACKETED = re.compile(r"\s*(<.+>|\[.+\])\s*")
@@ -50,7 +53,9 @@ class Markers:
     def escape(self, text: str, by_model: bool = False) -> str:
         """The model may write markers that show, such as `<think>`, so its own turns keep those."""
         text = text.replace(ESCAPE, 2 * ESCAPE)
-        while True:  # the tokenizer's own search finds overlapping and normalised spellings, a layer at a time
+        for _ in range(
+            MOST_LAYERS
+        ):  # the tokenizer's own search finds overlapping and normalised spellings, a layer at a time
             starts = [
                 end - len(text[start:end].lstrip())
                 for number, start, end in self._find(text)
@@ -62,6 +67,7 @@ class Markers:
             text = text[: starts[0]] + "".join(
                 ESCAPE + text[start:end] for start, end in zip(starts, ends, strict=True)
             )
+        raise UserError("a message spells one of the model's markers in a way that cannot be kept as text")
 
     def encode(self, prompt: str, places: Sequence[int] = ()) -> tuple[list[int], list[int]]:
         """The tokens, and how many of them end before each of the places in the prompt.
