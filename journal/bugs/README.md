@@ -70,6 +70,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A server went on confirming writes into files that had been deleted](files-deleted-under-a-server.md) | fixed | the review of 0.3.0 |
 | [One caller could confirm a guess at another's system prompt](first-block-shows-by-timing.md) | fixed | the review of 0.3.0 |
 | [Servers opened their phone ports 0.2 s later](front-imported-aiohttp.md) | fixed | the full CI |
+| [A server with a full disk took its cell back every second](full-disk-takes-the-cell-back.md) | fixed | `chaos`, seeds 5001586 and 5001771 at 81bb549 |
 | [A grammar's debt refused a resume](grammar-debt-refused-a-resume.md) | fixed | a reading of the accounts |
 | [One grammar hung every server that replayed it](grammar-hangs-every-server.md) | fixed | the review of 0.3.0 |
 | [A phone could tell which grammar another had sent](grammar-shows-by-timing.md) | fixed | the review of 0.3.0 |

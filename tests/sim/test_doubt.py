@@ -315,3 +315,14 @@ def test_a_serving_primary_does_not_step_down_for_a_recovery_that_the_store_woul
     sim.faults.go_on_without("s1")
     sim.run_for(2)
     assert flowing(sim) == EVERYONE
+
+
+@pytest.mark.parametrize(("servers", "gap_s"), [(3, 0.2), (4, 0)])
+def test_the_only_listed_process_leaves_the_cell_to_restarted_servers_if_its_disk_is_full(servers, gap_s):
+    sim = running(standbys=1, servers=servers)
+    old, heir = sim.members()
+    sim.faults.inject("full_disk", heir)
+    sim.run_for(gap_s)
+    sim.faults.inject("kill", old)()
+    sim.run_for(4)
+    assert flowing(sim) == EVERYONE

@@ -100,7 +100,9 @@ def decide(poll: Poll) -> Claim | str:
         return _found(poll)
     if poll.stored is None and poll.gone is None:
         return "the cell record is missing; run `draftcell recover`"
-    if poll.listed and not set(poll.silent(record.holders)) & (poll.gone or set()):
+    # A primary that stood aside for its disk would take the cell back before any restarted server could recover it.
+    aside = poll.me == record.primary and poll.answers[poll.me].condition.stalled
+    if poll.listed and not aside and not set(poll.silent(record.holders)) & (poll.gone or set()):
         return _take_over(poll, record)
     return _recover(poll, record)
 
