@@ -23,3 +23,16 @@ With the fixes for [trains](train-into-a-full-cell.md), [power cuts](cold-caches
 | 6,328; 0.78 s | 3,613; 0.94 s | 25,744; 1.43 s | 4,431; 1.67 s | 21,461; 1.39 s |
 
 Only `helper-lost` refused anyone. `assistant`, `assistant-fleet` and `network` were run before the last changes to which verifier checks a rider who has moved.
+
+## On real processes
+
+At 7d3695e, by `benchmarks/goodput.py`, on a quiet machine of 32 cores. The two commits ran in turn, three times each, and every run kept its promises.
+
+| Scenario | Goodput at b130ed3 | At 7d3695e | The slowest 5%, before and after | The primary's CPU for a token, in µs |
+| --- | --- | --- | --- | --- |
+| `rush-hour` | 6,258; 6,272; 6,263 | 6,247; 6,244; 6,252 | 4.8; 4.7 | 36.6; 43.3 |
+| `assistant` | 3,693; 3,694; 3,683 | 3,695; 3,686; 3,690 | 2.1; 2.1 | 61.8; 71.5 |
+| `fast-verifier` | 21,532; 21,312; 21,446 | 20,227; 20,552; 20,710 | 11.6; 10.2, and once 8.7 | 39.9; 46.1 |
+| `helper-lost` | 2,659; 2,608; 2,671 | 2,445; 2,533; 2,507 | 1.6; 1.4 | 49.4; 71.2 |
+
+The last two columns are medians. In `helper-lost` the slower of the two resumes fell from 2.8 to 3.3 s, to 2.2 to 2.4 s.

@@ -5,13 +5,16 @@ State: partly fixed
 Found by: `chaos`
 
 At 5d965e2, 8 of 1,019 fresh seeds failed. While those were being fixed, 6 of 1,080 seeds from 3000000 failed, on twelve commits from e9e9f17 to d1e6fcb. So did 1 of 150 `first` fleets from 3200000, and seed 3100088.
-A seed's run shifts with every change to the core, so none of these is a test. A batch of 5,000 was not part of this.
+At 81bb549, 9 of 2,046 seeds from 5000000 failed. That batch was stopped short of 5,000.
+A seed's run shifts with every change to the core, so none of these is a test.
 
 ## Open
 
 | Seeds | What the check said | Cause |
 | --- | --- | --- |
-| 3200080 at af5352b | A primary lacked a reply | It had [expired 3 s early](recoveries-age-sessions.md). |
+| 5000542, 5001009, 5001436, 5001927 at 81bb549 | A cell was not at home within 30 s | Not traced. In the first two, the home's verifier had been slow, and the cell was being served elsewhere. |
+| 5000951, 5001622 at 81bb549; 7200004 | Waits of 4.4, 2.1 and 2.6 s | Not traced |
+| 5001153 at 81bb549 | Listed servers lacked shown tokens | Probably a false alarm. The store and the disks had gone back from epoch 6 to 3, and the watch went on judging by the record of epoch 6. The check was left as it is. |
 | 3000060 at e9e9f17 | A resume was 0.18 s late | A verifier with one slot became slow, and its heir had 3.6 s of text to prefill. Leaving the slow verifier sooner did not help. |
 
 Earlier batches had waits of 2.2 to 3.1 s that were not traced: seed 600709 at 906c325, seed 100071 at 0b0a28a, and one storm with slow verifiers and more faults of the record.
@@ -22,6 +25,8 @@ Earlier batches had waits of 2.2 to 3.1 s that were not traced: seed 600709 at 9
 | --- | --- |
 | 2000255 | [A short copy outlasted its cell's removal](copies-that-nobody-expired.md). |
 | 2000344, 3000253 | [A reply that was rightly gone got the wrong answer](wrong-answer-to-a-resume-that-cannot-go-on.md). |
+| 3200080, 916083 | [Recoveries aged a session](recoveries-age-sessions.md), so it expired early. Their faults differ with the fix, so a rerun proves nothing. |
+| 5001586, 5001771 | [A server with a full disk took its cell back](full-disk-takes-the-cell-back.md). |
 | 2000102 | [The shaper remembered a later epoch](shaper-remembers-a-later-epoch.md). |
 | 2000167, 2000482, 2000776 | [An idle home server was still taken to be slow](return-to-a-slow-home.md). The log of 3000394 looks the same. |
 | 3000904, 3100088 | [Servers took themselves for spares after a restore](nobody-ran-the-election.md). |
