@@ -2,15 +2,388 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-The last check's deciding commit is aace687, and no later commit up to this page changed the product. In its runs under load no token was wrong or lost. Three things did break a promise about text, each under a rare fault:
+There have been four checks. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, and the fourth, after their fixes, found 19.
+
+The fourth check ran at 69080a6. Three small changes to the product followed, up to 1d35d10, and only run 511 and three single cases were made after them. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
+[an upgrade that also changes the engine](bugs/upgrade-settles-on-a-changed-engine.md) gave wrong tokens, [a paused standby of 0.3.0](bugs/half-a-move-on-an-old-standby.md) expired fresh replies, and [a server that slept through a cell's removal](bugs/copies-that-nobody-expired.md) brought a deleted reply back.
+In the first of these, the changed engine continued a moved reply after the upgrade had ended, and its text then barred two servers whose engines were right.
+
+A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
+
+## Verdicts
+
+| | Third check, at e9e9f17 | Fourth check, at 69080a6 |
+| --- | --- | --- |
+| P1 | **Broken** by [an upgrade that also changes the engine](bugs/upgrade-settles-on-a-changed-engine.md). The text shown was wrong with [some tokenizers](bugs/other-kinds-of-tokenizer.md) and [in `chat`](bugs/chat-hid-a-failed-reply.md). | **Broken** by [an upgrade that also changes the engine](bugs/upgrade-settles-on-a-changed-engine.md), in a fleet with about 100 saved tokens. Held with 600, and in every run under load. |
+| P2 | **Broken** [in `chat`](bugs/chat-hid-a-failed-reply.md). Held for the libraries and the gateway. | Held |
+| P3 | **Broken** by [a stale standby's text](bugs/stale-text-wins-within-an-epoch.md) and [a late move](bugs/late-move-replaces-a-text.md), with a wavering engine; by [that upgrade](bugs/upgrade-settles-on-a-changed-engine.md); and [in `chat`](bugs/chat-hid-a-failed-reply.md) | Held, also with a wavering engine. In P1's case the tokens that had been shown were kept. |
+| P4 | **Broken** by [a late move](bugs/late-move-replaces-a-text.md), with a wavering engine. The record has no batches. | Held, by the mark and by repeats on a link. The record has no batches. |
+| P5 | **Broken** after [a cell that was founded again](bugs/founded-again-at-a-far-home.md), [a stale standby's text](bugs/stale-text-wins-within-an-epoch.md) and [a late move](bugs/late-move-replaces-a-text.md) | Held |
+| P6 | Held | Held |
+| P7 | **Broken** with [another kind of tokenizer](bugs/other-kinds-of-tokenizer.md). Held otherwise. | Held |
+| P8 | Held | Held |
+| P9 | **Broken** by [a cell that was founded again](bugs/founded-again-at-a-far-home.md): two servers served epoch 1 | Held |
+| P10 | **Broken** by [a cell that was founded again](bugs/founded-again-at-a-far-home.md), [an older disk or snapshot after an upgrade](bugs/unnamed-lines-cover-new-ones.md), [a stale standby's text](bugs/stale-text-wins-within-an-epoch.md) and [a late move](bugs/late-move-replaces-a-text.md) | **Broken** by [a paused standby of 0.3.0](bugs/half-a-move-on-an-old-standby.md): `unknown_session` for true resumes |
+| P11 | **Broken** by [a cell that was founded again](bugs/founded-again-at-a-far-home.md) | Held |
+| P12 | **Broken** by [a stale standby's text](bugs/stale-text-wins-within-an-epoch.md) and [a late move](bugs/late-move-replaces-a-text.md). Held with a sound engine. | Held |
+| P13 | **Broken** by [that upgrade](bugs/upgrade-settles-on-a-changed-engine.md). Wrong models and folders were refused. | **Broken** by [that upgrade](bugs/upgrade-settles-on-a-changed-engine.md). Wrong models and folders were refused. |
+| P14 | **Broken** [in `chat`](bugs/chat-hid-a-failed-reply.md). Held in Python and the gateway. | Held in Python, `chat` and the gateway |
+| P15 | **Broken**: [a typed marker became a control token](bugs/other-kinds-of-tokenizer.md). Held for schemas and calls. | Held for schemas and typed markers. Tool calls were left out. |
+| P16 | Held | **Broken** by [a paused standby of 0.3.0](bugs/half-a-move-on-an-old-standby.md), which took over in mid-upgrade in a cell that ran on old disks. Held otherwise. |
+| P17 | **Broken** by [a stale standby's text](bugs/stale-text-wins-within-an-epoch.md). A missing sync would not show. | Held. A missing sync would not show. |
+| P18 | **Broken** by [a cell that was founded again](bugs/founded-again-at-a-far-home.md), [an older disk or snapshot after an upgrade](bugs/unnamed-lines-cover-new-ones.md), [a stale standby's text](bugs/stale-text-wins-within-an-epoch.md) and [a late move](bugs/late-move-replaces-a-text.md) | **Broken** by [a paused standby of 0.3.0](bugs/half-a-move-on-an-old-standby.md) |
+| P19 | Held | Held |
+| P20 | Held | Held |
+| P21 | **Broken** by stops that the table lacked: [a drained reserve](bugs/silent-reserve-stops-skips.md), [SQLite in an upgrade](bugs/old-servers-write-breaks-every-cell.md), [a restored store](bugs/restored-folder-of-the-records.md) and [an upgrade after a guess](bugs/upgrade-after-a-guess.md). Nothing was lost. | **Broken** in time only, with [cold caches](bugs/cold-caches-after-a-power-cut.md). Stopped cells acknowledged nothing and lost nothing. |
+| P22 | Held. Clock jumps were left out. | Held. Clock jumps were left out. |
+| P23 | **Broken** by [a cell that was founded again](bugs/founded-again-at-a-far-home.md), [an older disk or snapshot after an upgrade](bugs/unnamed-lines-cover-new-ones.md) and [a restored SQLite folder](bugs/restored-folder-of-the-records.md) | Held |
+| P24 | Held | Held |
+| P25 | **Broken** by [an older disk or snapshot after an upgrade](bugs/unnamed-lines-cover-new-ones.md) | **Broken** by [a paused standby of 0.3.0](bugs/half-a-move-on-an-old-standby.md): 6,003 of 6,199 replies expired early |
+| P26 | **Broken** by [a far move of the home](bugs/founded-again-at-a-far-home.md), and [an upgrade that stopped a cell](bugs/upgrade-after-a-guess.md) | **Broken** by [that upgrade](bugs/upgrade-settles-on-a-changed-engine.md) and [a paused standby of 0.3.0](bugs/half-a-move-on-an-old-standby.md). Other upgrades, drains and edits lost nothing. |
+| P27 | **Broken** [with SQLite in an upgrade](bugs/old-servers-write-breaks-every-cell.md). A hung verifier and slow, full caches were left out. | **Broken**: 5.5 s in [a full cell of long replies](bugs/full-cell-shuts-its-heir.md), with caches and no lending. Held in the runs under load. A hung verifier was left out. |
+| P28 | Held | Held |
+| P29 | **Broken**: [a rider at a border](bugs/moves-charged-for-no-prefill.md) was refused for 12 s | Held. Cold text after a power cut is counted under P31. |
+| P30 | **Broken** for [that rider](bugs/moves-charged-for-no-prefill.md) | Held |
+| P31 | **Broken** [with caches](bugs/cold-caches-after-a-power-cut.md), by up to 6 s, and [with 1,100 phones](bugs/late-resumes-seen-once.md) on four cores | **Broken** [with caches](bugs/cold-caches-after-a-power-cut.md), by up to 9.3 s. Held without caches for 230 phones; with 1,120 the generator was late. |
+| P32 | **Broken**: [waits of 2.3 s](bugs/late-resumes-seen-once.md) after a power cut, with 1,100 phones on four cores. Held with 990 seats on eight. | **Broken**: up to 2.5 s after [a train moved into a full cell](bugs/train-into-a-full-cell.md), and [2.07 s](bugs/late-resumes-seen-once.md) with 990 seats after a power cut |
+| P33 | **Broken** with [a drained reserve or one standby](bugs/silent-reserve-stops-skips.md), while the store was down | **Broken** with [`standbys = 1`](bugs/silent-reserve-stops-skips.md) while the store was down, as the manual says. Held with two. |
+| P34 | Held. Full verifiers were left out. | **Broken** by [that train](bugs/train-into-a-full-cell.md), once its old station had restarted. Held for other lost lenders. |
+| P35 | **Broken** by [`recover` on a store over its quota](bugs/recover-on-a-store-over-its-quota.md) | Held |
+| P36 | **Broken** by [an upgrade after a guess](bugs/upgrade-after-a-guess.md) | **Broken**: [SIGTERM to a primary of 0.3.0](bugs/upgrade-after-a-guess.md) that had recovered without a dead server stopped the cell until `recover`. Held otherwise. |
+| P37 | **Broken**: [one long chat froze the gateway](bugs/quoting-freezes-the-gateway.md). A crash of a plug-in's engine was left out. | **Broken**: 4.8 s when [a request crashes a plug-in's engine](bugs/calls-into-a-plug-in.md). Held for floods and garbage. |
+| P38 | Held | Held |
+| P39 | Held | Held. Slow uploads were left out. |
+| P40 | **Broken** by [a restored SQLite folder](bugs/restored-folder-of-the-records.md) | Held |
+| P41 | **Broken**, narrowly: [SIGTERM took 25.1 to 25.4 s](bugs/stop-takes-over-25-s.md) | Held, also for SIGTERM to all servers at once. One server of 0.3.0 took 25.5 s. |
+| P42 | **Broken** behind `enforce`, by [stale rules](bugs/enforcer-kept-stale-rules.md) and [IP options](bugs/packets-pass-the-enforcer-by.md) | Held |
+| P43 | **Broken**: [no share for up to 0.89 s](bugs/admitted-phones-with-no-share.md) in a cell of 1,000 | **Broken** once: [no share for 0.14 s](bugs/train-into-a-full-cell.md) for a rider who returned to a cell of 1,000. It was not traced. |
+| P44 | Held | **Broken**: [a full cell kept its heir's idle cell shut](bugs/full-cell-shuts-its-heir.md), with no refusal. Of 1,120 phones, 1,000 were seated at most. |
+| P45 | **Broken** behind `enforce`, [as P42](bugs/enforcer-kept-stale-rules.md), and by [a phone that got 1.6 tokens/s for 1.3](bugs/lie-about-a-wait.md) | **Broken**: [a phone that repeats its resume](bugs/lie-about-a-wait.md) five times a second got 1.6 tokens/s, for 1.3 to 1.4. Held behind `enforce`, and for lies and floods. |
+| P46 | Held | Held |
+| P47 | Held | Held on the servers' ports |
+| P48 | Held, though [one revoked token stopped the gateway](bugs/one-revoked-token-stops-the-gateway.md) | Held |
+| P49 | Held | Held |
+| P50 | Held | Held |
+| P51 | Held | Held |
+| P52 | **Broken**: [an emptied server was sent text again](bugs/emptied-server-is-filled-again.md). The pool's memory was left out. | Held on disks. The pool's memory was left out. |
+| P53 | Held for ack sizes and guesses. The cache was left out. | Held for ack sizes and guesses. The cache was left out. |
+| P54 | Held | Held |
+| P55 | Held | Held |
+| P56 | **Broken** by [a server that slept through a removal](bugs/copies-that-nobody-expired.md), and [an erasure in a removed cell](bugs/erasure-in-a-removed-cell.md) | **Broken** by [a server that slept through its cell's removal](bugs/copies-that-nobody-expired.md). Held for old disks after `erase`. |
+| P57 | Held | Held |
+| P58 | **Broken** [as P52](bugs/emptied-server-is-filled-again.md) | Held |
+| P59 | **Broken**: `status` exited with 0 over [a cell that was founded again](bugs/founded-again-at-a-far-home.md), [stale rules](bugs/enforcer-kept-stale-rules.md) and [a store over its quota](bugs/recover-on-a-store-over-its-quota.md) | Held |
+| P60 | Held. `check` caught 13 of 16 plants, as before. | Held. `check` passes the same three unclear plants. |
+
+## The fourth check's runs under load
+
+These use the driver of [the second check](#the-second-checks-runs-under-load), and "late" means the same. Runs 509 and 510 had six cores and the others four, at a load average of 28 to 90.
+Run 509 shared its cores with other cases. A second start under its number failed before any server ran.
+
+| Run | Servers; phones | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- |
+| 501 | 4; 80 in two cells | 18 | Held | 409,857 | 326 / 0 / 0 |
+| 502 | 5; 50 in two cells, wavering | 11 | **Broken**: resumes up to 9.3 s late after three power cuts, with [cold caches](bugs/cold-caches-after-a-power-cut.md) | 111,708 | 1034 / 536 / 261 |
+| 503 | 4; 170 in three cells, caches, lending | 8 | Held, but for 17 resumes up to 0.6 s late after the power cut, while the generator was late | 298,838 | 530 / 0 / 0 |
+| 504 | 4; 60, TLS, 30 s retention | 9 | Held | 140,644 | 601 / 0 / 145 |
+| 505 | 4; 210 in two cells, upgraded from b130ed3 | 10 | Held | 438,312 | 375 / 0 / 0 |
+| 506 | 3; 120, a corpus | 4 | Held | 175,625 | 157 / 0 / 237 |
+| 507 | 3; 150, a small cache, SQLite | 3 | Held | 38,205 | 228 / 0 / 0 |
+| 509 | 3; 1,100 | 5 | **Broken**: [one phone with no share](bugs/train-into-a-full-cell.md) for 0.14 s. Resumes were up to 1.2 s late after the power cut, with the generator late by more. | 225,560 | 729 / 0 / 123 |
+| 510 | 4; 970 | 4 | **Broken**, narrowly: [two waits of up to 2.07 s](bugs/late-resumes-seen-once.md) after the power cut, which were not traced, and one resume 0.04 s late | 331,980 | 767 / 0 / 0 |
+| 511 | 4; 80 in two cells | 5 | Held, at 1d35d10 | 116,294 | 435 / 0 / 0 |
+
+## The fourth check's single cases
+
+These repeat the cases behind the third check's broken rows, and try the newest fixes. Up to ten ran at once on six cores, so only stops that lasted were counted as broken waits, unless a case ran alone.
+Words in code type are a script's arguments, and some of them choose a control. Most cases do not measure their own lateness; those that do were up to 3.3 s late.
+
+| Case | Each run |
+| --- | --- |
+| An empty cell whose home returns with slow batches | `30 1000 0` held; `30 2500 0` no verdict; `30 2500 0` held. The run with no verdict dialled before the phones' port was open, on overloaded cores. |
+| A move's resume is held up after its pong | Held |
+| `erase` for a removed cell whose copies were dropped | Held |
+| `erase` while a move's rows are written again | Held |
+| A standby of 0.3.0 takes over just after a line's move | `3000 0.05 erase load` held; `6000 0.3 age erase` no verdict; `6000 0.3 age` held. In the run with no verdict the replies were due to expire before they were counted. |
+| Another rider is erased while the cell is removed | Held |
+| The home moves far while the record is missing | `stagger i` held |
+| A move's resume arrives late | Held |
+| A move, a stale standby and a power cut | `move` held (2 runs); `move c` held |
+| An older snapshot or disk returns to a cell that was founded again | `snapshot` held; `disk` held |
+| A rider changes back and forth between two cells | `7 2 4000 0.4 nolend` held |
+| A standby crashes while the store is down | `drained` held; `one` **broken**. [The bug.](bugs/silent-reserve-stops-skips.md) |
+| A standby of 0.3.0 is paused during a line's move, and takes over | `6000 0.6 age` **broken** (2 runs); `6000 1.2 age` **broken**; `6000 0.6 age new` held; `6000 0.6 age nokill` held. [The bug.](bugs/half-a-move-on-an-old-standby.md) In the first two runs some of the missing replies were due. The third counted only those that were not. |
+| An upgrade that also changes the engine | `upgrade` **broken** (2 runs); `upgrade control` held; `upgrade much` held. [The bug.](bugs/upgrade-settles-on-a-changed-engine.md) |
+| `erase` for a dropped cell, after a restart of every server | Held |
+| `erase` after a power cut during a move | Held |
+| A server sleeps through its cell's removal | `a` **broken**. [The bug.](bugs/copies-that-nobody-expired.md) |
+| SIGTERM to all servers at once | Held |
+| A change of primary after `drain --erase` | `kill` held |
+| A crash during an upgrade, with SQLite | `sqlite` held |
+| The SQLite store is restored | `folder` held |
+| etcd is over its quota | `restart` held |
+| SIGTERM to a primary of 0.3.0 that recovered without a dead server | **Broken**. [The bug.](bugs/upgrade-after-a-guess.md) |
+| A drain of an upgraded reserve under a primary of 0.3.0 | **Broken**. [The bug.](bugs/upgrade-after-a-guess.md) The drain does not end, and no phone waited. |
+| The home is moved, and four disks are lost | `9` held |
+| `erase` for a removed cell, then old disks | Held |
+| The home moves far while the store is down | `20 late` no verdict; `20 late` held. The run with no verdict dialled before the phones' port was open, on overloaded cores. |
+| An emptied server beside a drained one | `b` held |
+| The SQLite store's folder is a link | Held |
+| The SQLite store's disk is full | Held |
+| A greedy phone behind `enforce` | `device` no verdict (2 runs); `capacity` held; `options` held; `device` held. The runs with no verdict dialled before the phones' port was open, on overloaded cores. |
+| Frames with a VLAN tag | `tag` held |
+| `chat` when a reply fails | Held |
+| Other kinds of tokenizer | `unigram` held (2 runs); `sequence` held; `wordpiece` held. WordPiece is refused at the start. The second Unigram run was at 1d35d10. |
+| `chat` at the right margin | `plugin 80` held |
+| The gateway with a revoked token, a long chat or a cut stream | `revoked g0` held; `quoting 3000 200` no verdict; `cut` held; `quoting 3000 200` held. A run with no verdict timed out. |
+| A queued request and a revoked token | `revoked` held |
+| An upgrade with a Unigram tokenizer | `unigram` held |
+| A reply is asked again while a helper continues it | `cache reask` held |
+| Phones that lie, flood or repeat their resume | **Broken**. [The bug.](bugs/lie-about-a-wait.md) |
+| Silent phones, and stop strings across a failover | Held |
+| `status`, `/health`, metrics and exit codes; searches for prompts | Held |
+| Secrets, certificates and revoked names | Held |
+| Bad messages, quotes, origins and cut streams | Held |
+| `switch-model`, then an old store and an old folder | Held |
+| `erase` in many states | Held |
+| A phone that repeats its resume, with and without a false wait | `5000` **broken**; `0` **broken**. [The bug.](bugs/lie-about-a-wait.md) |
+| Where text lies, and that it expires | `stray` no verdict; `stray` held. The run with no verdict dialled before the phones' port was open, on overloaded cores. |
+| Files cut during a write, then a power cut | `cut abc power` held |
+| Upgrade, downgrade and upgrade, with old and new phones | No verdict; held. In the first, on overloaded cores, a primary of 0.3.0 had not gone home after 60 s. |
+| The gateway's keys, origins and limits | Held |
+| Random fleets with wavering engines, real models or mixed releases | `106 70 wave` no verdict; `401 50 mixed` held; `106 70 wave` held. The run with no verdict was on overloaded cores, where the cells did not recover within 40 s. |
+| Random fleets and faults, with restless phones | `7 50` held |
+| A phone that does not repeat its resume (control) | Held |
+| A train moves into a full cell, and its old station restarts | `restart` no verdict; `restart` **broken**. [The bug.](bugs/train-into-a-full-cell.md) On overloaded cores phones waited 45 s. Alone they waited 2.5 s. |
+| Schema not met | Held |
+| Short copy serves after wipe | Held |
+| Request crashes engine | **Broken** (2 runs). [The bug.](bugs/calls-into-a-plug-in.md) Other phones waited 10.9 s on overloaded cores, and 4.8 s at 1d35d10 on free ones. |
+| The first crowd after a quiet upgrade | `idle` held |
+| A failover during an upgrade with a plug-in | Held |
+| A takeover with a slow tokenizer | `25 260` held |
+| A move with a slow tokenizer | `40 200` held |
+| `bench` and the independent audit | `spare54` no verdict (2 runs); `spare32` no verdict (2 runs); `late170big` **broken**; `quiet` **broken**; `spare43` no verdict; `spare54` held; `spare32` held; `spare43` held. [The bug.](bugs/full-cell-shuts-its-heir.md) The `spare` fleets lose a primary without lending; their first files lacked a field. `late170big` resumed after 5.5 s, and `quiet` shut newcomers out, which the checker does not judge. |
+| A takeover after 6,000 short requests, with a slow tokenizer | `70 130 6000` held |
+| Tokens, listening, origins, wrong folders and expiry | Held |
+| `bench` and `check` on planted violations | Held. The script fails on the three unclear plants. |
+| A plug-in engine, under kills and pauses | `9000 35 1` held. It ran at 1d35d10. |
+
+e94a57c changed the script of one replay test, which is as strict as before. The new script fails when the guarded reset is undone. The old one is still a test, and fails when the new rule is undone as well.
+
+## The runs on the budget for waits
+
+These came between the third and fourth checks. Each is `draftcell bench` on six cores, followed by an audit that shares no code with its checker. The first 13 ran one at a time, and the others up to eight at once.
+`full-heirs` has 3,600 phones and overloaded those cores, also with 0.3.0. Its wait of 3.58 s with no fault, and ten admitted sessions that were refused with seed 70612, were not traced.
+
+| Scenario and seed | Version | Result | Longest wait | Phones late at p99 |
+| --- | --- | --- | --- | --- |
+| `crowd-asks` 70611 | dfd5ecf | Held | 1.32 s | 3 ms |
+| `crowd-asks` 70612 | dfd5ecf | Held | 1.32 s | 4 ms |
+| `full-heirs` 70611 | dfd5ecf | Not judged: long waits: 1,649 | 4.23 s | 407 ms |
+| `full-heirs` 70611 | 0.3.0 | Not judged: long waits: 2,273 | 4.04 s | 668 ms |
+| `full-heirs` 70612 | dfd5ecf | Not judged: late resumes: 21; long waits: 2,542 | 4.73 s | 410 ms |
+| `helper-lost` 70611 | dfd5ecf | Held | 2.89 s | 32 ms |
+| `helper-lost` 70612 | dfd5ecf | Held | 3.13 s | 24 ms |
+| `slow-verifier` 70611 | dfd5ecf | Held | 1.31 s | 1 ms |
+| `slow-verifier` 70612 | dfd5ecf | Held | 1.42 s | 1 ms |
+| `train-arrives` 70611 | dfd5ecf | Held | 1.45 s | 5 ms |
+| `train-arrives` 70612 | dfd5ecf | Held | 1.42 s | 5 ms |
+| `train-moves` 70611 | dfd5ecf | Held | 1.37 s | 10 ms |
+| `train-moves` 70612 | dfd5ecf | Held | 1.36 s | 6 ms |
+| `a1` 1 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): newcomers were shut out, which the checker does not judge | 1.39 s | 6 ms |
+| `a1` 1 | 0.3.0 | Held | 1.44 s | 6 ms |
+| `a3` 1 | dfd5ecf | Held | 1.34 s | 6 ms |
+| `a3` 1 | 0.3.0 | Held | 1.31 s | 6 ms |
+| `a3lend` 2 | dfd5ecf | Held | 1.36 s | 8 ms |
+| `a3long` 2 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): newcomers were shut out, which the checker does not judge | 1.41 s | 8 ms |
+| `a3long` 2 | 0.3.0 | Held | 1.47 s | 8 ms |
+| `early` 2 | dfd5ecf | Held | 2.33 s | 15 ms |
+| `g-30n-drain-primary` 1 | dfd5ecf | Held. The audit's report of more than one verifier was not traced. | 1.03 s | 6 ms |
+| `grown` 2 | dfd5ecf | Held | 3.61 s | 8 ms |
+| `grown` 2 | 0.3.0 | [**Broken**](bugs/full-cell-shuts-its-heir.md): late resumes: 1 | 5.35 s | 10 ms |
+| `grown` 3 | dfd5ecf | Held | 3.41 s | 8 ms |
+| `grown1` 2 | dfd5ecf | Held | 4.35 s | 8 ms |
+| `late130` 4 | dfd5ecf | Held | 3.55 s | 6 ms |
+| `late130` 5 | dfd5ecf | Held | 4.65 s | 6 ms |
+| `late170` 4 | dfd5ecf | Held | 5.06 s | 5 ms |
+| `late170` 5 | dfd5ecf | Held | 4.81 s | 5 ms |
+| `late170big` 14 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): late resumes: 9 | 6.01 s | 6 ms |
+| `late170big` 16 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): late resumes: 3 | 5.33 s | 6 ms |
+| `late170big` 17 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): late resumes: 18 | 6.91 s | 6 ms |
+| `late170big` 4 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): late resumes: 1 | 5.47 s | 5 ms |
+| `late70big` 21 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): late resumes: 4 | 5.61 s | 6 ms |
+| `late70big` 21 | 0.3.0 | [**Broken**](bugs/full-cell-shuts-its-heir.md): late resumes: 37 | 6.65 s | 6 ms |
+| `late70big` 22 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): late resumes: 11 | 6.16 s | 6 ms |
+| `late70big` 23 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): late resumes: 5 | 5.35 s | 6 ms |
+| `late70big` 24 | dfd5ecf | Held | 3.80 s | 6 ms |
+| `late70ctl` 21 | dfd5ecf | Held | 2.08 s | 6 ms |
+| `quiet` 2 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): newcomers were shut out, which the checker does not judge | 1.30 s | 8 ms |
+| `quiet` 2 | 0.3.0 | Held | 1.59 s | 4 ms |
+| `quiet` 3 | dfd5ecf | [**Broken**](bugs/full-cell-shuts-its-heir.md): newcomers were shut out, which the checker does not judge | 1.48 s | 4 ms |
+| `quietctl` 2 | dfd5ecf | Held | 0.59 s | 4 ms |
+
+| Case | Each run |
+| --- | --- |
+| SIGTERM or a drain, and a return home, for phones with no spare link | Held three times, with waits of up to 0.41 s. With a server of 0.3.0 at one end, two runs waited 2.4 and 2.5 s, and with 0.3.0 alone 2.4 s. Two returns home took 45 and 55 s, which was not traced. |
+| An empty cell whose home returns with slow batches | Five runs of a first form passed, since each new link reopened the cell. The final form was [**broken**](bugs/empty-cell-stays-closed.md) five times and held twice; with 0.3.0 it was broken once and held twice. |
+
+## The third check's runs under load
+
+Three testers shared this check. These runs had four or eight cores, at a load average of 40 to 90.
+
+| Run | Servers; phones | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- |
+| 301 | 4; 80 in two cells | 20 | Held | 466,209 | 423 / 0 / 0 |
+| 302 | 5; 50 in two cells, wavering | 12 | **Broken**: resumes up to 6 s late with [cold caches](bugs/cold-caches-after-a-power-cut.md) | 162,934 | 580 / 150 / 353 |
+| 303 | 4; 170 in three cells, caches, lending | 10 | Held | 320,208 | 575 / 0 / 0 |
+| 304 | 4; 60, TLS, 30 s retention | | No verdict: the tester named a fault that this layout lacks | none counted | not measured |
+| 305 | 4; 210 in two cells, upgraded from b130ed3 | 10 | Held | 369,387 | 515 / 184 / 0 |
+| 306 | 3; 120, a corpus | 5 | Held | 201,009 | 250 / 0 / 463 |
+| 307 | 3; 150, a small cache, SQLite | | No verdict: the tester named a fault that this layout lacks | none counted | not measured |
+| 308 | 4; 180 in two cells, slow verifiers | 6 | Held | 62,999 | 362 / 0 / 0 |
+| 309 | 3; 1,100 | 5 | **Broken**: [phones with no share](bugs/admitted-phones-with-no-share.md), and [late turns and resumes](bugs/late-resumes-seen-once.md) after the power cut | 212,670 | 1019 / 0 / 136 |
+| 310 | 4; 110 in two cells, wavering, lending | 9 | **Broken**: [cold caches](bugs/cold-caches-after-a-power-cut.md) | 189,412 | 599 / 0 / 154 |
+| 311 | 4; 70 in two cells, wavering | 7 | **Broken**: [cold caches](bugs/cold-caches-after-a-power-cut.md), also after overlapping faults | 140,310 | 570 / 0 / 140 |
+| 312 | The check's fast network | 14 | Held | 214,386 | 448 / 0 / 221 |
+| 313 | The check's layout with no shaper | 12 | Held | 387,616 | 507 / 0 / 0 |
+| 314 | 4; 60, TLS, 30 s retention | 10 | Held | 183,347 | 470 / 0 / 138 |
+| 315 | 3; 150, a small cache, SQLite | 4 | **Broken**: [cold caches](bugs/cold-caches-after-a-power-cut.md) | 48,293 | 126 / 0 / 0 |
+| 316 | 4; 80 in two cells | 6 | Held | 147,660 | 278 / 0 / 0 |
+| 317 | 4; 970 | 5 | Held | 331,790 | 315 / 0 / 0 |
+
+## The third check's single cases
+
+Several ran at once, at times on overloaded cores. Words in code type are a script's arguments, and some of them choose a control. First the servers:
+
+| Case | Each run |
+| --- | --- |
+| SIGTERM to all servers at once | **Broken**. [The bug.](bugs/stop-takes-over-25-s.md) |
+| A server sleeps through its cell's removal | `a` **broken**. [The bug.](bugs/copies-that-nobody-expired.md) |
+| A pause stops a cell for longer than the retention | `pause` held |
+| Silent phones, and stop strings across a failover | Held |
+| Secrets, certificates and revoked names | Held |
+| A newer copy returns to 30,000 sessions | `30000` held. Phones waited up to 3.5 s, which the script allows. |
+| Bad messages, quotes, origins and cut streams | Held |
+| `status`, `/health`, metrics and exit codes; searches for prompts | Held |
+| Files cut during a write, then a power cut | `cut abc power` held |
+| Random fleets and faults, with restless phones | `1 30` no verdict; `3 35` held, 322 ms late; `2 35` held, 440 ms late; `5 50` held, 396 ms late; `4 50` held, 694 ms late; `6 50` held, 695 ms late; `7 50` no verdict, 731 ms late; `8 50` held, 551 ms late; `9 50` no verdict, 421 ms late; `10 50` held, 316 ms late; `11 50` held, 348 ms late; `12 50` held, 591 ms late; `13 50` held, 526 ms late; `14 50` held, 140 ms late; `15 50` held, 91 ms late; `7 50` held, 635 ms late; `16 60` held, 891 ms late; `17 60` held, 497 ms late. Seed 1 met a bug in the script. In seed 7 the checker probably kept an expired session's mark. In seed 9 SIGTERM ended a server just after its start, which was not traced. |
+| A flipped bit in the primary's index, then new standby disks | Held |
+| `switch-model`, then an old store and an old folder | Held (2 runs) |
+| An upgrade that also changes the engine | `upgrade` **broken**. [The bug.](bugs/upgrade-settles-on-a-changed-engine.md) |
+| SQLite's shared memory is emptied | Held |
+| A slow backup is restored | Held |
+| Two servers have another engine | No verdict; held. The first run was set up wrongly. |
+| A slow plug-in | `slow_piece` no verdict; `slow_piece` held. The first run was set up wrongly. |
+| Phones that lie, flood or repeat their resume | **Broken**. [The bug.](bugs/lie-about-a-wait.md) |
+| A prefix with a byte order mark, in JavaScript | No verdict; held. The first run was set up wrongly. |
+| A phone that lies about its wait | `1` held |
+| `erase` in many states | No verdict; held. The first run timed out. |
+| Where text lies, and that it expires | `stray` held |
+| A train moves into a full cell, and its old station restarts | `restart` held |
+| `switch-model` with a dead server | Held |
+| A paused grammar process | `paused` no verdict. The run with no verdict was on overloaded cores. |
+| An erased rider's old copy returns | Held |
+| Random fleets with wavering engines, real models or mixed releases | `101 40 wave` held, 464 ms late; `201 40 real` no verdict, 195 ms late; `301 40 thin` held, 443 ms late; `401 50 mixed` held, 284 ms late; `102 50 wave` held, 454 ms late; `302 40 thin` held, 582 ms late; `402 50 mixed` held, 696 ms late; `103 50 wave` held, 622 ms late; `303 40 thin` held, 358 ms late; `104 50 wave` held, 633 ms late; `403 50 mixed` held, 498 ms late; `202 45 real` held, 162 ms late; `105 70 wave` held, 941 ms late; `106 70 wave` **broken**, 678 ms late. [The bug.](bugs/stale-text-wins-within-an-epoch.md) In seed 201 a server had not started in time, on overloaded cores. |
+| A plug-in engine, under kills and pauses | `20000 40 7` no verdict; `20000 40 7` held. The run with no verdict was on overloaded cores. |
+| A restart with changed weights | No verdict. The run with no verdict was on overloaded cores. |
+| JavaScript phones, under kills and pauses | `40` held (2 runs) |
+| Schemas, calls and markers with SmolLM2 | No verdict; held. The first run timed out. |
+| A rider changes back and forth between two cells | `6 2 4000 0.4` held; `8 2 4000 0.4 nolend` held; `8 1 4000 0.4` **broken**; `7 2 4000 0.4 nolend` **broken** (2 runs); `7 2 100 0.4 nolend` held; `7 2 4000 0.4` **broken**. [The bug.](bugs/moves-charged-for-no-prefill.md) |
+| Upgrade, downgrade and upgrade, with old and new phones | No verdict; held |
+| A small real model and the gateway, under kills and pauses | `40 7` no verdict. It timed out. |
+| SIGTERM with a plug-in | Held |
+| `bench` and `check` on planted violations | No verdict; held. The script fails on the three unclear plants. |
+| Short copy serves after wipe | Held |
+| Adopt from outdated folder with recover | Held |
+| A standby crashes while the store is down | `control` held; `drained` **broken** (2 runs); `one` **broken**; `dead` **broken**. [The bug.](bugs/silent-reserve-stops-skips.md) |
+| Reserve drops last copy | Held |
+| Shown text replaced after wipe | Held |
+| Deposed primary serves after restore | Held |
+| Deposed primary after etcd folder restored | Held |
+| Return to old cell changes shown tokens | Held |
+| Data files deleted while running | Held; `old` held |
+| Missing log goes unreported | Held |
+| Lost stamp erases sessions | Held |
+| A power cut with long prompts | `120000 50` no verdict; `120000 50` held. The first took 16.5 s on overloaded cores, and the second 3.2 s. |
+| Reading again skips text | Held |
+| Token name with half an emoji | Held |
+| Same session twice in a batch | Held |
+| Engine piece stops servers | Held |
+| Erase misses a rider who moves | Held |
+| Quoted prompt stored for free | Held |
+| Erase misses newer copy | Held |
+| Erase after shorter retention | Held |
+| Gateway logs api key | Held |
+| Other phones session shows | Held |
+| The home moves far while the record is missing | `cold i` held; `replace i` held; `late i` **broken**; `stagger i` **broken** (2 runs); `late a` held; `late i aged` **broken**; `stagger b` held; `stagger i aged` **broken**. [The bug.](bugs/founded-again-at-a-far-home.md) |
+| Prompt larger than batch | Held |
+| Full disk after power cut | Held |
+| Cell put back never serves | Held |
+| Record of removed servers blocks cell | Held |
+| Two restarts with etcd down | Held |
+| Two servers up cell stays stopped | No verdict. It expects a cell to serve where the manual now says that it waits. |
+| Long retention stalls catch up | Held |
+| Server dials itself | Held |
+| Log pipe stalls | Held; `b a` held |
+| Drafter raises reply hangs | Held |
+| Tokens, listening, origins, wrong folders and expiry | Held |
+| A server saves its memory after damage | `abc` held |
+| No handover follows a stop | No verdict; held. The run with no verdict was on overloaded cores. |
+| Stop cuts tool call | Held |
+| Schema not met | Held |
+| Weights overwritten while serving | Held |
+| Grammar hangs every server | Held |
+| Random large fleets | `501 70 big` held, 514 ms late; `502 70 big` held, 955 ms late |
+| A move, a stale standby and a power cut | `move control` held (2 runs); `move` held; `move` **broken** (3 runs); `expiry` held; `move c` held; `move c` **broken** (3 runs); `move c control` held. [The bug.](bugs/stale-text-wins-within-an-epoch.md) |
+| A move's resume arrives late | `no0` held; **broken** (3 runs); `no1` held. [The bug.](bugs/late-move-replaces-a-text.md) |
+| Grammar of another phone shows | Held |
+
+The operator's tools and procedures, with 6 to 20 phones on the product's client. Their lateness was not measured, so only stops that lasted were counted as broken waits.
+
+| Case | Each run |
+| --- | --- |
+| A change of primary after `drain --erase` | `kill` **broken** (2 runs); `manual e` held; `control` held; `term` **broken**. [The bug.](bugs/emptied-server-is-filled-again.md) |
+| A crash during an upgrade, with SQLite | `sqlite` **broken** (2 runs); `sqlite control` held; `etcd` held. [The bug.](bugs/old-servers-write-breaks-every-cell.md) |
+| The SQLite store is restored | `folder` **broken** (2 runs); `inplace` held; `backupapi` held. [The bug.](bugs/restored-folder-of-the-records.md) |
+| etcd is over its quota | `restart` **broken** (2 runs); `plain` held; `restart control` held. [The bug.](bugs/recover-on-a-store-over-its-quota.md) |
+| An operator's commands among faults | `1 5 400 old` no verdict; `2 11 420 plain` held. In the first, one `reload` timed out on overloaded cores, and said so. |
+| The home is moved, and four disks are lost | `9` **broken** (2 runs); `8` no verdict; `8` held. [The bug.](bugs/founded-again-at-a-far-home.md) The run with no verdict audited replies that had been only on the wiped disks. |
+| An older snapshot or disk returns to a cell that was founded again | `new` **broken**; `old` **broken**; `disk fresh` held; `disk` **broken** (2 runs); `snapshot fresh` held; `snapshot` **broken** (2 runs); `snapshot early erase` **broken**; `snapshot early` held; `snapshot fresh erase` held. [The bug.](bugs/unnamed-lines-cover-new-ones.md) |
+| SIGTERM to a primary of 0.3.0 that recovered without a dead server | **Broken**; `control` held; `removed` **broken**. [The bug.](bugs/upgrade-after-a-guess.md) |
+| A drain of an upgraded reserve under a primary of 0.3.0 | **Broken** (2 runs); `control` held. [The bug.](bugs/upgrade-after-a-guess.md) |
+| `erase` with long blocks, moves and changed retentions | `1` held |
+| `erase` for a removed cell, then old disks | **Broken** (2 runs); `control` held. [The bug.](bugs/erasure-in-a-removed-cell.md) |
+| The home moves far while the record is missing | `i` **broken** (2 runs); `i later` held; `i keep` held; `e later power` held (2 runs); `i` held (2 runs); `b` held; `b later power` held (2 runs); `i later power` held (2 runs); `i split` **broken** (2 runs); `i split later` held; `i later power keep` held. [The bug.](bugs/founded-again-at-a-far-home.md) |
+
+The clients, the gateway and the enforcer:
+
+| Case | Each run |
+| --- | --- |
+| Other kinds of tokenizer | [**Broken**](bugs/other-kinds-of-tokenizer.md) for Unigram once, a sequence of decoders twice and WordPiece once. Held for BPE twice and a plain one once. A first Unigram run passed by the script's mistake. |
+| The gateway with one revoked token | [Failed](bugs/one-revoked-token-stops-the-gateway.md) twice; the control held |
+| One long chat in the gateway | [**Broken**](bugs/quoting-freezes-the-gateway.md) once, by a wait of 6.2 s; the control held. One more run left no result. |
+| The gateway's streams are cut | Held |
+| The gateway and JavaScript phones, under kills, cuts and radio outages | Two runs were set up wrongly. Two held, with 1,857 replies. |
+| A greedy phone behind `enforce` | **Broken** twice each for [a new device, a new capacity](bugs/enforcer-kept-stale-rules.md) and [IP options](bugs/packets-pass-the-enforcer-by.md). Held once each with no change, no shaper, a paused one and a stopped one. |
+| 150 to 850 phones behind `enforce`, under faults | Held five times, with 11,051 replies and the generator up to 0.68 s late. One sampled sum of shares was 1.076, and a few samples lacked a phone; the samples were not atomic. |
+| A plug-in engine, under kills and pauses | Held three times, with 1,475 replies |
+| A small real model and the gateway, under kills and pauses | Held, with 159 replies |
+| The gateway's keys, origins and limits | Failed once on the script's wrong exit code, then held |
+| `chat` when a reply fails | [**Broken**](bugs/chat-hid-a-failed-reply.md) twice; the control held |
+| `chat` at the right margin | [**Broken**](bugs/chat-hid-a-failed-reply.md) three times: it dropped a space |
+| The example assistant's tool calls | Held |
+
+## The first two checks
+
+The second check's deciding commit is aace687. In its runs under load no token was wrong or lost. Three things did break a promise about text, each under a rare fault:
 [an upgrade that also changes the engine](bugs/upgrade-settles-on-a-changed-engine.md) joined two engines' replies, [a server that slept through a cell's removal](bugs/copies-that-nobody-expired.md) brought a deleted reply back,
 and at 50d8fe3 one server's wrong fleet file erased a stopped cell's replies. That last loss came with 9afe32e, and daeceda fixed it. Most other broken rows are waits.
 
 A row is judged only by what these runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
 
-## Verdicts
+## Verdicts of the first two checks
 
-| | Earlier check | Last check |
+| | First check | Second check |
 | --- | --- | --- |
 | P1 | **Broken** only by [the JavaScript client's dropped mark](bugs/prefix-with-a-byte-order-mark.md). No other token was wrong. | **Broken** by [an upgrade that also changes the engine](bugs/upgrade-settles-on-a-changed-engine.md). Every token of the runs under load was right. |
 | P2 | Held | Held |
@@ -73,7 +446,7 @@ A row is judged only by what these runs showed. So "held" does not close [a know
 | P59 | **Broken**: `status` was green [through damage](bugs/damage-during-a-write.md), and [advised a refused command](bugs/advice-that-recover-refused.md) | Held. The report of differing copies was left out. |
 | P60 | Held. `check` caught 13 of 16 plants; the other three were not clear violations. | Held. `check` passes the same three unclear plants. |
 
-## The last check's runs under load
+## The second check's runs under load
 
 These use [the independent check](../tests/independent/README.md), with more faults and 20 more phones on the product's Python client. The store is three etcd members unless SQLite is named. Every run ends with a power cut that spoils a disk, and then
 reads every session back. Runs from 201 on are the deciding ones. Each had four or eight cores, some of them shared with other work, at a load average of 14 to 63. Runs 101 to 108 came while main still moved.
@@ -108,7 +481,7 @@ Waits that span two outages in a row are not counted against the 5 s.
 | 217 | aace687 | 3; 1,100 | 3 | **Broken**: [16 phones with no share](bugs/admitted-phones-with-no-share.md). Late resumes as in run 214. | 165,123 | 559 / 0 / 116 |
 | 218 | aace687 | 3; 800 | 3 | Held. It is the control of runs 214 and 217. | 148,612 | 231 / 0 / 0 |
 
-## The last check's single cases
+## The second check's single cases
 
 Each starts real servers and plays one situation, most of them from the review of 0.3.0 or from a bug's file. They count no tokens, and do not measure their own lateness. Several ran at once. A case that is named after a bug held if that bug did not show.
 
@@ -224,7 +597,7 @@ Each starts real servers and plays one situation, most of them from the review o
 | Certificate that others refuse is taken | aace687 held |
 | Certificate has already expired | aace687 held |
 
-## The earlier check's runs
+## The first check's runs
 
 Three testers shared it, while main moved. The first made these runs, with the same driver, at a load average of 25 to 64.
 
@@ -259,7 +632,7 @@ Three testers shared it, while main moved. The first made these runs, with the s
 
 Run 11 and run 12 were on replication work that had not landed yet.
 
-The earlier check's other runs counted no tokens and did not measure their own lateness. The testers of the clients and of the operator's procedures kept no full list, so theirs are given as their verdicts and logs name them.
+The first check's other runs counted no tokens and did not measure their own lateness. The testers of the clients and of the operator's procedures kept no full list, so theirs are given as their verdicts and logs name them.
 
 | Case | Commits | Result |
 | --- | --- | --- |
