@@ -18,6 +18,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
 | [A failover during an upgrade waits for the standby's check of saved text](checks-slow-a-failover-in-an-upgrade.md) | partly fixed | the tester of the engines' fixes |
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |
+| [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | partly fixed | the review of 0.3.0, and for the second case the simulator's random faults |
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
 | [An erasure in a cell that was out of the fleet file was not recorded](erasure-in-a-removed-cell.md) | partly fixed | the tester of operations |
 | [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | partly fixed | the tester of expiry |
@@ -25,6 +26,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A cell whose home moved far was founded again, and lost every reply](founded-again-at-a-far-home.md) | partly fixed | the second testers of the core and of the operator's tools, each alone |
 | [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | partly fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | partly fixed | the review of 0.3.0 |
+| [A phone that lied about its wait got four times the tokens](lie-about-a-wait.md) | partly fixed | the tester of the core's promises |
 | [Two tests of drains had their limits loosened](loosened-drain-limits.md) | partly fixed | the review of 0.3.0 |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
@@ -33,6 +35,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
+| [An upgrade stopped a cell that 0.3.0 had recovered without a dead server](upgrade-after-a-guess.md) | partly fixed | the second tester of the operator's tools |
 | [An upgrade that also changes the engine on its first two servers settled on the wrong hash](upgrade-settles-on-a-changed-engine.md) | partly fixed | the tester of the lines |
 | [A client waited for ever, or gave up on one server's word](a-client-waits-or-gives-up-wrongly.md) | fixed | the review of 0.3.0 |
 | [A file named `corrupt-*` stopped the sweep, and so every erasure](a-stray-file-stops-the-sweep.md) | fixed | the tester of the operator's procedures |
@@ -51,7 +54,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [The checker could not see a second commit, or some missing shares](checker-could-not-see-once.md) | fixed | the review of 0.3.0 |
 | [Settings of a checkpoint that change its tokens were ignored](checkpoint-settings-ignored.md) | fixed | the review of 0.3.0 |
 | [A returning copy expired fresh replies, and a stale one revived expired ones](clocks-that-meet.md) | fixed | the review of 0.3.0 |
-| [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | fixed | the review of 0.3.0, and for the second case the simulator's random faults |
 | [Cutting only the index of SQLite's log set sound files aside](cut-index-sets-sound-files-aside.md) | fixed | the tester of the data folder |
 | [Damage during a write went unnoticed](damage-during-a-write.md) | fixed | the tester of the operator's procedures |
 | [Damage to a running server's index hid a session](damaged-index-hides-a-session.md) | fixed | the tester of the operator's procedures |
@@ -78,7 +80,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A sound primary handed its cell over as soon as it could serve again](handover-after-a-stop.md) | fixed | the tester of the core |
 | [Phones with heavy trees lost their seats when a crowd came](heavy-tree-loses-its-seat.md) | fixed | the review of 0.3.0 |
 | [A move's resume that arrived late replaced a reply that had been shown](late-move-replaces-a-text.md) | fixed | the second tester of the core |
-| [A phone that lied about its wait got four times the tokens](lie-about-a-wait.md) | fixed | the tester of the core's promises |
 | [The live page showed figures that were not the cell's](live-page-shows-old-figures.md) | fixed | the review of 0.3.0 |
 | [With a long retention, a replaced disk never caught up](long-retention-stalls-catch-up.md) | fixed | the review of 0.3.0 |
 | [A lost stamp erased every session of a fleet that had switched its model](lost-stamp-erased-sessions.md) | fixed | the review of 0.3.0 |
@@ -145,7 +146,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A relay that was not asked for closed a spare link](unasked-relay-closed-a-spare-link.md) | fixed | a tester of the links to phones |
 | [After an upgrade, a cell that was founded again lost its fresh replies to an older disk or snapshot](unnamed-lines-cover-new-ones.md) | fixed | the tester of operations |
 | [In a mixed fleet, one crash stopped a cell](unsure-for-good-in-a-mixed-fleet.md) | fixed | the tester of the operator's tools |
-| [An upgrade stopped a cell that 0.3.0 had recovered without a dead server](upgrade-after-a-guess.md) | fixed | the second tester of the operator's tools |
 | [A log that nobody read stopped a server](waiting-for-the-log.md) | fixed | the review of 0.3.0 |
 | [A warm copy kept a rider who had moved from its turns](warm-copy-kept-a-rider-from-its-turns.md) | fixed | random trains in the simulator |
 | [New weights written over the old file changed a running model](weights-written-over.md) | fixed | the review of 0.3.0 |

@@ -1,6 +1,6 @@
 # A drained server kept expired text, and a removed cell's text came back
 
-State: fixed
+State: partly fixed
 
 Found by: the review of 0.3.0, and for the second case the simulator's random faults
 
@@ -47,3 +47,7 @@ One server that slept through a removal looks just like two that were stopped wh
 
 A mark would not do even with agreement. Two servers that were paused can serve on without the one that dropped its copy, in the very second that its mark covers. Writing the removal to the record store was not built: it needs the
 same agreement first, and a restore would undo it.
+
+## What is left
+
+If the server that slept holds a copy that is not short, as a primary's is, the cell serves it again when it is put back. Every token is right, but the text should have gone. The fourth check of the promises found that, and the test with the primary asleep is expected to fail.

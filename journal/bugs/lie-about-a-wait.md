@@ -1,6 +1,6 @@
 # A phone that lied about its wait got four times the tokens
 
-State: fixed
+State: partly fixed
 
 Found by: the tester of the core's promises
 
@@ -30,3 +30,7 @@ In a full cell, a phone that leaves in mid-reply and resumes at once may wait up
 ## What failed
 
 To drop only its claim to haste passed the test as it was, which ran for 12 s. But after the first seconds the phone had a turn every 0.6 s and the others every 0.75 s, since a fresh seat bids high. The test now runs for 30 s.
+
+## What is left
+
+The fourth check of the promises found that a phone which keeps its seat, and repeats its `Resume` five times a second, gets about a fifth more tokens in a full cell. That was not traced. The last test in `tests/sim/test_kept_seats.py` is expected to fail.

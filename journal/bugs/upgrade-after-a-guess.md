@@ -1,6 +1,6 @@
 # An upgrade stopped a cell that 0.3.0 had recovered without a dead server
 
-State: fixed
+State: partly fixed
 
 Found by: the second tester of the operator's tools
 

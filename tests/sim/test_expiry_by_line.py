@@ -163,12 +163,16 @@ def test_a_drained_server_that_keeps_running_drops_its_text():
     assert holders(sim) == []
 
 
-def test_a_server_that_slept_while_its_cell_was_removed_brings_nothing_back():
+WHOLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy that is not short is served again")
+
+
+@pytest.mark.parametrize("sleeper", ["s2", pytest.param("s0", marks=WHOLE)])
+def test_a_server_that_slept_while_its_cell_was_removed_brings_nothing_back(sleeper):
     sim = running(1, 1, retention_s=15)
     fleet = sim.fleet
     ask_and_leave(sim)
-    wake = sim.faults.inject("pause", sim.machines["s2"])
-    sim.run_for(3)
+    wake = sim.faults.inject("pause", sim.machines[sleeper])
+    sim.run_for(3 if sleeper == "s2" else 0)  # with no time for a failover, the primary's copy stays the furthest
     sim.reload(replace(fleet, cells=fleet.cells[1:]))
     sim.run_for(20)
     sim.reload(fleet)
