@@ -61,6 +61,8 @@ class PluginVerifier:
                 self._vetter("saved")
             self._supervisor = Supervisor(settings, self._parts, self._blame, self._closed)
             stack.callback(lambda: self._supervisor.process.close())  # the process may be replaced
+            for reader, _ in self._vetters.values():
+                reader.ready()  # or one that is killed or stopped before its first call would fail that call
             self.text = ReadText(self._reader)
             self._stack = stack.pop_all()
         self._traits = traits = self._supervisor.traits
