@@ -81,7 +81,8 @@ class WebSocketLink(picows.WSListener):
             self.dialling.cancel()
 
     def fail(self, reason: str) -> None:
-        if not self._closed:
+        """The dial is over. Its time may have run out just as the link opened, and an open link reports its own end."""
+        if not self._closed and self.dialling is not None:
             self._closed = True
             self._attach(self).closed(reason)
 
@@ -207,7 +208,10 @@ class WebSocketNetwork:
         return link
 
     async def _connect(self, url: str, link: WebSocketLink) -> None:
+        connection: socket.socket | None = None
+
         async def open_socket(where: picows.WSParsedURL) -> socket.socket:
+            nonlocal connection
             connection = await self._opener(where.host, where.port)
             link.reached = True
             return connection
@@ -233,8 +237,11 @@ class WebSocketNetwork:
         except (OSError, picows.WSError) as error:
             link.fail(str(error) or "the other end hung up during the handshake")
         else:
-            if link.dialling is not None:
-                link.fail("the connection was lost")
+            link.fail("the connection was lost")
+        finally:
+            if connection is not None and link.dialling is not None:  # picows would wait for an answer for ever
+                with contextlib.suppress(OSError):  # it has already closed
+                    connection.shutdown(socket.SHUT_RDWR)
 
 
 async def listen(
