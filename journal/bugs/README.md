@@ -8,7 +8,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Bug | State | Found by |
 | --- | --- | --- |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | open | the review of 0.3.0 |
-| [A busy gateway left new callers waiting for ten seconds](busy-gateway-accepts-slowly.md) | open | a search for siblings of the bench's slow shaper |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [A cell of long replies outgrows its budget, and shuts the cell of its heir](full-cell-shuts-its-heir.md) | open | the tester of the budget |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
@@ -45,6 +44,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [`status` advised a command that was refused](advice-that-recover-refused.md) | fixed | the tester of the operator's tools |
 | [The gateway logged its API key](api-key-in-the-log.md) | fixed | the review of 0.3.0 |
 | [A fleet file could choose a policy that broke the 2 s](baseline-policy-drops-the-deadlines.md) | fixed | the review of 0.3.0 |
+| [A busy gateway left new callers waiting for ten seconds](busy-gateway-accepts-slowly.md) | fixed | a search for siblings of the bench's slow shaper |
 | [Moving a line's sessions stalled the cell](carry-stalls-the-cell.md) | fixed | the tester of expiry |
 | [A catch-up passed as whole though a damaged index hid a session from it](catch-up-passes-over-a-hidden-row.md) | fixed | the tester of the data folder |
 | [A new cell left its home while the verifier there was being measured](cell-leaves-a-verifier-that-is-starting.md) | fixed | the test of `slow-verifier`, after the fix that takes a cell from a verifier that never starts |
@@ -58,6 +58,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Damage during a write went unnoticed](damage-during-a-write.md) | fixed | the tester of the operator's procedures |
 | [Damage to a running server's index hid a session](damaged-index-hides-a-session.md) | fixed | the tester of the operator's procedures |
 | [A damaged cache of compiled kernels stopped every start](damaged-kernel-cache.md) | fixed | the review of 0.3.0 |
+| [A dial that was given up kept its socket, and a late one ended twice](dials-that-were-given-up.md) | fixed | an hour's soak on too few cores, and for the socket a search for its siblings |
 | [A server emptied by `drain --erase` was sent every prompt again](emptied-server-is-filled-again.md) | fixed | the second tester of the operator's tools |
 | [An empty cell refused every newcomer, for a move home that never came](empty-cell-stays-closed.md) | fixed | the tester of the budget |
 | [An end token that is not marked special showed as text](end-token-shown-as-text.md) | fixed | the review of 0.3.0 |

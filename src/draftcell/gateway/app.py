@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Collection
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
+from typing import cast
 
 import msgspec
 from aiohttp import web
@@ -22,6 +23,7 @@ from draftcell.gateway.answers import Answer, Json
 from draftcell.gateway.bodies import Body, ChatBody, CompletionBody, Move
 from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
 from draftcell.gateway.fields import ANY_MODEL
+from draftcell.gateway.listener import listen
 from draftcell.gateway.pool import SEAT_WITHIN_S, Pool
 from draftcell.gateway.stations import Stations
 from draftcell.models.text import Text
@@ -81,11 +83,8 @@ class Gateway:
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None, shutdown_timeout=SHUTDOWN_S)
         await runner.setup()
         try:
-            try:
-                await web.TCPSite(runner, host, port, backlog=1024, ssl_context=tls).start()
-            except OSError as error:
-                raise UserError(f"cannot listen on {host}:{port}: {error.strerror}") from error
-            yield runner.addresses[0][1]
+            async with listen(cast("web.Server", runner.server), host, port, tls) as bound:
+                yield bound
         finally:
             self._pool.close()
             await runner.cleanup()
