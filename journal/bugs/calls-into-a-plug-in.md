@@ -50,6 +50,10 @@ The first cannot be avoided, since only running a request shows that it crashes 
 is to blame, or none, as when the kernel killed the process. Each of those jobs must get tokens or a final error. To give an error unproven would end innocent replies, so each runs alone, and
 the guilty one costs the second restart. To run every new request alone at first would make the first crash proof, but would add a batch for each request, and still miss a crash in mid-reply.
 
+Nor is a crash proof when the batch had one job. A process that has served for hours may end by its own fault, and the server sees the same in both cases until it runs the job again.
+Blaming such a job at once was tried. It saves the second restart, and ends the innocent request of `test_one_crash_ends_no_request_even_if_it_was_alone_in_the_batch`.
+So one restart is possible only by ending good replies, or by never running the batch's jobs again.
+
 ## The tests
 
 `tests/plugin/test_failures.py`, `tests/plugin/test_in_gateway.py`, and `test_a_request_that_no_engine_can_answer_is_soon_ended_by_the_primarys_own` in `tests/sim/test_prefill.py`.

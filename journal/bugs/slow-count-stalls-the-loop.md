@@ -46,4 +46,8 @@ so their own phones resume that much later, and short ones are counted on the lo
 The tester of the counting ahead then found that 4,800 short requests pushed a running reply's count out of a standby's memory, and a takeover took 10 s again. A standby now renews those counts.
 `test_requests_that_come_and_go_do_not_push_out_the_count_of_a_running_reply` shows it.
 
-The new reader made `test_a_reading_process_that_is_killed_or_stopped_costs_no_request` fail once in a full run. By the code, a reader that is killed before it has reported that it is loaded fails its first call. A verifier now waits for its readers as it starts.
+The new reader made `test_a_reading_process_that_is_killed_or_stopped_costs_no_request` fail once in a full run. By the code, a reader that is killed before it has reported that it is loaded fails its first call. A verifier now waits for its readers as it starts:
+`test_a_verifier_is_not_used_before_all_its_readers_have_loaded`.
+
+Only one of the four readers was started again when it ended. The others waited for their next call, which for saved prompts might be a takeover's. All are now looked at each second:
+`test_every_reading_process_that_ends_is_started_again_before_it_is_needed`.

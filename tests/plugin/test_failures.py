@@ -24,6 +24,7 @@ from draftcell.models.base import CRASHES, Job, Part, Verdict
 from draftcell.models.chats import rendered
 from draftcell.models.conformance import verify
 from draftcell.models.plugin import ChatMessage, EngineError
+from draftcell.models.plugin.child import Child
 from draftcell.models.plugin.splits import Splits
 from draftcell.models.plugin.verifier import BLAMED, UNREADABLE, PluginVerifier
 from draftcell.models.text import reply_text
@@ -87,6 +88,14 @@ async def vet(verifier, request):
     done = asyncio.get_running_loop().create_future()
     verifier.vet(request, lambda reason, seconds: done.set_result(reason))
     return await done
+
+
+def readers():
+    found = []
+    for child in psutil.Process().children():
+        with suppress(psutil.NoSuchProcess):
+            found += [child] * ("draftcell.models.plugin.reading" in child.cmdline())
+    return found
 
 
 def ended(pid):
@@ -168,14 +177,44 @@ def test_a_failing_template_or_encoder_costs_only_shared_text_and_guesses(engine
 def test_a_reading_process_that_is_killed_or_stopped_costs_no_request(engine, number):
     async def script(verifier):
         assert await vet(verifier, Request("Hi", 0, 9)) == ""
-        readers = [each for each in psutil.Process().children() if "draftcell.models.plugin.reading" in each.cmdline()]
-        assert len(readers) == 3
-        for reader in readers:
+        running = readers()
+        assert len(running) == 3
+        for reader in running:
             reader.send_signal(number)
         assert await vet(verifier, Request("Hello", 0, 9)) == ""
         assert await verify(verifier, [job("Hello")]) == [FIRST]
         await asyncio.to_thread(until, partial(verifier.at_hand, SLOW_TO_READ))
         assert SLOW_TO_READ in verifier._splits._kept
+
+    engine.run(script)
+
+
+def test_a_verifier_is_not_used_before_all_its_readers_have_loaded(engine, monkeypatch):
+    """One that was killed while it loaded would fail its first call, and that stops a server."""
+
+    def loaded(child):
+        answer = original(child)
+        waited_for.add(child._process.pid)
+        return answer
+
+    async def script(verifier):
+        pids = {reader.pid for reader in readers()}
+        assert len(pids) == 3
+        assert pids <= waited_for
+
+    waited_for, original = set(), Child.loaded
+    monkeypatch.setattr(Child, "loaded", loaded)
+    engine.run(script)
+
+
+def test_every_reading_process_that_ends_is_started_again_before_it_is_needed(engine):
+    async def script(verifier):
+        assert await vet(verifier, Request("Hi", 0, 9, decoding=Decoding(grammar="start: /a/"))) == ""
+        killed = readers()
+        assert len(killed) == 4
+        for reader in killed:
+            reader.kill()
+        await asyncio.to_thread(until, lambda: len(set(readers()) - set(killed)) == 4)
 
     engine.run(script)
 
@@ -282,6 +321,16 @@ def test_a_process_that_is_killed_or_stopped_three_times_in_a_row_costs_no_reque
         good = job(signalled(tmp_path, call, [number] * 3), 1)
         assert await vet(verifier, good.request) == ""
         assert (await verify(verifier, [good]))[0].tokens
+
+    engine.run(script)
+
+
+def test_one_crash_ends_no_request_even_if_it_was_alone_in_the_batch(engine, tmp_path):
+    """Until it has run again, nothing tells it from a request that always crashes the engine."""
+
+    async def script(verifier):
+        assert (await verify(verifier, [job(signalled(tmp_path, "verify", [signal.SIGALRM]))]))[0].tokens
+        assert len(engine.starts()) == 2
 
     engine.run(script)
 

@@ -44,6 +44,11 @@ class Reader:
         with self._lock:
             return self._ready()
 
+    def revive(self) -> None:
+        """It does not wait for a call that is under way in a running process."""
+        if not self._child.running:
+            self.ready()
+
     def call(self, function: Callable[[Engine, *Arguments], T], *arguments: *Arguments, within_s: float = 0.0) -> T:
         message, failures = pickle.dumps((function, arguments)), 0.0
         with self._lock:

@@ -81,6 +81,7 @@ class PluginVerifier:
         self._loop = asyncio.get_running_loop()
         self._thread = self._stack.enter_context(ThreadPoolExecutor(1, "engine"))
         if forgiving:
+            self._reviving = self._stack.enter_context(ThreadPoolExecutor(1, "readers"))
             watching = self._loop.create_task(self._watch())
             watching.add_done_callback(lambda _: self.close())  # the loop cancels it as the server stops
             self._stack.callback(watching.cancel)
@@ -174,13 +175,14 @@ class PluginVerifier:
             return UNREADABLE
 
     async def _watch(self) -> None:
-        """An idle standby must not find out at a takeover that its verifier has ended."""
+        """An idle standby must not find out at a takeover that one of its processes has ended."""
         try:
             while True:
                 await asyncio.sleep(LOOK_EVERY_S)
                 self._forgive()
                 await self._loop.run_in_executor(self._thread, self._supervisor.revive)
-                await self._loop.run_in_executor(self._vetter("new")[1], self._reader.ready)
+                for reader in (self._reader, *(reader for reader, _ in self._vetters.values())):
+                    await self._loop.run_in_executor(self._reviving, reader.revive)
         except Exception as error:
             self._loop.call_exception_handler({"message": "the engine cannot start again", "exception": error})
 
