@@ -101,6 +101,30 @@ def test_the_loss_of_etcds_leader_is_no_break(tmp_path):
     uvloop.run(run())
 
 
+@pytest.mark.cluster
+@pytest.mark.parametrize("paused", [1, 2])
+def test_calls_that_pile_up_while_etcd_has_no_leader_are_no_break(paused, tmp_path):
+    async def run():
+        async with store("etcd", tmp_path, members=3) as (connect, etcd):
+            client = connect()
+            await client.swap(0, None, b"first")
+            before = await client.look(0)
+            async with asyncio.timeout(30):
+                while len(client.records._store._connections._anchors) < 3:
+                    await look(client)
+            leader = await etcd.leader()
+            members = [etcd.processes[(leader + each) % 3] for each in range(paused)]
+            for member in members:
+                member.send_signal(signal.SIGSTOP)
+            looks = asyncio.gather(*(look(client) for _ in range(4)))
+            await asyncio.sleep(4)
+            for member in members:
+                member.send_signal(signal.SIGCONT)
+            assert {*await looks, await look(client)} == {before}
+
+    uvloop.run(run())
+
+
 def test_every_call_is_answered_when_a_break_ends_a_connection_with_questions_queued(tmp_path):
     async def run():
         async with store("etcd", tmp_path) as (connect, etcd):

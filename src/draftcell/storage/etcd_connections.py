@@ -19,6 +19,8 @@ from draftcell.net.resolver import Resolver
 from draftcell.storage.store import TRY_FOR_S
 
 VOUCH_WITHIN_S = 1.2
+OWN_ANCHOR_FIRST_S = 0.4
+ELECTION_S = 4.0  # two rounds, at etcd's default timeout
 ASK_AGAIN_S = 0.1
 TEND_EVERY_S = 5.0  # so that nothing on the way drops an anchor as idle
 KEEP_CONNECTIONS_S = 600.0
@@ -88,6 +90,7 @@ class Connections:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._closing: set[asyncio.Task[None]] = set()
         self._tended_at = -inf
+        self._election_until = 0.0  # set while a member that has run throughout has yet to show a quorum
 
     async def connect(self, url: str, tls: Tls) -> Connection:
         while (connection := await self._connect(url, tls)) is None:
@@ -133,29 +136,44 @@ class Connections:
         return None if self._anchors.setdefault(url, connection) is connection else connection
 
     def _begin_era(self) -> None:
-        self.era = next(_eras)
+        self.era, self._election_until = next(_eras), 0.0
         for connection in [each for each in self._open if each.era]:
             self.drop(connection)
 
     async def _vouched(self, url: str) -> bool:
-        """Another member counts only with a quorum, since one that was cut off may have run through a restore."""
-
-        async def vouches(anchor: Connection) -> bool:
-            path = "/version" if anchor.url == url else "/health"
-            while (status := await self._status(anchor, path)) and status != 200 and anchor.url != url:
-                await asyncio.sleep(ASK_AGAIN_S)
-            return bool(status)
-
-        asking = [self._spawn(vouches(anchor)) for anchor in self._anchors.values()]
+        """The member's own anchor is asked first, since a question about the quorum can hold one up for seconds."""
+        loop = asyncio.get_running_loop()
+        until = loop.time() + VOUCH_WITHIN_S
+        own = self._anchors.get(url)
+        asking: set[asyncio.Task[int]] = set()
         try:
-            with suppress(TimeoutError):
-                for answer in asyncio.as_completed(asking, timeout=VOUCH_WITHIN_S):
-                    if await answer:
-                        return True
+            if own is not None:
+                asking.add(first := self._spawn(self._status(own, "/version")))
+                await asyncio.wait(asking, timeout=OWN_ANCHOR_FIRST_S)
+                if first.done() and first.result():
+                    return True
+            asking |= {self._spawn(self._in_quorum(each)) for each in self._anchors.values() if each.url != url}
+            while asking and (left_s := max(until, self._election_until) - loop.time()) > 0:
+                answered, asking = await asyncio.wait(asking, timeout=left_s, return_when=asyncio.FIRST_COMPLETED)
+                if any(task.result() for task in answered):
+                    return True
             return False
         finally:
             for task in asking:
                 task.cancel()
+
+    async def _in_quorum(self, anchor: Connection) -> int:
+        """Another member counts only with a quorum, since one that was cut off may have run through a restore.
+
+        One that still runs is given the time that an election takes, over however many tries.
+        """
+        if status := await self._status(anchor, "/version"):
+            self._election_until = self._election_until or asyncio.get_running_loop().time() + ELECTION_S
+            while (status := await self._status(anchor, "/health")) and status != 200:
+                await asyncio.sleep(ASK_AGAIN_S)
+        if status:
+            self._election_until = 0.0
+        return status
 
     async def _status(self, anchor: Connection, path: str) -> int:
         """0 if the anchor has ended. A question that is given up goes on waiting, or a pause would end it."""
