@@ -48,6 +48,13 @@ def strings(schema, values):
         {"multipleOf": 2**32 + 5},
         {"pattern": "^[[:alpha:]]$"},
         {"patternProperties": {"[a&&b]": {}}},
+        {"enum": ["a\x1fb", "c"]},
+        {"const": {"colours": ["\x1b[0m"]}},
+        {"const": "a\0"},
+        {"pattern": r"^[A-Z]{2}\x1d[0-9]{2}$"},
+        {"pattern": "^(a\x7f|b)$"},
+        {"pattern": r"^a[\u{0}-\u{1}]$"},
+        {"patternProperties": {r"^a\v$": {}}},
     ],
     ids=str,
 )

@@ -1,6 +1,7 @@
 """A schema's patterns are JavaScript's, and llguidance reads Rust's. These are the differences."""
 
 import re
+from contextlib import suppress
 
 # The patterns that both take: no look-around, boundary or back reference.
 _ESCAPE = r"\\(?:[dDsSwWfnrtv]|[ -/:;=?@\[-`{-~]|x[0-9A-Fa-f]{2}|u(?![Dd][89A-Fa-f])[0-9A-Fa-f]{4}|p\{[LNPSZM][ul]?\})"
@@ -18,6 +19,10 @@ _FREE_OF_NUL = re.compile(r"(?!\[\^)(?:\\[dswfnrtv]|\\[^\w\x00]|\\p\{[LNPSZM][a-
 _SPACES = r"\t-\r\x20\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000\ufeff"
 _MEANINGS = {".": r"[^\n\r\u2028\u2029]", r"\s": f"[{_SPACES}]", r"\S": f"[^{_SPACES}]"}
 
+UNSPELLED = re.compile(r"[\x00-\x07\v\x0e-\x1f\x7f]")  # a grammar allows no \u, and llguidance then leaves these out
+_BRACED = re.compile(r"\\[ux]\{0*([0-9A-Fa-f]{1,2})\}")
+_LATIN = "".join(map(chr, range(1, 256)))
+
 _YEAR = r"(?:[1-9]\d{3}|0[1-9]\d\d|00[1-9]\d|000[1-9])"
 _FOURS = "(?:0[48]|[2468][048]|[13579][26])"
 _DAY = r"(?:(?:0[1-9]|1[0-2])-(?:0[1-9]|1\d|2[0-8])|(?:0[13-9]|1[0-2])-(?:29|30)|(?:0[13578]|1[02])-31)"
@@ -31,6 +36,19 @@ FORMATS = {"date": f"^{_DATE}$", "time": f"^{_TIME}$", "date-time": f"^{_DATE}[T
 def has_two_meanings(pattern: str) -> bool:
     """Whether a class has what is an operation on sets to Rust, and plain characters to JavaScript."""
     return any(_SET_OPERATION.search(_ESCAPED.sub("e", item)) for item in _ITEM.findall(pattern) if item[0] == "[")
+
+
+def needs_unspelled(pattern: str) -> bool:
+    """Whether an item matches nothing but such characters. NUL is left to `translated`."""
+    items = {*_ITEM.findall(pattern), *UNSPELLED.findall(_ITEM.sub("", pattern))}
+    return not has_two_meanings(pattern) and any(map(_is_unspelled, items))
+
+
+def _is_unspelled(item: str) -> bool:
+    with suppress(re.error):  # as for \p, whose classes all have other characters
+        matched = re.findall(_BRACED.sub(lambda each: rf"\x{each[1]:0>2}", item), _LATIN)
+        return any(matched) and all(map(UNSPELLED.match, matched))
+    return False
 
 
 def translated(pattern: str) -> str:

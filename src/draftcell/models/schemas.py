@@ -76,6 +76,8 @@ def _why_misread(keyword: str, part: Schema) -> str:
     value = part[keyword]
     if keyword in ("const", "enum") and not _is_exact(value):
         return "a number has more digits than a grammar keeps; make it a string"
+    if _needs_unspelled(keyword, value):
+        return "it needs a control character that a grammar cannot write"
     if keyword == "$ref" and not _is_read_as_schema(str(value)):
         return "it leads to a place for values or names; move its target to $defs"
     if (
@@ -94,6 +96,18 @@ def _why_misread(keyword: str, part: Schema) -> str:
     if keyword == "multipleOf" and max(abs(value), _digits(value)) > LARGEST_STEP:
         return "it has too many digits"
     return "it leaves only numbers beyond 10^18" * (value * _SIDES.get(keyword, 0) < -LARGEST)
+
+
+def _needs_unspelled(keyword: str, value: Any) -> bool:
+    if keyword in ("pattern", "patternProperties") and isinstance(value, str | dict):
+        return any(map(patterns.needs_unspelled, [value] if isinstance(value, str) else value))
+    return keyword in ("const", "enum") and _has_unspelled(value)
+
+
+def _has_unspelled(value: Any) -> bool:
+    if isinstance(value, dict | list):
+        return any(map(_has_unspelled, [*value, *value.values()] if isinstance(value, dict) else value))
+    return isinstance(value, str) and patterns.UNSPELLED.search(value) is not None
 
 
 def _is_read_as_schema(reference: str) -> bool:
@@ -135,6 +149,8 @@ def _digits(number: float) -> int:
 
 def _is_plain(keyword: str, value: Any) -> bool:
     """Whether llguidance is known to take it. Keywords that it has never heard of, it skips by itself."""
+    if _needs_unspelled(keyword, value):
+        return False
     if keyword == "pattern":
         return isinstance(value, str) and patterns.PLAIN.fullmatch(value) is not None
     if keyword == "patternProperties":  # several must be disjoint, which is slow to prove
