@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 from real_fleet import real_fleet, until
 
+from draftcell.cli.drain import _drain
 from draftcell.client import Request
 from draftcell.settings import CellSettings
 
@@ -22,6 +23,17 @@ def ask(fleet):
             return [token async for token in client.ask(Request("Next train?", 1, 8))]
 
     return asyncio.run(reply())
+
+
+def test_a_primary_is_drained_and_erased_by_one_command_though_it_still_bridges_phones(tmp_path):
+    async def ride_and_drain():
+        async with fleet.client("rider") as client:
+            with client.ask(Request("Next train?", 1, 3000)) as reply:
+                await anext(aiter(reply))
+                return await _drain(fleet.settings, fleet.settings.server("a"), undo=False, erase=True, timeout_s=60)
+
+    with real_fleet(tmp_path) as fleet:
+        assert asyncio.run(ride_and_drain()) == 0
 
 
 def test_drain_undo_and_reload(tmp_path):

@@ -68,6 +68,8 @@ async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, erase: bool, 
         while status.draining:
             waited_s = time.monotonic() - began
             held = ", ".join(f"cell {cell.cell} ({cell.role})" for cell in status.cells if cell.role != "spare")
+            if not held and status.helping:
+                held = "sessions or links of other servers' cells"
             if not held and erase:
                 await admin.call("DELETE", server, "/sessions", timeout_s)
                 print(f"{server.name} is drained, holds no sessions, and is safe to stop")
