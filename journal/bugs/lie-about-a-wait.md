@@ -1,6 +1,6 @@
 # A phone that lied about its wait got four times the tokens
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the core's promises
 
@@ -31,6 +31,10 @@ In a full cell, a phone that leaves in mid-reply and resumes at once may wait up
 
 To drop only its claim to haste passed the test as it was, which ran for 12 s. But after the first seconds the phone had a turn every 0.6 s and the others every 0.75 s, since a fresh seat bids high. The test now runs for 30 s.
 
-## What is left
+## A resume that is repeated
 
-The fourth check of the promises found that a phone which keeps its seat, and repeats its `Resume` five times a second, gets about a fifth more tokens in a full cell. That was not traced. The last test in `tests/sim/test_kept_seats.py` is expected to fail.
+The fourth check of the promises found that a phone which keeps its seat, and repeats its `Resume` five times a second, got a fifth more tokens in a full cell. At twice a second it got 59 in 30 s, and the others 39.
+Any resume that came 0.35 s after a turn won the next batch, although the usual wait in that cell was 0.75 s.
+
+A session that this server has already served now earns that haste only if it has waited longest, or for 1.3 s. The repeater gets 33 to 36. An honest phone that changes links after a shorter wait bids like the rest, and keeps its deadline.
+`test_a_phone_that_keeps_repeating_its_resume_gets_no_more_turns` shows it.

@@ -114,13 +114,13 @@ def test_a_silent_crowd_yields_to_a_rider_in_mid_reply_once_its_usual_time_is_up
     assert len(seats.by_phone.keys() - {"probe"}) == 12 - served
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a phone that repeats its resume gets more turns")
-def test_a_phone_that_keeps_repeating_its_resume_gets_no_more_turns():
+@pytest.mark.parametrize("every_s", [0.2, 0.4, 0.5])
+def test_a_phone_that_keeps_repeating_its_resume_gets_no_more_turns(every_s):
     sim = running({"count": 60, "reply_tokens": 3000, "agreement": 0.01}, max_batch=8, fixed_ms=100, for_s=3)
     repeater = Probe(sim)
     session, held, since_s = repeater.ask(LONG), 0, sim.now_s
     while sim.now_s < since_s + 30:
-        sim.run_for(0.2)
+        sim.run_for(every_s)
         held = max((ack.position + len(ack.tokens) for ack in repeater.all(wire.Ack)), default=0)
         repeater.send(wire.Resume(1, session, held))
-    assert held < 1.1 * sum(len(row["tokens"]) for row in events(sim, "ack", since_s)) / 60
+    assert 30 / 2 < held < 1.1 * sum(len(row["tokens"]) for row in events(sim, "ack", since_s)) / 60

@@ -114,8 +114,12 @@ class Controller:
         # The wait is the phone's word, so it cannot reach back beyond a turn that this server gave it.
         new_here = self.served_at[seat] == -np.inf
         self.served_at[seat] = max(self.served_at[seat], now - waited_s)
-        kept_s = self.cost.batch_s() / 2 if new_here else RESERVE_S / 2
-        return self._first_order(seat, now, now - self.served_at[seat] > kept_s)
+        waited_s = now - self.served_at[seat]
+        if new_here:
+            return self._first_order(seat, now, waited_s > self.cost.batch_s() / 2)
+        # A phone may resume as often as it likes, so a wait that is usual in this cell earns it nothing.
+        usual_s = min(float(self.waits_s(now).max()), LONGEST_WAIT_S)
+        return self._first_order(seat, now, waited_s >= max(usual_s, RESERVE_S / 2))
 
     def stop(self, seat: int, now: float) -> None:
         """The reply ended or the link was lost. If the seat is in a batch, no outcome will follow."""
