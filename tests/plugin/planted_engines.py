@@ -295,6 +295,7 @@ class Unruly(Announcer):
         self.folder = Path(argument)
         if (self.folder / "slow text").exists():
             self.text = SlowText(self.folder / "slow text")
+        misbehave("load", (self.folder / "orders").read_text())
 
     def verifier(self, settings):
         orders = (self.folder / "orders").read_text()

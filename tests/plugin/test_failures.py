@@ -20,9 +20,11 @@ from real_fleet import until
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.lending.guests import GuestTexts
 from draftcell.engine.prefill.state import Prefill
+from draftcell.errors import UserError
 from draftcell.models.base import CRASHES, Job, Part, Verdict
 from draftcell.models.chats import rendered
 from draftcell.models.conformance import verify
+from draftcell.models.load import for_many_users
 from draftcell.models.plugin import ChatMessage, EngineError
 from draftcell.models.plugin.child import Child
 from draftcell.models.plugin.splits import Splits
@@ -323,6 +325,32 @@ def test_a_process_that_is_killed_or_stopped_three_times_in_a_row_costs_no_reque
         assert (await verify(verifier, [good]))[0].tokens
 
     engine.run(script)
+
+
+@pytest.mark.parametrize("process", ["reader", "verifier"])
+def test_a_process_that_is_killed_twice_while_it_loads_again_stops_no_server(engine, tmp_path, process):
+    async def script(verifier):
+        engine.order(signalled(tmp_path, "load", [signal.SIGKILL] * 2))
+        os.kill(verifier._reader._child._process.pid if process == "reader" else engine.starts()[0][0], signal.SIGKILL)
+        assert await verify(verifier, [job("Hi")]) == [FIRST]
+        assert not list((tmp_path / "signals").iterdir())
+
+    engine.run(script)
+
+
+def test_a_gateway_spells_replies_while_a_prompt_is_being_counted(engine):
+    """A piece that waited for the count would be given only after the count had failed."""
+    text = for_many_users(engine.model, None)
+    try:
+        with ThreadPoolExecutor(1) as thread:
+            counting = thread.submit(text.count, "count hangs")
+            until(text._reader._lock.locked)
+            assert text.piece(ord("A")) == b"A"
+            assert text._reader._lock.locked() and not counting.done()
+            assert isinstance(counting.exception(), UserError)
+    finally:
+        text._reader.close()
+        text._speller.close()
 
 
 def test_one_crash_ends_no_request_even_if_it_was_alone_in_the_batch(engine, tmp_path):

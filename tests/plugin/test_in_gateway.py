@@ -25,7 +25,7 @@ def test_a_chat_that_ends_or_hangs_the_engines_text_fails_alone(tmp_path):
                 async with asyncio.timeout(60), http.post(f"{url}/chat/completions", json=body) as answer:
                     return (await answer.json())["choices"][0]["message"]["content"] if answer.ok else answer.status
 
-            for content, status in [("chat_prompt exits", 400), ("count exits", 500), ("chat_prompt hangs", 400)]:
+            for content, status in [("chat_prompt exits", 400), ("count exits", 400), ("chat_prompt hangs", 400)]:
                 assert await chat(content) == status
                 assert await chat("Next train?") == "The "
 

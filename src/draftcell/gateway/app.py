@@ -158,11 +158,11 @@ class Gateway:
             body = kind.parse(data)
             self._check_model(body.model)
             request = body.request(self._text, self._max_tokens)
+            if reason := objection(request):
+                raise from_objection(reason, body.grammar_field())
+            prompt_tokens = self._text.count(request.text)
         except (msgspec.DecodeError, UnicodeError, RecursionError, UserError) as error:
             raise bad_field(None, str(error)) from error
-        if reason := objection(request):
-            raise from_objection(reason, body.grammar_field())
-        prompt_tokens = self._text.count(request.text)
         if (most := self._context_tokens) is not None and prompt_tokens >= most:
             raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
         return body, replace(request, stop=()) if body.structured() else request, prompt_tokens

@@ -76,14 +76,14 @@ def load_text(name: str) -> Text:
 
 
 def for_many_users(name: str, text: Text) -> Text:
-    """A plug-in's runs in another process, so that one user's text cannot end this one, or hang it for good."""
+    """A plug-in's runs in other processes, so that one user's text cannot end this one, or hang it for good."""
     if not name.startswith(PLUGIN):
         return text
     from draftcell.models.plugin.find import loading
     from draftcell.models.plugin.reader import Reader, ShownText
 
     with loading(name):
-        return ShownText(Reader(name, Event()))
+        return ShownText(Reader(name, Event()), Reader(name, Event()))
 
 
 def load_drafter(name: str, threads: int = 1) -> RankedDrafter:

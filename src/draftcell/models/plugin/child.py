@@ -13,7 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from threading import Event
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 import psutil
 
@@ -32,6 +32,8 @@ SIGNAL_WEIGHT = 1 / 4  # not nothing, since a request may itself draw the kernel
 KEEPER = ("/bin/sh", "-c", "trap '' INT TERM HUP; read _; \"$@\"; kill -s KILL 0", "keeper")
 SWEEP = (sys.executable, "-P", "-m", workers.__name__)  # which it runs first, for workers that have left the group
 
+T = TypeVar("T")
+
 
 class HungError(EngineError):
     """The process did not answer in time, and has been killed."""
@@ -44,6 +46,14 @@ class SignalledError(EngineError):
 def weight(error: EngineError) -> float:
     """How far one failure counts against the request that met it."""
     return SIGNAL_WEIGHT if isinstance(error, SignalledError) else 1.0
+
+
+def despite_signals(start: Callable[[], T]) -> T:
+    """A start that something else has killed says as little about the plug-in, and is tried again."""
+    for _ in range(round(1 / SIGNAL_WEIGHT) - 1):
+        with suppress(SignalledError):
+            return start()
+    return start()
 
 
 class ClosedError(Exception):

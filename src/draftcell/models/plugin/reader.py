@@ -8,7 +8,7 @@ from typing import TypeVar, TypeVarTuple, cast
 
 from draftcell.errors import UserError
 from draftcell.models.plugin import reading
-from draftcell.models.plugin.child import Child, Program, weight
+from draftcell.models.plugin.child import Child, Program, despite_signals, weight
 from draftcell.models.plugin.interfaces import Engine, EngineError
 from draftcell.models.text import ChatMessage, Tool
 
@@ -42,7 +42,7 @@ class Reader:
 
     def ready(self) -> reading.Facts:
         with self._lock:
-            return self._ready()
+            return despite_signals(self._ready)
 
     def revive(self) -> None:
         """It does not wait for a call that is under way in a running process."""
@@ -53,7 +53,7 @@ class Reader:
         message, failures = pickle.dumps((function, arguments)), 0.0
         with self._lock:
             while failures < TRIES:
-                self._ready()
+                despite_signals(self._ready)
                 try:
                     value, problem = pickle.loads(self._child.call(message, within_s or QUICK_S))
                     break
@@ -82,11 +82,13 @@ class Reader:
 class ReadText:
     """A plug-in's `Text`, through a reader. It owns the pieces that have been asked for, and their neighbours."""
 
-    def __init__(self, reader: Reader) -> None:
+    def __init__(self, reader: Reader, speller: Reader | None = None) -> None:
+        """With a `speller` for the pieces, they wait for no other thread's prompt."""
         self.tokenizer, controls, self.stop_strings, self.end_tokens, encodes, self.takes_grammars = reader.ready()
         self.controls: Mapping[str, int] = controls
         self.encode = self._encode if encodes else None
-        self._reader = reader
+        self._reader, self._speller = reader, speller or reader
+        self._speller.ready()
         self._pieces: dict[int, bytes | None] = {}
 
     def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> str:
@@ -109,7 +111,7 @@ class ReadText:
         if token not in self._pieces:
             self._fetch_page(token)
         if self._pieces[token] is None:
-            self._pieces |= self._reader.call(reading.pieces, [token])
+            self._pieces |= self._speller.call(reading.pieces, [token])
         if (piece := self._pieces[token]) is None:
             raise ReadError(f"it has no piece for the token {token}")
         return piece
@@ -118,7 +120,7 @@ class ReadText:
         page = range(first := token - token % PAGE_TOKENS, first + PAGE_TOKENS)
         wanted = [token, *(other for other in page if other != token and other not in self._pieces)]
         try:
-            self._pieces |= self._reader.call(reading.pieces, wanted)
+            self._pieces |= self._speller.call(reading.pieces, wanted)
         except ReadError:
             self._pieces |= dict.fromkeys(wanted)
 
@@ -134,3 +136,9 @@ class ShownText(ReadText):
     """For text that a user sees, of which no piece may be left out."""
 
     piece = ReadText.sure_piece
+
+    def count(self, prompt: str) -> int:
+        try:
+            return super().count(prompt)
+        except ReadError as error:
+            raise UserError(f"the engine cannot read this request: {error}") from None

@@ -8,7 +8,7 @@ from threading import Event
 from msgspec.structs import replace
 
 from draftcell.models.base import CRASHES, Job, Part
-from draftcell.models.plugin.child import Program, weight
+from draftcell.models.plugin.child import Program, despite_signals, weight
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.models.plugin.process import WORKER, Deadlines, VerifierProcess
 from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
@@ -117,6 +117,10 @@ class Supervisor:
                 return False
             except EngineError as error:
                 log.warning("the engine failed a harmless request: %s", error)
+        despite_signals(self._restart)
+        return True
+
+    def _restart(self) -> None:
         self.process.close()
         log.warning("the engine is starting again")
         self.process = self._start()
@@ -126,7 +130,6 @@ class Supervisor:
             self._try_canary()
         elif rehearsal.replies != self.rehearse(rehearsal):
             raise EngineError("it has started again, and gives other trial replies than it did")
-        return True
 
     def _try_canary(self) -> None:
         parts = self._parts(CANARY_KEY, CANARY)
