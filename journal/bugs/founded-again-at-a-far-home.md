@@ -1,6 +1,6 @@
 # A cell whose home moved far was founded again, and lost every reply
 
-State: partly fixed
+State: fixed
 
 Found by: the second testers of the core and of the operator's tools, each alone
 
@@ -21,6 +21,11 @@ A server forgets them once it has seen the cell's clock run for `retention_s`, a
 
 My first version counted a server's own time between elections. The tester of this fix kept etcd away for longer than that. No election ran, everyone forgot, and the cell was founded again.
 
+That left one case. If all eight new candidates have blank disks, and the record is lost too, none of them remembers. So once the candidates have answered, the founder now asks every other server
+of the fleet file, and waits for each (`replication/enquiry.py`). One that holds the cell answers with its record, and the cell is then recovered. The others answer without taking the cell on.
+
+A dead server must not keep a new station from starting. So if any server saw the cell being added, with the candidates that it still has, silent servers that are no candidates get 2 s only.
+
 ## The tests
 
 `tests/sim/test_former_candidates.py`.
@@ -29,11 +34,15 @@ My first version counted a server's own time between elections. The tester of th
 
 For `retention_s` after an edit, a recovery also waits for the servers that the edit took from the cell's candidates. `recover --without` gives them up like any other.
 
-## What is left
+The first start of a fleet of over eight waits for every server in the file, where an absent one used to hold up eight cells. Each home then dials every server once, and those links close after 30 s.
+A cell that is added while a far server is dead starts 2 s later.
 
-If all eight new candidates have blank disks, and the record is lost too, nobody remembers and the cell is founded again. That looks just like a first start, and only asking the whole fleet would tell them apart.
-The test of it is expected to fail.
+## What the exception risks
+
+A server can be wrong that a cell was added, if its earlier fleet files all lacked a cell that others served. Founding that cell again takes that, a lost record, eight blank candidates,
+and silence from every server that holds it, all at once. To the servers that answer, this is the same as a new station beside a dead server.
 
 ## What else was weighed
 
-Both testers proposed that a founding ask every server of the fleet. That would close the last gap. But one absent station of 40 would then keep all 40 cells from their first start, and every server would link to every other. It would not have mended the second case either. It was not built.
+- Founding nothing after `adopt-store`, or in a store whose lineage was rebuilt. Blank servers may reach an empty store first, and one lost key leaves the lineage as it was, so neither shows every loss.
+- Asking only the servers that answer. The old ones are often silent just then, since their fleet file does not name the new ones yet.

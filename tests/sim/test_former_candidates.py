@@ -45,19 +45,74 @@ def test_a_cell_whose_record_is_lost_is_not_founded_again_at_a_far_home(store_do
     reaches_the_mark(sim, probe)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no new candidate remembers the earlier fleet file")
-def test_nor_is_it_founded_again_on_eight_new_servers():
-    sim, _ = with_a_reply(servers=16)
-    for number in range(8):
-        sim.faults.inject("pause", sim.machines[f"s{number}"])
-    starts = [sim.faults.inject("wipe", sim.machines[f"s{number}"]) for number in range(8, 16)]
+def moved_to_blank_servers(sim, home):
+    """The record is lost in the same edit. The servers that are no longer candidates sleep, until the repairs."""
+    fleet = at_home(sim.fleet, home)
+    blank = fleet.candidates(fleet.cells[0])
+    wakes = [sim.faults.inject("pause", machine) for name, machine in sim.machines.items() if name not in blank]
+    starts = [sim.faults.inject("wipe", sim.machines[name]) for name in blank]
     sim.faults.inject("lose_record")
-    sim.store.on_change = lambda cell, value: None  # or the watch would end the run at the founding
-    sim.reload(at_home(sim.fleet, "s8"))
+    sim.reload(fleet)
+    for start in starts:
+        start()
+    return wakes
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+@pytest.mark.parametrize(("servers", "home"), [(16, "s8"), (9, "s1")])
+def test_nor_is_it_founded_again_on_eight_new_servers(servers, home, restarted):
+    sim, probe = with_a_reply(servers=servers)
+    sim.watch.give_up()  # it expects a whole copy among the record's servers
+    wakes = moved_to_blank_servers(sim, home)
+    sim.run_for(5)
+    assert not sim.store.values and awaited(sim) >= {f"s{number}" for number in range(int(home[1:]))}
+    for wake in wakes:
+        wake()
+    if restarted:  # so that none is the primary, or remembers the earlier fleet file
+        sim.faults.inject("power_cut")()
+    sim.run_for(5)
+    for name in sim.fleet.candidates(sim.fleet.cells[0]):  # as `recover` does
+        sim.machines[name].node.recover(0)
+    sim.run_until(lambda: sim.serving() and sim.primary().name == home, 30, "the move to the new home")
+    reaches_the_mark(sim, probe)
+
+
+def with_a_station(fleet, number):
+    server = replace(fleet.servers[0], name=f"s{number}", port=6000, peer_port=6001, admin_port=6002)
+    cell = replace(fleet.cells[0], id=1, home=server.name, shaper="127.0.0.1:6003")
+    return replace(fleet, servers=(*fleet.servers, server), cells=(*fleet.cells, cell))
+
+
+def test_a_station_is_added_although_a_far_server_is_dead():
+    sim = running(1, servers=12, for_s=1)
+    sim.faults.inject("kill", sim.machines["s9"])
+    sim.reload(with_a_station(sim.fleet, 12))
+    sim.run_until(lambda: sim.serving(1), 5, "the new cell")
+    assert 1 not in sim.machines["s10"].node.cells
+
+
+def test_a_founding_that_no_server_saw_coming_goes_on_by_the_operators_word():
+    sim = running(1, servers=12, for_s=1)
+    sim.watch.give_up()
+    sim.faults.inject("kill", sim.machines["s9"])
+    starts = [sim.faults.inject("wipe", machine) for name, machine in sim.machines.items() if name != "s9"]
+    sim.faults.inject("lose_record")
     for start in starts:
         start()
     sim.run_for(5)
-    assert not sim.store.values
+    assert not sim.store.values and awaited(sim) == {"s9"}
+    sim.faults.go_on_without("s9")
+    sim.run_until(sim.serving, 5, "the founding")
+
+
+def test_a_cell_counts_as_added_only_while_it_has_its_first_candidates():
+    fleet, former, seen = running(servers=9, for_s=0).fleet, FormerCandidates(), []
+    grown = with_a_station(fleet, 9)
+    moved = replace(grown, cells=(grown.cells[0], replace(grown.cells[1], home="s0")))
+    for each in (fleet, grown, grown, moved, grown):
+        former.reload(each)
+        seen.append((bool(former.added_with(0)), bool(former.added_with(1))))
+    assert seen == [(False, False), (False, True), (False, True), (False, False), (False, False)]
 
 
 def test_a_former_home_is_merged_when_every_server_of_the_record_has_lost_its_disk():

@@ -19,18 +19,25 @@ class FormerCandidates:
         self._known = known or {}
         self._keep = keep
         self._former: dict[int, tuple[str, ...]] = {}
+        self._added: dict[int, tuple[str, ...]] = {}
         self._served: dict[int, tuple[int, int]] = {}  # seconds since the cell's candidates changed, and its last clock
 
     def of(self, cell: int) -> tuple[str, ...]:
         return self._former.get(cell, ())
 
+    def added_with(self, cell: int) -> tuple[str, ...]:
+        """The candidates of a cell that earlier fleet files lacked, for as long as it has had no others."""
+        return self._added.get(cell, ())
+
     def reload(self, fleet: Fleet) -> None:
         """A server that has left the file is gone by its operator's word. A cell that has left it may return."""
         names, before, self._former = {server.name for server in fleet.servers}, self._former, {}
-        known = dict(self._known)
+        known, added, self._added = dict(self._known), self._added, {}
         for cell in fleet.cells:
             present = fleet.candidates(cell)
             former = tuple(name for name in known.get(cell.id, ()) if name in names and name not in present)
+            if (self._known and cell.id not in known) or added.get(cell.id) == tuple(present):
+                self._added[cell.id] = tuple(present)
             known[cell.id] = [*present, *former]
             if former:
                 self._former[cell.id] = former

@@ -209,6 +209,8 @@ class Node:
             round_trip_s=self._peers.round_trip_s,
             condition=lambda: cell.condition(),
             former=partial(self._former.of, settings.id),
+            added_with=partial(self._former.added_with, settings.id),
+            servers=lambda: [server.name for server in self.resources.fleet.servers],
             emptied=lambda: self._emptied,
         )
         context.stored = self._stored.setdefault(settings.id, context.stored)
@@ -286,6 +288,8 @@ class Node:
             cell.receive(sender, message)
         elif isinstance(message, peer.Witness):
             self._removals.witnessed(message)
+        elif isinstance(message, peer.PreVote) and message.founding:
+            self._send(sender.name, self._outsiders_answer(message))
         elif isinstance(message, peer.PreVote | peer.Lead):
             if isinstance(message, peer.Lead) or message.poll:  # a server that lacks the cell probes with 0
                 self._removals.still_held(message.cell)
@@ -293,6 +297,12 @@ class Node:
             for settings in resources.fleet.cells:
                 if settings.id == message.cell:
                     self._hold(settings).receive(sender, message)
+
+    def _outsiders_answer(self, asked: peer.PreVote) -> peer.Witness:
+        """It may still have a copy of a cell that its fleet file lacks."""
+        known = self.copies[asked.cell].record if asked.cell in self.copies else None
+        unfit, added_with = peer.Condition(False, False, 0, 0), self._former.added_with(asked.cell)
+        return peer.Witness(asked.cell, asked.poll, known, True, False, unfit, added_with=added_with)
 
     def _peer_lost(self, name: str) -> None:
         if not self._stopped:

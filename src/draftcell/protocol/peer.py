@@ -267,6 +267,7 @@ class ToRelay(FromRelay):
 
 class PreVote(Message, tag="Canvass"):
     poll: int
+    founding: bool = False  # to a server that is no candidate, which answers without taking the cell on
 
 
 class Witness(Message):
@@ -279,6 +280,7 @@ class Witness(Message):
     clock: Count = 0
     lines: Lines | None = None
     former: tuple[str, ...] = ()  # the cell's candidates under its earlier fleet files
+    added_with: tuple[str, ...] = ()  # the cell's candidates, if this process saw it added and they are still the same
 
 
 class Fetch(Message):

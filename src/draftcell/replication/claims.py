@@ -4,7 +4,7 @@ There are three ways in, and each ends in a compare-and-swap:
 
 - a takeover, by a process that the record lists and that is sure of the store;
 - a recovery, by any other, once every server that may hold the cell has answered. It must then merge them all;
-- a founding, when there is no record and none of those servers remembers one.
+- a founding, when there is no record and no server of the fleet remembers one.
 
 Waiting times only choose among servers that may all safely claim.
 """
@@ -48,6 +48,7 @@ class Poll:
     sure: bool = True  # the store has lost no swap, as far as `stored`
     all_heard_s: float = 0.0  # for which `awaited` has been empty
     emptied: bool = False  # this process dropped its copy, and has not caught up since
+    outsiders: tuple[str, ...] = ()  # servers that are no candidates, and that a founding has yet to hear
 
     @property
     def record(self) -> Record | None:
@@ -59,10 +60,19 @@ class Poll:
         return tuple(dict.fromkeys(name for witness in self.answers.values() for name in witness.former))
 
     @property
-    def unheard(self) -> list[str]:
-        """The servers that may hold the cell and have not answered."""
+    def holders(self) -> list[str]:
+        """The servers that may hold the cell."""
         named = (name for record in (self.record, self.stored) if record for name in record.holders)
-        return self.silent(list(dict.fromkeys([*self.candidates, *named, *self.former])))
+        return list(dict.fromkeys([*self.candidates, *named, *self.former]))
+
+    @property
+    def unheard(self) -> list[str]:
+        return [*self.silent(self.holders), *self.outsiders]
+
+    @property
+    def founders(self) -> list[str]:
+        """The members of a new cell, its primary first."""
+        return [name for name in self.candidates if name not in (self.gone or ())][: self.standbys + 1]
 
     @property
     def awaited(self) -> list[str]:
@@ -112,7 +122,7 @@ def lacking(names: list[str]) -> str:
 
 
 def _found(poll: Poll) -> Claim | str:
-    founders = [name for name in poll.candidates if name not in (poll.gone or ())][: poll.standbys + 1]
+    founders = poll.founders
     if poll.me.name not in founders[:1]:
         return f"its home server, {poll.candidates[0]}, has yet to found the cell"
     if poll.awaited or len(founders) < 2:

@@ -30,6 +30,8 @@ class Context:
     condition: Callable[[], Condition]
     round_trip_s: Callable[[str], float]  # to another server, as measured; 0 until it has answered
     former: Callable[[], tuple[str, ...]] = tuple  # candidates under earlier fleet files, which may still have copies
+    added_with: Callable[[], tuple[str, ...]] = tuple  # see `Witness`
+    servers: Callable[[], list[str]] = list  # of the whole fleet
     emptied: Callable[[], bool] = bool  # by its operator, who may take the disk away at any moment
     silence: Silence = field(default_factory=Silence)
     differences: int = 0  # times that this process, as the primary, found two texts for one session

@@ -7,6 +7,7 @@ from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
 from draftcell.replication.claims import Claim, Poll, decide, electors, newest_of
 from draftcell.replication.context import Context
+from draftcell.replication.enquiry import Enquiry
 from draftcell.replication.timing import ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 
 
@@ -27,6 +28,7 @@ class Election:
         self._began_at = self._poll_at = context.clock.time()
         self._short_at = self._began_at  # when a server that may hold the cell was last unheard
         self._answers: dict[str, tuple[float, Member, Witness]] = {}
+        self._enquiry = Enquiry(context)
         self._current = False  # `stored` is from the latest read
         self._busy = False
         self._refusal = ""  # of the last swap. A store that is over its quota still answers reads.
@@ -52,7 +54,7 @@ class Election:
         self._poll_at = min(self._poll_at, when)
 
     def witnessed(self, sender: Member, witness: Witness) -> None:
-        if witness.poll >= int(self._began_at * 1000):
+        if witness.poll >= int(self._began_at * 1000) and not self._enquiry.settles(sender.name, witness):
             self._answers[sender.name] = (witness.poll / 1000, sender, witness)
             self._decide(self._context.clock.time())
 
@@ -82,7 +84,8 @@ class Election:
         names = [*names, *(name for each in (newest, record) if each for name in each.holders)]
         poll = self._poll(now)
         if waited_s > LATE_S or not poll.listed:
-            names += [*context.candidates, *poll.former]
+            names += poll.holders
+        self._enquiry.ask(poll.outsiders, now)
         for name in dict.fromkeys(names):
             if name != context.me.name:
                 context.send(name, PreVote(context.cell, int(now * 1000)))
@@ -97,7 +100,7 @@ class Election:
         }
         answers[context.me] = self._testify(0)
         waited_s = now - self._began_at - context.longest_round_trip_s(self.stored.names if self.stored else ())
-        return Poll(
+        poll = Poll(
             context.me,
             context.candidates,
             context.standbys,
@@ -110,6 +113,8 @@ class Election:
             all_heard_s=now - max(self._short_at, self._began_at),
             emptied=context.copy.discarded and not context.copy.whole,
         )
+        founding = poll.record is None and context.me.name in poll.founders[:1] and not poll.awaited
+        return replace(poll, outsiders=self._enquiry.awaited(now)) if founding else poll
 
     def _decide(self, now: float) -> None:
         if self._busy or not self._current or now < self._began_at:

@@ -149,7 +149,7 @@ class Replica:
         context = self.context
         lost = isinstance(self.role, Standby) and self.role.lost
         copy = context.copy
-        holdings = (bool(len(copy.table)), copy.table.clock, copy.table.lines, context.former())
+        holdings = (bool(len(copy.table)), copy.table.clock, copy.table.lines, context.former(), context.added_with())
         return Witness(context.cell, poll, self.record, lost, copy.whole, context.condition(), *holdings)
 
     def _won(self, claim: Claim) -> None:

@@ -1,0 +1,45 @@
+"""Before a cell is founded, every other server of the fleet is asked whether it holds the cell.
+
+A lost record and blank candidates look just like a new cell. Only the rest of the fleet can tell them apart, so all of
+it must answer. The exception is a cell that some server saw being added, with the candidates that it still has. Silent
+servers are then given a moment only, so that a dead one does not keep a new station from starting.
+"""
+
+from math import inf
+
+from draftcell.protocol.peer import PreVote, Witness
+from draftcell.replication.context import Context
+from draftcell.replication.timing import GIVE_UP_S, LATE_S
+
+
+class Enquiry:
+    """Owns what the servers that are no candidates have said. Each is asked only until it answers."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._blank: set[str] = set()
+        self._added = self._held = False  # by anyone's word
+        self._began_at = inf
+        self._asked_at = -inf
+
+    def awaited(self, now: float) -> tuple[str, ...]:
+        if self._added and not self._held and now > self._began_at + GIVE_UP_S:
+            return ()
+        context = self._context
+        return tuple(name for name in context.servers() if name not in self._blank and name not in context.candidates)
+
+    def ask(self, names: tuple[str, ...], now: float) -> None:
+        if names and now >= self._asked_at + LATE_S:
+            self._began_at, self._asked_at = min(self._began_at, now), now
+            for name in names:
+                self._context.send(name, PreVote(self._context.cell, int(now * 1000), founding=True))
+
+    def settles(self, name: str, witness: Witness) -> bool:
+        """True if the answer is of no further use to the election."""
+        candidates = self._context.candidates
+        self._added |= list(witness.added_with) == candidates
+        self._held |= witness.known is not None
+        if witness.known is not None or name in candidates or name in self._blank or self._began_at == inf:
+            return False
+        self._blank.add(name)
+        return True
