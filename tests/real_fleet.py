@@ -40,7 +40,6 @@ class RealFleet:
         self.folder, self.children, self.ports = folder, children, ports
         self.file = folder / "fleet.toml"
         self.servers = {}
-        self._logged = {}  # by each server, before its last start
 
     def new_server(self, name):
         ports = self.ports
@@ -53,7 +52,6 @@ class RealFleet:
 
     def start(self, name):
         options = "--fleet", self.file, "--name", name, "--data", self.folder / name
-        self._logged[name] = len(self.log(name)) if name in self.servers else 0
         self.servers[name] = self.children.start(name, *DRAFTCELL, "serve", *options)
 
     def kill(self, name):
@@ -93,7 +91,6 @@ class RealFleet:
     def settled(self, name, cell=0):
         wanted = min(self.settings.standbys, len(self.settings.servers) - 1)
         until(lambda: (seen := self.cell(name, cell)).get("serving") and len(seen["standbys"]) == wanted)
-        until(lambda: "listening for phones" in self.log(name)[self._logged.get(name, 0) :])  # that port opens last
 
     def log(self, name):
         return (self.folder / "logs" / f"{name}.log").read_text()

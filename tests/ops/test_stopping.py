@@ -74,6 +74,15 @@ def test_a_server_that_leads_before_its_start_is_over_still_drains_and_reloads(t
         assert "a handed over, as it is draining" in fleet.log("b") + fleet.log("c")
 
 
+def test_a_server_says_nothing_of_itself_until_phones_can_reach_it(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        fleet.kill("a")
+        options = "--fleet", fleet.file, "--name", "a", "--data", tmp_path / "a"
+        fleet.children.start("slow", sys.executable, "-c", SLOW_TO_START, "serve", *options)
+        until(lambda: fleet.cell("a"))
+        socket.create_connection(("127.0.0.1", fleet.settings.server("a").port), timeout=5).close()
+
+
 def test_a_stopping_server_asks_systemd_for_more_time(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)  # a socket's path must be short
     monkeypatch.setenv("NOTIFY_SOCKET", "notify")

@@ -7,6 +7,7 @@ import os
 import secrets
 import signal
 import sys
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -100,17 +101,24 @@ async def run_server(launch: Launch) -> None:
         access = PeerAccess(launch.name, security.credentials)
         peers = partial(listen, tls=security.server_tls, authorized=access.allows)
         early[signal.SIGTERM] = stop_signal(signal.SIGTERM)  # since it may lead a cell from here on
-        try:
+        with _listening_on(host):
             stack.callback(security.add(await peers(host, server.peer_port, node.accept_peer)).close)
-            await stack.enter_async_context(admin_port(app, host, server.admin_port, security))
-        except OSError as error:
-            raise UserError(f"cannot listen on {host}: {error}") from error
         await _until_placed(node)
         stack.push_async_callback(phones.close)  # again, since an open port must close before the folder does
         await phones.open(node.resources.fleet, node.accept_phone, node.resources.loop)
+        with _listening_on(host):  # last, since whoever is told that it serves must find the phones' port open
+            await stack.enter_async_context(admin_port(app, host, server.admin_port, security))
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
         _tune_interpreter()
         await _until_stopped(node, reloader, binding, [number for number in early if early[number].is_set()])
+
+
+@contextlib.contextmanager
+def _listening_on(host: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UserError(f"cannot listen on {host}: {error}") from error
 
 
 async def _build_node(
