@@ -22,6 +22,20 @@ The wait itself is right, and still comes if that primary is simply stopped. The
 
 A row of `test_a_wait` in `tests/replication/test_claims.py`. On real servers of both releases, `drain`, `recover --without` and a second `drain` then kept the longest wait at 0.34 s.
 
+## A reserve that never drained
+
+In a mixed fleet of four, an old primary stops writing to a draining reserve, but goes on naming it. An upgraded reserve waited to be left out, so its drain never ended.
+It now counts as drained if the last release wrote that record and its primary is heard, just as a reserve of that release does. On real servers of both releases, its SIGTERM went from 23.1 s to 0.3 s.
+
+The test is in `tests/sim/test_old_primary.py`.
+
 ## What it cost
 
-Nothing. One lesser case stays as it is: in a mixed fleet of four, the drain of an upgraded reserve never ends under an old primary, which goes on counting on it. Its SIGTERM takes the whole 25 s.
+Nothing, beside 0.3.0. Under an old primary, `drain --erase` can empty a reserve that the record still names, as it could then.
+
+## What is left
+
+If the old primary is stopped or lost without the changelog's step, the cell waits for the dead server or for `recover --without`. A test of that, in the same file, is expected to fail.
+
+No successor can do better. It sees the same whether the dead disk has nothing more, or has the only copy of some acknowledged tokens because the others came back old. To serve in the first case is
+to commit those positions again in the second. That the old primary served shows nothing, since it made that very guess. The old primary cannot be made to outstay its SIGTERM either.

@@ -44,7 +44,11 @@ class Replica:
             return False
         if record is None:
             return self.election is not None and self.election.spare_since is not None
-        return self.context.me.name not in record.holders
+        context = self.context
+        # A primary of the last release sends a draining reserve nothing more, but names it until another answers.
+        if context.stored.by_last_release and record == context.stored.record and record.reserve == context.me:
+            return not role.lost and context.condition().draining
+        return context.me.name not in record.holders
 
     @property
     def awaited(self) -> list[str]:

@@ -30,6 +30,7 @@ class StoredRecord:
         self.record: Record | None = None  # one that cannot be decoded counts as missing
         self.sure = False
         self.doubted_at = -float("inf")  # when the last break was noticed
+        self.by_last_release = False  # its primary wrote the record
         self.failure = ""  # of the last call
         self._cell = cell
         self._records = records
@@ -92,7 +93,8 @@ class StoredRecord:
             return
         record, puts = _decoded(reading.value)
         by_hand = None not in (puts, reading.puts) and puts != reading.puts
-        if puts is UNSET:  # a primary of the last release, which ignores breaks and would never end this doubt
+        self.by_last_release = puts is UNSET
+        if self.by_last_release:  # which ignores breaks and would never end this doubt
             self.sure = True
         elif record is None or by_hand or reading.era != self.reading.era:
             self.sure, self.doubted_at, self._first = False, self._clock.time(), record
