@@ -214,3 +214,17 @@ def test_a_server_that_only_the_restored_record_names_still_works_for_a_recovery
     starts["s0"]()
     sim.settle()
     sim.conclude(waits_from_s=sim.now_s)
+
+
+def test_a_lost_record_is_rebuilt_at_home_whichever_server_hears_first():
+    sim = running()
+    starts = cut_power(sim)
+    sim.faults.inject("lose_record")
+    for start in starts.values():
+        start()
+    sim.run_for(5)
+    for name in ("s2", "s1", "s0"):
+        sim.machines[name].node.recover(0)
+        sim.run_for(0.2)
+    sim.run_until(sim.serving, 3, "the recovery")
+    assert sim.primary().name == "s0"

@@ -26,7 +26,7 @@ class Election:
         self._testify = testify
         self._won = won
         self._began_at = self._poll_at = context.clock.time()
-        self._short_at = self._began_at  # when a server that may hold the cell was last unheard
+        self._short_at = self._began_at  # when a recovery last lacked a server's answer, or the operator's word
         self._answers: dict[str, tuple[float, Member, Witness]] = {}
         self._enquiry = Enquiry(context)
         self._current = False  # `stored` is from the latest read
@@ -121,6 +121,8 @@ class Election:
             return
         poll, stored = self._poll(now), self._context.stored
         if poll.awaited:
+            self._short_at = now
+        if poll.stored is None and poll.gone is None:  # so the best placed still goes first once the operator asks
             self._short_at = now
         verdict = decide(poll)
         self.awaited = poll.awaited if verdict and not isinstance(verdict, Claim) else []
