@@ -34,7 +34,7 @@ A dead server must not keep a new station from starting. So if any server saw th
 
 For `retention_s` after an edit, a recovery also waits for the servers that the edit took from the cell's candidates. `recover --without` gives them up like any other.
 
-The first start of a fleet of over eight waits for every server in the file, where an absent one used to hold up eight cells. Each home then dials every server once, and those links close after 30 s.
+The first start of a fleet of over eight waits for every server in the file, where an absent one used to hold up eight cells. Each home then dials every server once, and those links close after 2 s.
 A cell that is added while a far server is dead starts 2 s later.
 
 ## What the exception risks

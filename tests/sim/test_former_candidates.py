@@ -91,6 +91,11 @@ def test_a_station_is_added_although_a_far_server_is_dead():
     assert 1 not in sim.machines["s10"].node.cells
 
 
+def test_a_founding_leaves_no_link_to_a_far_server():
+    sim = running(1, servers=12, for_s=3)
+    assert not sim.machines["s9"].host.ends and not sim.machines["s9"].node.cells
+
+
 def test_a_founding_that_no_server_saw_coming_goes_on_by_the_operators_word():
     sim = running(1, servers=12, for_s=1)
     sim.watch.give_up()

@@ -289,7 +289,7 @@ class Node:
         elif isinstance(message, peer.Witness):
             self._removals.witnessed(message)
         elif isinstance(message, peer.PreVote) and message.founding:
-            self._send(sender.name, self._outsiders_answer(message))
+            self._peers.send(sender.name, self._outsiders_answer(message), one_off=True)
         elif isinstance(message, peer.PreVote | peer.Lead):
             if isinstance(message, peer.Lead) or message.poll:  # a server that lacks the cell probes with 0
                 self._removals.still_held(message.cell)

@@ -119,9 +119,10 @@ class Peers:
         now, before = self.clock.time(), self.failures.get(name)
         self.failures[name] = Failure(before.since if before else now, now, reason)
 
-    def send(self, name: str, message: PeerMessage) -> None:
-        """The message is dropped if the server cannot be reached."""
-        if (outbound := self.outbound.get(name) or self._dial(name)) is not None:
+    def send(self, name: str, message: PeerMessage, one_off: bool = False) -> None:
+        """The message is dropped if the server cannot be reached. A link that has had only one-offs closes soon."""
+        if (outbound := self.outbound.get(name) or self._dial(name, lasting=False)) is not None:
+            outbound.lasting |= not (one_off or (isinstance(message, peer.PreVote) and message.founding))
             outbound.send(outbound.texts.encode(message))
 
     def tick(self, now: float, elapsed_s: float) -> None:
@@ -137,12 +138,12 @@ class Peers:
                 if outbound.expecting:
                     self.failed(name, "no answer in time")
 
-    def _dial(self, name: str) -> "Outbound | None":
+    def _dial(self, name: str, lasting: bool = True) -> "Outbound | None":
         server, now = self.fleet.server(name), self.clock.time()
         if server is None or now - self._dialled_at.get(name, -REDIAL_S) < REDIAL_S:
             return None
         self._dialled_at[name] = now
-        outbound = self.outbound[name] = Outbound(self, name, self.fleet.peer_url(server))
+        outbound = self.outbound[name] = Outbound(self, name, self.fleet.peer_url(server), lasting)
         greeting = replace(self.greeting, link=next(self._links), to=name, replies=self.agreement.replies)
         outbound.send(peer.encode(greeting))
         return outbound
@@ -151,9 +152,10 @@ class Peers:
 class Outbound:
     """Owns the link on which this server sends to one other."""
 
-    def __init__(self, peers: Peers, name: str, url: str) -> None:
+    def __init__(self, peers: Peers, name: str, url: str, lasting: bool) -> None:
         self.quiet_s = 0.0  # since the last echo, or since one became due
         self.expecting = True
+        self.lasting = lasting
         self.texts = LinkTexts()
         self.start = 0  # of the process that answers
         self.settings: dict[str, int] = {}  # the checksums of its fleet file
@@ -166,7 +168,7 @@ class Outbound:
     def patience_s(self) -> float:
         """After that, a new connection gets through sooner than TCP's backed-off retries."""
         if not self.expecting:
-            return IDLE_S
+            return IDLE_S if self.lasting else GIVE_UP_S
         round_trip_s = self._peers.round_trip_s(self._name)
         opening_s = 0.0 if self._echoed else HANDSHAKE_TRIPS * round_trip_s or GIVE_UP_S
         return GIVE_UP_S + round_trip_s + opening_s
