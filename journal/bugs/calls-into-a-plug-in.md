@@ -38,11 +38,13 @@ it. It is now read and dropped (`test_work_that_a_stop_cuts_short_is_no_internal
 The tester of expiry suspected, and a test showed, that a process which was killed or stopped twice in a row ended a good request, for good. Such an end now counts a quarter, and a server
 forgets its blame after a minute. It cannot count for nothing, since a request can draw the kernel's killer every time. Such a request now costs five restarts.
 
-The tester of the clients then found two more:
+The tester of the clients then found three more:
 
 - A process that was killed while it loaded again stopped the server. Such a start is now tried four times (`test_a_process_that_is_killed_twice_while_it_loads_again_stops_no_server`).
 - A gateway's loop fetched pieces from the process that was counting a prompt, so one text that hung `count` froze every stream for 5.7 s, and got a 500. Pieces now have their own process, and that text gets a 400
   (`test_a_gateway_spells_replies_while_a_prompt_is_being_counted`).
+- After one reply with a token that had no piece, a gateway answered 500 to every chat. Its phone decoded that reply at each ask, to look for quotes. It is now left unquoted
+  (`test_a_reply_that_cannot_be_decoded_is_tried_once_and_stops_no_later_ask`).
 
 Other phones wait for both of a crashing request's restarts in one go: 4.5 s and, on a busy machine, 6.2 s with an engine that loads in 2 s. In 94839be the batch's new requests were put off for 2 s, so that replies under way had a turn between the two.
 That halved the wait, and was undone. A request that then ran alone, long after the restart, could meet the next crash of an unsteady engine, and was blamed for it. Ending an innocent reply is worse than the wait.

@@ -54,9 +54,17 @@ class Quoter:
         rest = replace(request, prompt=prompt or "", prefix=())
         return Compose(ticket, rest, self.prefixes.version, passages) if passages else Ask(ticket, rest)
 
+    def _reply(self, earlier: Earlier) -> str:
+        """A quote only saves bytes, so a reply that the tokenizer fails on is left unquoted, and not decoded again."""
+        try:
+            return "" if self._text is None else reply_text(self._text, earlier.tokens)
+        except Exception:
+            self.earlier = [each._replace(tokens=()) if each is earlier else each for each in self.earlier]
+            return ""
+
     def _passages(self, blocks: tuple[str, ...], names: dict[str, str], earlier: list[Earlier]) -> Iterator[Passage]:
         place, quotes = 0, 0
-        replies = [] if self._text is None else [(each.id, reply_text(self._text, each.tokens)) for each in earlier]
+        replies = [(each.id, self._reply(each)) for each in earlier]
         while place < len(blocks):
             if place:
                 yield None
