@@ -185,3 +185,11 @@ def test_a_wait_that_phones_really_had_is_counted():
         repair()
     sim.run_for(1)
     assert max(sim.primary().node.cells[0].meter.worst_s.values()) > 0.6
+
+
+def test_a_spare_does_not_call_a_served_cell_leaderless_while_the_record_store_is_down():
+    sim = running(3, servers=6)
+    sim.faults.etcd_down()
+    sim.run_for(15)
+    assert state(sim).serving
+    assert [causes(sim, name) for name in sim.machines] == [["records"]] * 6

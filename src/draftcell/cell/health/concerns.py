@@ -68,7 +68,7 @@ def of_cell(cell: Cell, probes: Probes, now: float) -> Iterator[Concern]:
         yield Concern("texts", found, number)
     if cell.service is not None and cell.service.primary.held_s(now) > PROMISED_WAIT_S:
         yield Concern("waiting", f"cell {number} is waiting for {cell.status().waiting_for}", number)
-    if election is not None and election.explained and election.waiting_for:
+    if election is not None and election.explained and election.waiting_for and not cell.replica.spare:
         yield Concern("waiting", f"cell {number} has no primary: {election.waiting_for}", number)
     if cell.unreached:
         yield Concern("unreached", f"phones of cell {number} do not reach this server, so it handed over", number)
