@@ -16,8 +16,10 @@ carries one question at a time. Calls that pile up make many new connections, so
 
 ## The fix
 
-A member's own anchor is asked first, and the others only if it has ended or is silent for 0.4 s. Another member that answers at all has run throughout, so it is given 4 s to show a quorum. That covers a leader that is restarted at once.
+A member's own anchor is asked first, and the others only if it has ended or is silent for 0.4 s. If any anchor has answered lately, they are given up to 4 s. That covers a leader that is restarted at once.
 What counts as proof has not changed.
+
+A first form kept one deadline for the election, and cleared it when any member showed a quorum. With [a distant etcd](distant-etcd-never-reached.md), that cut other waits short and still made false breaks.
 
 ## The test
 

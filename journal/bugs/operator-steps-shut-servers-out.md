@@ -23,7 +23,7 @@ Found by: the review of 0.3.0
 3. The commands sign their tokens under a new name each time.
 4. A start and a reload refuse such a file. Commands that use no addresses, such as `plan` and `token`, still take it.
 5. The steps now end with a reload.
-6. A reload now takes new URLs, certificates and logins for etcd, so each running primary writes its record again. Other URLs count as a break of the held connections, so nothing
+6. A reload now takes new URLs, certificates and logins for etcd, so each running primary writes its record again. A list with none of the old URLs counts as a break of the held connections, so nothing
    that was decided on the old ones is sent on the new. While the old etcd answers, the new URLs must lead to the same cluster.
 7. A token was given up only on two known phrases, and that release uses a third. Now any refusal with no other known cause gives it up.
 

@@ -4,7 +4,7 @@ import asyncio
 import json
 import socket
 import threading
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 import pytest
 from aiohttp import web
@@ -16,6 +16,7 @@ from tools import need
 from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.settings import RecordSettings
+from draftcell.storage.store import StoreError
 
 EMPTY = {"header": {"cluster_id": "1"}, "responses": [{}, {}]}
 
@@ -97,3 +98,57 @@ async def test_other_urls_are_a_break_and_must_lead_to_the_same_store_while_it_a
             await moving
             assert not await store.swap(0, decided, b"new")
             assert await store.swap(0, await store.look(0), b"new")
+
+
+@in_loop
+async def test_a_reload_logs_in_only_with_a_new_password_and_then_only_once(tmp_path):
+    passwords = []
+
+    async def handle(request):
+        if request.path.endswith("authenticate"):
+            passwords.append((await request.json())["password"])
+        return web.json_response(EMPTY | {"token": "good"})
+
+    (password := tmp_path / "password").write_text("old")
+    async with member(handle) as port:
+        settings = RecordSettings(etcd=(f"http://127.0.0.1:{port}",), user="root", password_file=str(password))
+        async with closing_store(settings) as store:
+            for word in ("old", "old", "new"):
+                await store.read(0)
+                password.write_text(word)
+                await store.reload(settings)
+            await store.read(0)
+    assert passwords == ["old", "new"]
+
+
+@in_loop
+async def test_a_member_that_is_added_or_removed_is_no_break():
+    async def handle(request):
+        return web.json_response(EMPTY)
+
+    async with member(handle) as first, member(handle) as second:
+        one, two = (f"http://127.0.0.1:{port}" for port in (first, second))
+        async with closing_store(RecordSettings(etcd=(one,))) as store:
+            before = await store.look(0)
+            for urls in ((two, one), (two,)):
+                await store.reload(RecordSettings(etcd=urls))
+                assert await store.look(0) == before
+
+
+@pytest.mark.parametrize("answer_s", [0.2, 0.5])
+@in_loop
+async def test_a_distant_etcd_is_reached_by_many_cells_at_once(answer_s):
+    async def handle(request):
+        await asyncio.sleep(answer_s)
+        return web.json_response(EMPTY)
+
+    async def look(cell):
+        while True:
+            with suppress(StoreError):
+                return await store.look(cell)
+
+    async with member(handle) as a, member(handle) as b, member(handle) as c:
+        settings = RecordSettings(etcd=tuple(f"http://127.0.0.1:{port}" for port in (a, b, c)))
+        async with closing_store(settings) as store, asyncio.timeout(30):
+            readings = [reading for _ in range(3) for reading in await asyncio.gather(*map(look, range(8)))]
+    assert len({reading.era for reading in readings}) == 1

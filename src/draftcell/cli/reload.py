@@ -9,6 +9,7 @@ from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet, ServerSettings, load_fleet
 
 RELOAD_WITHIN_S = 300.0  # a large corpus is indexed first
+AT_ONCE = 8  # with a new password, each logs in to every member of etcd, which hashes slowly
 
 
 def reload(*servers: str, fleet: FleetFile = LOCAL_FLEET) -> None:
@@ -40,12 +41,15 @@ async def _reload(fleet: Fleet, servers: list[ServerSettings]) -> int:
 
     async def ask(server: ServerSettings) -> bool:
         try:
-            if postponed := (await call(server)).postponed:
+            async with turns:
+                postponed = (await call(server)).postponed
+            if postponed:
                 print(f"{server.name}: {postponed}")
         except AdminError as error:
             print(error, file=sys.stderr)
             return False
         return True
 
+    turns = asyncio.Semaphore(AT_ONCE)
     async with AdminClient(fleet) as admin, AdminClient(fleet, expired=True) as lenient:
         return sum(await asyncio.gather(*map(ask, servers)))

@@ -38,22 +38,26 @@ class EtcdStore:
         """Cells run on without etcd, so settings that it refuses would otherwise show only at the next failover."""
         credentials, ends_at = _credentials(settings), shown_chain_ends(settings.tls)
         moving = settings.etcd != self._settings.etcd
-        connections = Connections(settings.etcd) if moving else self._connections
-        spare = [EtcdMember(connections, url, credentials) for url in settings.etcd]
+        elsewhere = {*settings.etcd}.isdisjoint(self._settings.etcd)
+        connections = Connections(settings.etcd) if elsewhere else self._connections
+        tokens = {member.url: member.token_for(credentials) for member in self._members}
+        spare = [EtcdMember(connections, url, credentials, tokens.get(url, "")) for url in settings.etcd]
         try:
-            _check_change(*await asyncio.gather(self.survey(patient=False), self._survey(spare, patient=False)), moving)
+            before, after = await asyncio.gather(self.survey(patient=False), self._survey(spare, patient=False))
+            _check_change(before, after, moving)
             self._settings, self.certificate_ends_at = settings, ends_at
             if moving:
+                connections.keep_to(settings.etcd)
                 self._members, spare, self._preferred = spare, self._members, 0
                 self._connections, connections = connections, self._connections
                 await asyncio.sleep(ANSWER_WITHIN_S)  # calls that are under way end where they began
             else:
-                for member in self._members:
-                    member.use(credentials)
+                for member, tried in zip(self._members, spare, strict=True):
+                    member.use(credentials, "" if isinstance(after[member.url], str) else tried.token_for(credentials))
         finally:
             for member in spare:
                 member.close()
-            if moving:
+            if elsewhere:
                 await connections.close()
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:

@@ -7,7 +7,7 @@ the same store if an anchor answers after it was made. If none does, a new era b
 
 import asyncio
 import ssl
-from collections.abc import Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
 from itertools import count
 from math import inf
@@ -16,12 +16,12 @@ from typing import Any, TypeVar
 import aiohttp
 
 from draftcell.net.resolver import Resolver
-from draftcell.storage.store import TRY_FOR_S
 
 VOUCH_WITHIN_S = 1.2
 OWN_ANCHOR_FIRST_S = 0.4
 ELECTION_S = 4.0  # two rounds, at etcd's default timeout
 ASK_AGAIN_S = 0.1
+CONNECT_WITHIN_S = 8.0  # an election, and the round trips of two connections, as a member's anchor comes first
 TEND_EVERY_S = 5.0  # so that nothing on the way drops an anchor as idle
 KEEP_CONNECTIONS_S = 600.0
 FAILURES = (aiohttp.ClientError, OSError)
@@ -60,9 +60,16 @@ class Connection:
             connector=connector, trace_configs=[trace], timeout=aiohttp.ClientTimeout(), middlewares=[_once]
         )
 
-    async def ask(self, path: str, body: str | None = None, headers: dict[str, str] | None = None) -> tuple[int, bytes]:
+    async def ask(
+        self,
+        path: str,
+        body: str | None = None,
+        headers: dict[str, str] | None = None,
+        sending: Callable[[], object] = lambda: None,
+    ) -> tuple[int, bytes]:
         method, url = "GET" if body is None else "POST", self.url + path
         async with self._turn:
+            sending()
             if self._http.closed:
                 raise EndedError("the connection was closed")
             async with self._http.request(
@@ -84,13 +91,20 @@ class Connections:
 
     def __init__(self, urls: Iterable[str]) -> None:
         self.era = 0
-        self._urls = [url.rstrip("/") for url in urls]
         self._open: set[Connection] = set()
         self._anchors: dict[str, Connection] = {}
+        self._unsent: dict[tuple[Connection, str], asyncio.Task[int]] = {}  # questions, by anchor and path
         self._tasks: set[asyncio.Task[Any]] = set()
         self._closing: set[asyncio.Task[None]] = set()
         self._tended_at = -inf
-        self._election_until = 0.0  # set while a member that has run throughout has yet to show a quorum
+        self._heard_at = -inf  # when an anchor last answered
+        self.keep_to(urls)
+
+    def keep_to(self, urls: Iterable[str]) -> None:
+        """Only these members have anchors. Any other is on trial, and may be of another store."""
+        self._urls = [url.rstrip("/") for url in urls]
+        for anchor in [anchor for url, anchor in self._anchors.items() if url not in self._urls]:
+            self.drop(anchor)
 
     async def connect(self, url: str, tls: Tls) -> Connection:
         while (connection := await self._connect(url, tls)) is None:
@@ -133,18 +147,18 @@ class Connections:
         except BaseException:
             self.drop(connection)
             raise
-        return None if self._anchors.setdefault(url, connection) is connection else connection
+        anchored = url in self._urls and self._anchors.setdefault(url, connection) is connection
+        return None if anchored else connection
 
     def _begin_era(self) -> None:
-        self.era, self._election_until = next(_eras), 0.0
+        self.era = next(_eras)
         for connection in [each for each in self._open if each.era]:
             self.drop(connection)
 
     async def _vouched(self, url: str) -> bool:
         """The member's own anchor is asked first, since a question about the quorum can hold one up for seconds."""
         loop = asyncio.get_running_loop()
-        until = loop.time() + VOUCH_WITHIN_S
-        own = self._anchors.get(url)
+        began, own = loop.time(), self._anchors.get(url)
         asking: set[asyncio.Task[int]] = set()
         try:
             if own is not None:
@@ -153,7 +167,7 @@ class Connections:
                 if first.done() and first.result():
                     return True
             asking |= {self._spawn(self._in_quorum(each)) for each in self._anchors.values() if each.url != url}
-            while asking and (left_s := max(until, self._election_until) - loop.time()) > 0:
+            while asking and (left_s := self._give_up_at(began) - loop.time()) > 0:
                 answered, asking = await asyncio.wait(asking, timeout=left_s, return_when=asyncio.FIRST_COMPLETED)
                 if any(task.result() for task in answered):
                     return True
@@ -162,34 +176,39 @@ class Connections:
             for task in asking:
                 task.cancel()
 
-    async def _in_quorum(self, anchor: Connection) -> int:
-        """Another member counts only with a quorum, since one that was cut off may have run through a restore.
+    def _give_up_at(self, began: float) -> float:
+        """While some anchor answers, the store is only distant or between leaders."""
+        return max(began + VOUCH_WITHIN_S, min(began, self._heard_at) + ELECTION_S)
 
-        One that still runs is given the time that an election takes, over however many tries.
-        """
-        if status := await self._status(anchor, "/version"):
-            self._election_until = self._election_until or asyncio.get_running_loop().time() + ELECTION_S
+    async def _in_quorum(self, anchor: Connection) -> int:
+        """Another member counts only with a quorum, since one that was cut off may have run through a restore."""
+        if status := await self._status(anchor, "/version"):  # which it answers at once, even in an election
             while (status := await self._status(anchor, "/health")) and status != 200:
                 await asyncio.sleep(ASK_AGAIN_S)
-        if status:
-            self._election_until = 0.0
         return status
 
     async def _status(self, anchor: Connection, path: str) -> int:
-        """0 if the anchor has ended. A question that is given up goes on waiting, or a pause would end it."""
+        """0 if the anchor has ended. A question that is given up goes on waiting, or a pause would end it.
+
+        All who ask before a question is sent share it, so no queue grows however slowly the anchor answers.
+        """
 
         async def ask() -> int:
             try:
-                return (await anchor.ask(path))[0]
+                status, _ = await anchor.ask(path, sending=lambda: self._unsent.pop((anchor, path)))
             except FAILURES:
                 self.drop(anchor)
                 return 0
+            self._heard_at = asyncio.get_running_loop().time()
+            return status
 
-        return await asyncio.shield(self._spawn(ask()))
+        if (anchor, path) not in self._unsent:
+            self._unsent[anchor, path] = self._spawn(ask())
+        return await asyncio.shield(self._unsent[anchor, path])
 
     async def _tend(self, url: str, tls: Tls) -> None:
         with suppress(*FAILURES):
-            async with asyncio.timeout(TRY_FOR_S):
+            async with asyncio.timeout(CONNECT_WITHIN_S):
                 if (anchor := self._anchors.get(url)) is not None and await self._status(anchor, "/version"):
                     return
                 if (spare := await self._connect(url, tls)) is not None:

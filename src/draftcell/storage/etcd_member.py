@@ -3,12 +3,13 @@
 import asyncio
 import json
 import ssl
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
-from draftcell.storage.etcd_connections import FAILURES, Connection, Connections, EndedError
+from draftcell.storage.etcd_connections import CONNECT_WITHIN_S, FAILURES, Connection, Connections, EndedError
 from draftcell.storage.store import TRY_FOR_S, StoreError
 
 # With this, a member that has no leader refuses at once instead of holding the call through an election.
@@ -78,18 +79,23 @@ class EtcdMember:
     index. After a restore it may never. So a token is given up when a call with it times out, as well as when refused.
     """
 
-    def __init__(self, connections: Connections, url: str, credentials: EtcdCredentials) -> None:
+    def __init__(self, connections: Connections, url: str, credentials: EtcdCredentials, token: str = "") -> None:
         self.url = url.rstrip("/")
         self._connections = connections
         self._idle: list[Connection] = []
         self._login: asyncio.Task[str] | None = None
         self._calls: set[asyncio.Task[Transaction | str]] = set()
-        self.use(credentials)
+        self._dials: set[asyncio.Task[None]] = set()
+        self.use(credentials, token)
 
-    def use(self, credentials: EtcdCredentials) -> None:
-        """The next call logs in afresh."""
-        self._credentials, self._token = credentials, ""
+    def use(self, credentials: EtcdCredentials, token: str) -> None:
+        """With no token, the next call logs in afresh."""
+        self._credentials, self._token = credentials, token
         self._drop_idle()
+
+    def token_for(self, credentials: EtcdCredentials) -> str:
+        """A login costs etcd a password's hash, and a whole fleet reloads together."""
+        return self._token if credentials.account == self._credentials.account else ""
 
     async def transact(self, transaction: object, era: int | None = None) -> Transaction | str:
         """The reply, or why there is none. With an `era`, it is sent only on a connection of that one."""
@@ -105,7 +111,7 @@ class EtcdMember:
         return await asyncio.shield(call)
 
     def close(self) -> None:
-        for task in filter(None, (self._login, *self._calls)):
+        for task in filter(None, (self._login, *self._calls, *self._dials)):
             task.cancel()
         self._drop_idle()
 
@@ -132,14 +138,36 @@ class EtcdMember:
             return _explain(error)
         return ""
 
+    async def _dial(self) -> None:
+        """It outlasts a try that gives up, since a distant member would otherwise never be reached."""
+
+        async def dial() -> None:
+            credentials = self._credentials
+            async with asyncio.timeout(CONNECT_WITHIN_S):
+                connection = await self._connections.connect(self.url, credentials.tls)
+            if credentials is self._credentials:
+                self._idle.append(connection)
+            else:
+                self._connections.drop(connection)
+
+        def forget(task: asyncio.Task[None]) -> None:
+            self._dials.discard(task)
+            with suppress(asyncio.CancelledError):
+                task.exception()  # which nobody may be waiting for
+
+        self._dials.add(dialling := asyncio.create_task(dial()))
+        dialling.add_done_callback(forget)
+        await asyncio.shield(dialling)
+
     async def _post(self, call: str, body: object, era: int | None = None) -> tuple[bytes, int]:
         headers = HEADERS | ({"Authorization": self._token} if self._token else {})
-        connections, credentials = self._connections, self._credentials
-        connections.tend(credentials.tls)
+        connections = self._connections
+        connections.tend(self._credentials.tls)
         async with asyncio.timeout(TRY_FOR_S):
             while True:
-                connection = self._idle.pop() if self._idle else await connections.connect(self.url, credentials.tls)
-                answered = False
+                while not self._idle:
+                    await self._dial()
+                connection, credentials, answered = self._idle.pop(), self._credentials, False
                 try:
                     if era not in (None, connections.era):
                         raise StoreError(ANOTHER_ERA)
