@@ -16,7 +16,7 @@ Acks may skip a standby only if the reserve confirms. The record named a reserve
 
 Beside two listed standbys, a reserve that is lost, silent or draining is no longer named. The record is then that of a fleet of three.
 
-With `standbys = 1` no ack may skip the only standby, since that one may take over alone. That is safety and no bug, and the manual now says so.
+With `standbys = 1`, acks stopped too. I called that forced by safety, which was wrong: it was [a bug of its own](only-standby-lost-without-the-store.md).
 
 ## The tests
 

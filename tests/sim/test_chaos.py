@@ -55,10 +55,11 @@ def restart_a_wiped_standby_as_the_others_die():
 
 
 def let_a_swap_that_lists_a_standby_land_late():
-    sim = running(standbys=1)  # so that no standby may be skipped
+    sim = running(standbys=1, servers=4)
     store, standby, swaps = sim.store, sim.members()[1], []
     wake = sim.faults.pause(standby)
     sim.run_until(lambda: standby.name not in sim.record(0).names, 2, "the standby to be unlisted")
+    sim.run_until(lambda: sim.record(0).reserve, 3, "a new reserve")
     sim.run_for(0.1)
 
     def time_out(cell, old, new, done, failed):
@@ -70,6 +71,7 @@ def let_a_swap_that_lists_a_standby_land_late():
     wake()
     sim.run_until(lambda: swaps, 5, "a swap to time out")
     sim.faults.pause(standby)
+    sim.faults.pause(sim.machines["s2"])  # that swap's reserve, since acks may skip one of the two
     sim.run_for(4)
     assert store.swap(*swaps[0])
 

@@ -6,6 +6,7 @@ from simulated import acks_sent, flowing, longest_gap_s, running, waits_for
 from warm import shared
 
 from draftcell.lab.sim.world import ViolationError
+from draftcell.replication.follower import Follower
 
 EVERYONE = set(range(6))
 KINDS = ["kill", "power_loss", "pause", "partition", "mute", "deafen", "wipe", "rollback", "full_disk", "slow_disk"]
@@ -170,3 +171,50 @@ def test_acks_skip_a_standby_although_the_only_other_server_is_out(out):
     sim.faults.inject("kill", sim.machines["s1"])
     sim.run_for(6)
     assert len(flowing(sim)) == 6 and longest_gap_s(sim, since_s) < 2
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(("servers", "order"), [(3, ("s1", "s2", "s1")), (4, ("s2", "s1"))])
+def test_the_reserve_stands_in_for_the_only_standby_while_the_records_are_down(servers, order, kind):
+    sim, mend_records = shared(without_records, servers=servers, standbys=1)
+    for name in order:
+        repair = sim.faults.inject(kind, sim.machines[name])
+        sim.run_for(3)
+        repair()
+        sim.run_for(3)
+    assert sim.record(0).names == ["s0", "s1"]
+    mend_records()
+    sim.settle()
+    assert sim.conclude().waits.longest_s[0] < 1
+
+
+def test_the_only_standby_was_skipped_and_waits_for_the_reserve():
+    sim, mend_records = out_of_reach_of_records(servers=4, standbys=1)
+    heal = sim.faults.cut(between(["s1", "s3"], sim.machines))
+    assert flowing(sim, 3) == EVERYONE
+    sim.faults.kill(sim.machines["s0"])
+    wake = sim.faults.pause(sim.machines["s2"])
+    heal()
+    mend_records()
+    assert not flowing(sim, 4)
+    assert "needs s0 or s2" in sim.machines["s1"].status(0).waiting_for
+    wake()
+    sim.run_for(3)
+    assert flowing(sim) == EVERYONE
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+@pytest.mark.parametrize("out", ["kill", "pause", "drain", "full_disk"])
+def test_the_only_standby_does_not_depend_on_a_reserve_that_is_out(out):
+    sim = running(servers=4, standbys=1)
+    sim.faults.inject(out, sim.machines["s2"])
+    sim.run_for(1.5)
+    assert "s2" not in sim.record(0).holders
+    sim.faults.inject("kill")
+    sim.run_for(3)
+    assert flowing(sim) == EVERYONE
+
+
+def test_an_only_standby_of_the_last_release_is_never_skipped(monkeypatch):
+    monkeypatch.setattr(Follower, "must_be_sent_moves", property(lambda follower: follower.name == "s1"))
+    assert not running(standbys=1, for_s=1).record(0).skips

@@ -83,9 +83,16 @@ class InSyncSet:
             others = [member for member in kept if member.name not in self.preferred and not fit[member].draining]
             kept = [member for member in kept if member.name in self.preferred] + others[:spare]
         standbys = record.standbys if set(kept) == set(record.standbys) else tuple(kept)
-        # With one standby no ack can skip it. Once the record says so, that standby may take over alone.
-        skips = self._context.standbys > 1 and len({member.name for member in (*bound, *kept)}) > 1
-        reserve = self._reserve([self._context.me, *kept], record.reserve) if skips else None
+        # A standby that is left alone cannot be skipped. Once the record says so, it may take over alone.
+        skips = len({member.name for member in (*bound, *kept)}) > 1
+        if self._context.standbys > 1:
+            reserve = self._reserve([self._context.me, *kept], record.reserve) if skips else None
+        elif any(fit[member].must_be_sent_moves for member in kept):
+            skips, reserve = False, None  # the last release would take over after merging any disk, even a blank one
+        else:
+            reserve = self._reserve_in_step([member for member in fit if member not in kept], record.reserve)
+            # A reserve is dropped first, so that it can still stand in if that swap fails.
+            skips = skips or reserve is not None or record.reserve is not None
         return replace(record, standbys=standbys, quorum=0, unmerged=(), skips=skips, reserve=reserve)
 
     def _judge(self, now: float) -> None:
@@ -119,6 +126,12 @@ class InSyncSet:
 
     def _restarted(self, member: Member) -> bool:
         return self.followers[member.name].member not in (member, None)
+
+    def _reserve_in_step(self, fit: list[Member], current: Member | None) -> Member | None:
+        """The only standby cannot take over without its reserve, so one is named only while it keeps up."""
+        names = [*(follower.name for follower in self._answering), *([current.name] if current else [])]
+        steady = [name for name in names if name not in self._unsteady and not self.followers[name].draining]
+        return next((member for name in steady for member in fit if member.name == name), None)
 
     def _reserve(self, members: list[Member], current: Member | None) -> Member | None:
         """No ack can skip a standby while a silent reserve is named, so beside two standbys none is.

@@ -1,8 +1,9 @@
 """The rule for acks: whose confirmations a write needs before phones may see it.
 
 A write needs every standby that the record lists or may yet list. Where the record allows skips, it may do without one
-late standby if it has all the others and the reserve. Any standby and any other server of the record then hold every
-write between them, and the primary can release nothing once those two have moved on to a later epoch.
+late standby if it has all the others and the reserve, which must be one server at least. Any standby and any other
+server of the record then hold every write between them, and the primary can release nothing once those two have moved
+on to a later epoch.
 """
 
 from collections.abc import Iterable
@@ -19,7 +20,7 @@ def confirmed(followers: Followers, records: list[Record], joining: list[Member]
     seq = _least(followers, awaited)
     for name in late:
         listing = [record for record in records if any(member.name == name for member in record.standbys)]
-        backed = any(member.name != name for member in records[0].standbys)
+        backed = any(member.name != name for member in records[0].backers)
         if backed and all(record.skips for record in listing):
             reserves = [record.reserve for record in listing if record.reserve is not None]
             seq = max(seq, _least(followers, [member for member in (*awaited, *reserves) if member.name != name]))
