@@ -4,6 +4,7 @@ from array import array
 from itertools import product
 
 import pytest
+import simulated
 from msgspec.structs import replace
 from simulated import LONG, Probe, scenario
 
@@ -289,3 +290,19 @@ def test_a_rider_can_leave_a_cell_whose_primary_is_no_longer_one_of_its_candidat
     assert sim.primary(0).name not in sim.fleet.candidates(moved_home)
     resume(Probe(sim, cell=4), shown, from_cell=0).wait_for(wire.Ack, within_s=1)
     assert held(sim, 4)[: len(shown)] == shown
+
+
+@pytest.mark.parametrize("paths", [[("s0", "s4")], [("s4", "s0")], [("s0", "s4"), ("s4", "s0")]], ids=str)
+@pytest.mark.parametrize("lend", [True, False])
+@pytest.mark.parametrize("prefill_token_ms", [0.0, 0.1])
+def test_riders_move_between_two_primaries_that_do_not_reach_each_other(paths, lend, prefill_token_ms):
+    riders = {"count": 1, "reply_tokens": 3000}
+    verifier = {"max_batch": 8, "fixed_ms": 60, "prefill_token_ms": prefill_token_ms}
+    sim = simulated.fleet(verifier, riders | {"cell": 0}, riders | {"cell": 4}, servers=8, lend=lend)
+    sim.run_for(6)
+    sim.faults.cut(paths)
+    sim.move(0, 4)
+    sim.move(1, 0)
+    sim.run_for(8)
+    assert {row["phone"] for row in simulated.events(sim, "ack", sim.now_s - 2)} == {0, 1}
+    sim.conclude()

@@ -177,6 +177,8 @@ class Cell:
             return  # the primary's news of this server was old
         if isinstance(message, peer.Fetch):
             self._departures.asked(sender.name, message, service, now)
+        elif isinstance(message, peer.Fetched) and message.onward is not None:
+            self._departures.carry(message, *message.onward)
         elif isinstance(message, peer.ToRelay):
             self.relay.follow(self.replica.record)  # a bridge is asked for before the next tick
             self.relay.receive(sender, message)

@@ -3,7 +3,8 @@
 Only a serving primary answers. It first stops the reply, so that two cells never commit the same position. It then
 waits until its standbys have confirmed a later write, which a deposed primary never sees. The other servers keep the
 question for a moment, so that the winner of a failover answers as soon as it serves. Only the fleet file's
-candidates are asked, so they pass the question on to members that an edit of the file has left out.
+candidates are asked, so they pass the question on to members that an edit of the file has left out. If the two
+primaries do not reach each other, the record's other servers carry the question and the answer.
 """
 
 from collections import deque
@@ -27,24 +28,28 @@ class Departures:
         self._resources = resources
         self._kept: deque[tuple[float, str, Fetch]] = deque(maxlen=MAX_SEATS)
 
-    def asked(self, asker: str, fetch: Fetch, service: Service | None, now: float) -> None:
+    def asked(self, sender: str, fetch: Fetch, service: Service | None, now: float) -> None:
         context = self._context
         if not fetch.asker and (record := newest_of(context.copy.record, context.stored.record)) is not None:
+            carried_to = record.primary.name if fetch.detour and context.me.name in record.names else None
             for name in record.names:
-                if name not in context.candidates and name != context.me.name:
-                    context.send(name, replace(fetch, asker=asker))
-        self._kept.append((now + ABSENT_S, fetch.asker or asker, fetch))
+                if (name not in context.candidates or name == carried_to) and name != context.me.name:
+                    context.send(name, replace(fetch, asker=sender))
+        self._kept.append((now + ABSENT_S, sender, fetch))
         if service is not None:
             self.answer(service, now)
 
     def answer(self, service: Service, now: float) -> None:
         while self._kept and service.session_manager.open:
-            until, asker, fetch = self._kept.popleft()
+            until, sender, fetch = self._kept.popleft()
             if now <= until:
                 service.session_manager.moved_away(fetch.phone, fetch.session, now)
-                service.scheduler.outbox.when_saved(partial(self._send, service, asker, fetch))
+                service.scheduler.outbox.when_saved(partial(self._send, service, sender, fetch))
 
-    def _send(self, service: Service, asker: str, fetch: Fetch) -> None:
+    def carry(self, answer: Fetched, asker: str, cell: int) -> None:
+        self._context.send(asker, replace(answer, cell=cell, onward=None))
+
+    def _send(self, service: Service, sender: str, fetch: Fetch) -> None:
         context, answer = (
             self._context,
             Fetched(fetch.for_cell, fetch.session, fetch.phone, None, True, fetch.migration),
@@ -55,4 +60,7 @@ class Departures:
             answer.host = service.scheduler.placement.checker(session.id, context.me.name, self._resources.fleet.lend)
         else:
             context.copy.table.archive.confirm_absent(fetch.session)
-        context.send(asker, answer)
+        if fetch.detour and fetch.asker not in ("", sender):
+            context.send(sender, replace(answer, cell=context.cell, onward=(fetch.asker, fetch.for_cell)))
+        else:
+            context.send(fetch.asker or sender, answer)

@@ -292,6 +292,7 @@ class Fetch(Message):
     migration: int = 0  # repeated in each answer, so that a late one cannot settle a later migration
     position: Count = 0  # that the rider has reached
     asker: str = ""  # if another server passed it on
+    detour: bool = False  # the last one went unanswered, so standbys should carry this one and its answer
 
 
 class Fetched(Message):
@@ -301,6 +302,7 @@ class Fetched(Message):
     final: bool  # the standbys confirmed this primary after it was asked, so nobody had more
     migration: int = 0
     host: str = ""  # the server that has the text cached, if it may go on checking it
+    onward: tuple[str, Count] | None = None  # the server and the cell to which a standby should carry it
 
 
 class Need(Message):

@@ -67,10 +67,9 @@ class Migrations:
         until = now + ABSENT_S + self._context.longest_round_trip_s(holders)
         migration = Migration(next(self._numbers), connection, resume, until)
         self._migrations[migration.number] = self._by_connection[connection] = migration
+        fetch = Fetch(origin, resume.session, self._cell, connection.phone, migration.number, resume.position)
         for name in holders:
-            self._context.send(
-                name, Fetch(origin, resume.session, self._cell, connection.phone, migration.number, resume.position)
-            )
+            self._context.send(name, replace(fetch, detour=connection.move_overdue))
         return True
 
     def fetching(self, phone: str) -> bool:
@@ -110,5 +109,6 @@ class Migrations:
     def overdue(self, now: float) -> list[Migration]:
         late = [migration for migration in self._migrations.values() if now > migration.until]
         for migration in late:
+            migration.connection.move_overdue = True
             self.cancel(migration.connection)
         return late
