@@ -16,16 +16,22 @@ An upgraded server [checks its engine against saved replies](upgrade-settles-on-
 
 It checks two replies at a time, with a rest between. The same case then waited 1.6 s.
 
+With lending, a server of 0.3.0 now [vouches for the engine](upgrade-settles-on-a-changed-engine.md#with-little-or-no-text). One check is then enough, and there is none at a takeover.
+
 ## What is left
 
-Each check prefills its prompt under a key of its own, and drops it. So until 192 tokens have been reproduced, a long prompt may be prefilled for the standby's check, for the takeover's, and for its rider.
-Checks of short replies also go on during a recovery. These are the longest waits in the simulator, with prompts of 13,000 bytes and a kill 2 s after the last standby's restart:
+Each check prefills its prompt under a key of its own, and drops it. So a failover still waits if every standby is in its one check.
+With `lend = false` nobody vouches. Until 192 tokens have been reproduced, a long prompt may then be prefilled for the standby's check, for the takeover's, and for its rider, and checks of short replies go on during a recovery.
 
-| Riders | Prefill of a token | In an upgrade | With no upgrade |
-| --- | --- | --- | --- |
-| 1 | 1 ms | 9.8 s | 3.0 s |
-| 2 | 0.5 ms | 10.2 s | 2.8 s |
-| 3, beside 60 short replies | 0.3 ms | 6.9 s | 2.3 s |
+These are the longest waits in the simulator, with prompts of 13,000 bytes. The two standbys restart, and then the primary is killed, at the given intervals:
+
+| Riders | Prefill of a token | Lending, 4 s | Lending, 2 s | No lending, 2 s | The same with no upgrade |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1 ms | 2.4 s | 6.2 s | 9.8 s | 3.0 s |
+| 2 | 0.5 ms | 2.4 s | 6.3 s | 10.2 s | 2.8 s |
+| 3, beside 60 short replies | 0.3 ms | 0.5 s | 1.8 s | 6.9 s | 2.3 s |
+
+The one check could be skipped. But the server that vouches may have been given the changed engine too, and a wait is better than a wrong answer.
 
 ## What failed
 
@@ -34,5 +40,6 @@ Both checkers of histories reject such a batch, and their rules would have to be
 
 ## The tests
 
-In `tests/sim/test_odd_engines.py`: `test_a_failover_in_an_upgrade_waits_for_no_check_of_many_short_replies`. These are expected to fail:
+In `tests/sim/test_odd_engines.py`: `test_a_failover_in_an_upgrade_waits_for_no_check_of_many_short_replies` and `test_a_standby_that_the_last_release_vouches_for_checks_only_once`. These are expected to fail:
+`test_a_failover_while_every_standby_is_making_its_one_check_is_in_time`,
 `test_a_failover_in_an_upgrade_prefills_a_long_prompt_once_for_its_check_and_its_rider` and `test_a_cold_standby_that_is_still_checking_short_replies_takes_over_long_prompts_in_time`.

@@ -45,6 +45,8 @@ so their own phones resume that much later, and short ones are counted on the lo
 
 The tester of the counting ahead then found that 4,800 short requests pushed a running reply's count out of a standby's memory, and a takeover took 10 s again. A standby now renews those counts.
 `test_requests_that_come_and_go_do_not_push_out_the_count_of_a_running_reply` shows it.
+It renewed those of replies whose riders had left too, and enough of these would push out the rest. It now counts ahead only for replies that a takeover would keep a seat for:
+`test_a_standby_keeps_no_count_for_replies_that_riders_have_left_since_they_would_crowd_out_the_rest`.
 
 The new reader made `test_a_reading_process_that_is_killed_or_stopped_costs_no_request` fail once in a full run. By the code, a reader that is killed before it has reported that it is loaded fails its first call. A verifier now waits for its readers as it starts:
 `test_a_verifier_is_not_used_before_all_its_readers_have_loaded`.

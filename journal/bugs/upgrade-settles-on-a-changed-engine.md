@@ -32,20 +32,38 @@ Before it makes a token, it gives its engine saved replies as drafts (`cell/audi
 The first version checked replies until they added up to 192 tokens, all in one go. After a quiet upgrade, the first crowd's replies had one token each, so 60 riders waited 7 s, as the tester of this fix found.
 `test_the_first_crowd_after_a_quiet_upgrade_waits_for_no_long_check` shows that.
 
+## With little or no text
+
+Two cases were left. An upgraded server with no text had nothing to check, and began replies that a standby of 0.3.0 could go on with.
+And the last check of the promises found that a fleet with under 192 saved tokens stayed in doubt. A changed engine that matched a reply's first six tokens went on with it, and its text made the sound servers bar themselves.
+
+It was thought that 0.3.0 can give no trial replies. But it checks any sequence that it is lent. So a server in doubt now lends it the trial replies as drafts (`cell/canvass.py`).
+It asks the whole fleet file, eight servers at a time, until one vouches for it. Meanwhile it makes no tokens.
+
+- If a server of 0.3.0 gives the same replies, the upgraded one checks its own text once, and settles.
+- While any server's replies differ and none has vouched, it makes no tokens, whatever text it has reproduced.
+
+To make no tokens while any server of 0.3.0 is about would need no question. But then every upgrade of an idle fleet would stop each cell whose own servers are all upgraded, though no engine had changed.
+
 ## The tests
 
 In `tests/sim/test_odd_engines.py`: `test_an_upgrade_whose_first_two_servers_come_back_odd_keeps_the_engine_that_made_the_text` and the tests that follow it.
+Those of the last two cases are `test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token` and `test_an_odd_engine_that_gives_the_little_saved_text_does_not_go_on_with_it`.
+Both cases were also run on real processes, against 0.3.0 itself.
 
 ## What it cost
 
 Once on each upgraded server, the verifier prefills saved prompts and checks their replies, two at a time, while its other work waits. An upgraded server with no text lends nothing until it hears one that has settled.
-The greeting has one more field.
+The greeting has one more field. A server of 0.3.0 checks eight short sequences for each upgraded server that asks it.
+
+If nothing can say which engine is right, one odd server stops all that are in doubt and have heard it. That lasts until it is put right or leaves the fleet file
+(`test_engines_that_differ_with_nothing_to_judge_them_by_wait_for_the_operator`).
 
 ## What is left
 
-An upgraded server that holds no text of the old engine has nothing to check, and 0.3.0 gives no trial replies. If its engine was changed, it begins replies that a standby of 0.3.0 may go on with.
-It could make no tokens while any server of 0.3.0 is about. But then every upgrade of an idle fleet would stop each cell whose own servers are all upgraded, though no engine had changed.
-`test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token` is expected to fail.
+A changed engine with little or no text to check still makes tokens if no server of 0.3.0 can be asked, and one of those may later go on with its reply. These tests are expected to fail:
 
-The last check of the promises found a second case, which has no test yet. A fleet with under 192 saved tokens in all stays in doubt, even once every server is upgraded and has heard another's different hash. A changed engine that matched a reply's first six tokens
-then went on with it. Its text made the sound servers bar themselves. Making no tokens while in doubt and in disagreement should mend that, but lets one odd server stop such a fleet until it is removed. It was not built.
+- With `lend = false`, 0.3.0 refuses the loan: that case of `test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token`.
+- Every server of 0.3.0 is down: `test_odd_servers_make_no_token_while_the_only_server_of_the_last_release_is_down`. To wait for it would let one dead machine stop a fleet that has nothing wrong.
+- The changed servers all start together, and none has a link to one of 0.3.0 or to one in doubt: `test_odd_servers_that_start_together_far_from_the_last_release_make_no_token`.
+  They look like a new fleet. To ask anyway would link every server of each idle fleet to all the others at every start.

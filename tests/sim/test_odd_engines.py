@@ -5,12 +5,15 @@ from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
-from simulated import MODEL_SEED, events, flowing, running
+from simulated import LONG, MODEL_SEED, Probe, events, flowing, running, stored, target
 from simulated import fleet as fleet_on
 
 from draftcell.cell.agreement import Agreement
 from draftcell.cell.node import Node
+from draftcell.lab.check.target import target_reply
 from draftcell.lab.sim.world import ViolationError
+from draftcell.models.plugin.rehearsal import REQUESTS
+from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol.peer import Replies
 
 ODD, ODDER = MODEL_SEED + 1, MODEL_SEED + 2
@@ -28,7 +31,9 @@ class Engines:
         node, seed = Node(name, *ports), self.seeds.get(name, MODEL_SEED)
         node.resources.verifier._settings = replace(node.resources.verifier._settings, seed=seed)
         if name not in self.last_release:
-            node.compare_engines(Agreement(seed, self.kept.get(name, 0), partial(self.kept.__setitem__, name)))
+            trials = [(request, target_reply(seed, request)) for request in REQUESTS]
+            keep = partial(self.kept.__setitem__, name)
+            node.compare_engines(Agreement(seed, self.kept.get(name, 0), keep, trials))
         return node
 
     def change(self, sim, name, seed, new_disk=False):
@@ -172,16 +177,16 @@ def test_the_first_crowd_after_a_quiet_upgrade_waits_for_no_long_check(engines, 
     sim.conclude()
 
 
-def fail_over_in_an_upgrade(engines, riders, token_ms, *others):
+def fail_over_in_an_upgrade(engines, riders, token_ms, *others, lend=False, after_s=2):
     """The longest wait of riders with long prompts, whose standbys were upgraded just before the primary died."""
     engines.last_release = {"s0", "s1", "s2"}
     long = {"count": riders, "prompt_bytes": 13000, "reply_tokens": 3000, "draft_tokens_s": 5, "agreement": 0.4}
-    sim = fleet_on({"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": token_ms}, long, *others)
+    sim = fleet_on({"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": token_ms}, long, *others, lend=lend)
     sim.run_for(12)
     for name in ("s1", "s2"):
         engines.last_release.remove(name)
         sim.faults.kill(sim.machines[name])()
-        sim.run_for(2)
+        sim.run_for(after_s)
     since_s, killed_at = sim.now_s, sim.world.now
     sim.faults.kill(sim.primary())
     sim.run_for(20)
@@ -209,6 +214,17 @@ def test_a_cold_standby_that_is_still_checking_short_replies_takes_over_long_pro
     assert fail_over_in_an_upgrade(engines, 3, 0.3, one_token_replies(60)) < 5
 
 
+@pytest.mark.parametrize(("riders", "token_ms", "short", "after_s"), [(1, 1, 0, 4), (2, 0.5, 0, 4), (3, 0.3, 60, 2)])
+def test_a_standby_that_the_last_release_vouches_for_checks_only_once(engines, riders, token_ms, short, after_s):
+    others = [one_token_replies(short)] * bool(short)
+    assert fail_over_in_an_upgrade(engines, riders, token_ms, *others, lend=True, after_s=after_s) < 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rider's prefill waits for that of the one check")
+def test_a_failover_while_every_standby_is_making_its_one_check_is_in_time(engines):
+    assert fail_over_in_an_upgrade(engines, 1, 1, lend=True) < 5
+
+
 def test_odd_servers_with_no_text_lend_nothing_during_an_upgrade(engines):
     engines.last_release = {"s0", "s1", "s2", "s3"}
     engines.seeds = {"s4": ODD, "s5": ODD}
@@ -217,10 +233,127 @@ def test_odd_servers_with_no_text_lend_nothing_during_an_upgrade(engines):
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="with no saved text, 0.3.0 has nothing to compare")
-def test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token(engines):
+UNASKED = pytest.mark.xfail(strict=True, raises=ViolationError, reason="without lending, 0.3.0 checks no trial reply")
+CACHES = pytest.mark.parametrize("model", [{}, {"prefill_token_ms": 0.05}], ids=["no cache", "cache"])
+
+
+@CACHES
+@pytest.mark.parametrize("lend", [True, pytest.param(False, marks=UNASKED)])
+def test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token(engines, lend, model):
     engines.last_release, engines.seeds = {"s1", "s2"}, {"s0": ODD}
-    running(LONG_REPLIES).conclude()
+    sim = fleet_on({"max_batch": 8, "fixed_ms": 60} | model, LONG_REPLIES, lend=lend)
+    sim.run_for(8)
+    assert len(flowing(sim)) == 6
+    sim.conclude(waits_from_s=sim.now_s, outsiders=True)  # the trial requests are no phone's
+
+
+def test_odd_servers_whose_cell_has_no_server_of_the_last_release_make_no_token(engines):
+    names = [f"s{n}" for n in range(10)]
+    engines.last_release = set(names)
+    sim = running(LONG_REPLIES | {"join_s": 60}, servers=10, lend=True)
+    for name in reversed(names[:-1]):
+        engines.last_release.remove(name)
+        engines.change(sim, name, ODD)
+    assert not flowing(sim, 5)
+    assert "s0" in barred(sim)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a server of 0.3.0 that is down cannot be asked")
+def test_odd_servers_make_no_token_while_the_only_server_of_the_last_release_is_down(engines):
+    engines.last_release = {"s0", "s1", "s2", "s3"}
+    sim = running(LONG_REPLIES | {"join_s": 30}, lend=True, servers=4)
+    sim.faults.kill(sim.machines["s3"])
+    for name in ("s0", "s1", "s2"):
+        engines.last_release.remove(name)
+        engines.change(sim, name, ODD)
+    sim.run_for(10)
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="nothing tells them that the fleet is being upgraded")
+def test_odd_servers_that_start_together_far_from_the_last_release_make_no_token(engines):
+    engines.last_release, engines.seeds = {"s9"}, {f"s{n}": ODD for n in range(9)}
+    running(LONG_REPLIES, servers=10, lend=True).conclude()
+
+
+@CACHES
+@pytest.mark.parametrize("lend", [False, True])
+@pytest.mark.parametrize("join_s", [0, 7, 13, 19])
+def test_an_upgrade_with_little_text_and_no_changed_engine_makes_no_token_late(engines, join_s, lend, model):
+    engines.last_release = {"s0", "s1", "s2"}
+    riders = {"count": 2, "join_s": join_s + 3, "reply_tokens": 4, "think_s": 3}
+    sim = fleet_on({"max_batch": 8, "fixed_ms": 60} | model, riders, lend=lend)
+    sim.run_for(3)
+    for name in ("s0", "s1", "s2"):
+        engines.last_release.remove(name)
+        engines.change(sim, name, MODEL_SEED)
+        assert not sim.machines[name].node.status().problem
+    assert flowing(sim, 8)
+    assert not lend or engines.kept == dict.fromkeys(sim.machines, MODEL_SEED)
+    sim.conclude(outsiders=True)
+
+
+def test_an_upgrade_that_turns_lending_on_waits_for_no_server_that_still_refuses_loans(engines):
+    engines.last_release = {"s1", "s2"}
+    sim = running(LONG_REPLIES | {"join_s": 900})
+    node = sim.machines["s0"].node
+    node.reload(replace(sim.fleet, lend=True))
+    sim.run_for(1)
+    assert not node.status().problem
+
+
+def upgraded_with_a_reply_that_both_engines_begin_alike(engines, monkeypatch, lend):
+    """Its rider has left after a few tokens. The home server comes back odd."""
+    engines.last_release = {"s0", "s1", "s2"}
+    sim, check = running({"count": 1, "join_s": 900}, lend=lend), HashVerifier._check
+    (probe := Probe(sim)).ask(LONG)
+    sim.run_for(0.3)
+    probe.link.close()
+    sim.run_for(1)
+    saved = stored(sim, LONG)
+    assert 0 < len(saved) < 20
+    sound = sim.primary().verifier
+
+    def alike(verifier, job):
+        return check(sound if job.request == LONG and job.position < len(saved) else verifier, job)
+
+    monkeypatch.setattr(HashVerifier, "_check", alike)
+    for name, seed in [("s0", ODD), ("s1", MODEL_SEED), ("s2", MODEL_SEED)]:
+        engines.last_release.remove(name)
+        engines.change(sim, name, seed)
+    return sim, len(saved)
+
+
+def goes_on_rightly(sim, held):
+    """The number of new tokens that its rider gets."""
+    (probe := Probe(sim)).resume(LONG, held)
+    sim.run_for(4)
+    probe.link.close()
+    saved = stored(sim, LONG)
+    assert saved == target(LONG)[: len(saved)]
+    return len(saved) - held
+
+
+def test_an_odd_engine_that_gives_the_little_saved_text_does_not_go_on_with_it(engines, monkeypatch):
+    sim, held = upgraded_with_a_reply_that_both_engines_begin_alike(engines, monkeypatch, lend=True)
+    assert goes_on_rightly(sim, held)
+    assert barred(sim) == ["s0"]
+
+
+@pytest.mark.parametrize("cure", ["put right", "removed"])
+def test_engines_that_differ_with_nothing_to_judge_them_by_wait_for_the_operator(engines, monkeypatch, cure):
+    sim, held = upgraded_with_a_reply_that_both_engines_begin_alike(engines, monkeypatch, lend=False)
+    assert not goes_on_rightly(sim, held)
+    assert barred(sim) == ["s0", "s1", "s2"]
+    if cure == "put right":
+        engines.change(sim, "s0", MODEL_SEED)
+    else:
+        sim.faults.kill(sim.machines["s0"])
+        fleet = replace(sim.fleet, servers=sim.fleet.servers[1:], cells=[replace(sim.fleet.cells[0], home="s1")])
+        for name in ("s1", "s2"):
+            sim.machines[name].node.reload(fleet)
+        sim.run_for(6)
+    assert goes_on_rightly(sim, held)
 
 
 def test_a_difference_bars_an_engine_only_until_that_session_expires(engines):
@@ -327,18 +460,21 @@ def test_a_server_that_has_lost_its_hash_and_first_meets_two_odd_ones_with_no_te
 
 
 @pytest.mark.parametrize(
-    ("heard", "fleet"),
+    ("heard", "fleet", "works"),
     [
-        ([Replies(2, 2)], 0),
-        ([Replies(2, 0), Replies(2, 0)], 0),
-        ([Replies(2, 2), Replies(1, 0)], 1),
-        ([Replies(2, 1)], 1),
-        ([Replies(2, 2, True)], 2),
+        ([Replies(2, 2)], 0, False),
+        ([Replies(2, 0), Replies(2, 0)], 0, False),
+        ([Replies(2, 2), Replies(1, 0)], 1, False),
+        ([Replies(2, 1)], 1, False),
+        ([Replies(2, 2, True)], 2, False),
+        ([Replies(1, 0)], 1, True),
+        ([Replies(2, 1, True)], 1, True),
+        ([Replies(2, 2), Replies(1, 1, True)], 1, True),
     ],
 )
-def test_a_server_with_text_and_no_hash_takes_only_its_own_or_one_that_goes_with_text(heard, fleet):
+def test_a_server_with_text_and_no_hash_takes_only_its_own_or_one_that_goes_with_text(heard, fleet, works):
     agreement = Agreement(1)
     agreement.holds_text = lambda: True
     for name, theirs in zip("bc", heard, strict=False):
         agreement.heard(name, theirs)
-    assert (agreement.replies.fleet, not agreement.objection) == (fleet, fleet == 1)
+    assert (agreement.replies.fleet, not agreement.objection) == (fleet, works)

@@ -44,13 +44,34 @@ def test_only_its_own_phone_waits_for_a_prompt_to_be_counted_at_a_takeover(monke
     assert acks[0].position == held
 
 
-def test_a_standby_has_the_prompts_of_running_replies_read_before_it_takes_over(monkeypatch):
+@pytest.fixture
+def read(monkeypatch):
+    """The prompts that each verifier was last asked to read ahead."""
     read = {}
 
     def read_ahead(verifier, requests):
         read[verifier] = {request.text for _, request in requests}
 
     monkeypatch.setattr(Accelerator, "read_ahead", read_ahead, raising=False)
+    return read
+
+
+def test_a_standby_keeps_no_count_for_replies_that_riders_have_left_since_they_would_crowd_out_the_rest(read):
+    sim, left = running({"count": 1, "reply_tokens": 3000}), wire.Request("left behind", 1, 3000)
+    (probe := Probe(sim)).ask(left)
+    sim.run_for(0.5)
+    probe.link.close()
+    standby = sim.members()[1].verifier
+    both = read[standby]
+    assert len(both) == 2
+    sim.run_for(15)
+    assert read[standby] == both - {left.text}
+    Probe(sim).resume(left, 0)
+    sim.run_for(1)
+    assert read[standby] == both
+
+
+def test_a_standby_has_the_prompts_of_running_replies_read_before_it_takes_over(read):
     sim = running(6)
     Probe(sim).ask(SLOW)
     Probe(sim, name="brief").ask(wire.Request("soon over", 1, 1))

@@ -7,32 +7,46 @@ guard, and gives its hash up for one that goes with text.
 
 Text of the last release has no hash, and no count of servers can say which engine made it. So a server that holds text
 and has no hash, or meets one that may send it such text, is *in doubt*. It keeps no hash until its engine has
-reproduced saved replies (`audit`), or another server's has.
+reproduced saved replies (`audit`), or another server has *vouched* for it: one whose hash goes with text, or one of the
+last release that gives the same trial replies (`canvass`). Until then, it makes no tokens while any server's differ.
 
 A server with another hash makes no tokens, but still holds its copies, so that no recovery has to wait for it. Text
 passes only between servers that have settled on the same hash, so no reply is continued by an engine that differs.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import Replies
+from draftcell.protocol.phone import Request
 from draftcell.replication.context import logger
+
+DIFFERS = "the engine of %s gives other trial replies than this server's, with the same model"
+OTHER_REPLIES = "its engine gives other trial replies than {}, with the same model, so it makes no tokens"
 
 
 class Agreement:
     """Owns the fleet's hash, and what the other servers last said of their own."""
 
-    def __init__(self, own: int = 0, fleet: int = 0, keep: Callable[[int], object] = lambda fleet: None) -> None:
-        """0 is no hash, as of a built-in model. `keep` saves the fleet's for the next start."""
+    def __init__(
+        self,
+        own: int = 0,
+        fleet: int = 0,
+        keep: Callable[[int], object] = lambda fleet: None,
+        trials: Sequence[tuple[Request, list[int]]] = (),
+    ) -> None:
+        """0 is no hash, as of a built-in model. `keep` saves the fleet's for the next start. `own` is of `trials`."""
+        self.trials = trials
         self.holds_text: Callable[[], bool] = bool
         self.auditing: Callable[[], bool] = bool
+        self.awaited: Callable[[], list[str]] = list
         self.refuted = False  # its engine differs from a saved reply
-        self._reproduced = False  # some saved text, however little
+        self.vouched = False
+        self.last_release: dict[str, bool] = {}  # its servers, and whether each has given other trial replies
         self._replies = Replies(own, fleet) if own else None
         self._keep = keep
-        self._others: dict[str, int] = {}
+        self._others: dict[str, Replies] = {}
 
     @property
     def replies(self) -> Replies | None:
@@ -50,18 +64,48 @@ class Agreement:
         """Why this server may make no tokens, or nothing."""
         if (ours := self._replies) is None:
             return ""
-        if self.refuted and ours.doubt:
+        if ours.fleet and not ours.doubt:
+            return "" if ours.own == ours.fleet else OTHER_REPLIES.format("the fleet's")
+        if self.refuted:
             return "its engine does not give the saved replies, with the same model, so it makes no tokens"
-        if ours.own == ours.fleet or not (ours.fleet or self._others) or (ours.doubt and self._reproduced):
+        if self.vouched:
             return ""
-        others = "the fleet's" if ours.fleet else f"that of {', '.join(sorted(self._others))}"
-        return f"its engine gives other trial replies than {others}, with the same model, so it makes no tokens"
+        if disputed := self.disputed():
+            return OTHER_REPLIES.format(f"that of {', '.join(disputed)}")
+        if ours.doubt and (awaited := self.awaited()):
+            return f"its engine is being compared with that of {awaited[0]}, and makes no tokens until then"
+        return ""
 
-    def reproduced(self, enough: bool) -> None:
-        """Its engine gives all the saved replies that it was tried on."""
-        self._reproduced = True
-        if enough and (ours := self._replies) is not None and ours.doubt:
+    def knows(self, name: str) -> bool:
+        """How that server's engine compares with this one's."""
+        return name in self._others or self.last_release.get(name, False)
+
+    def disputed(self) -> list[str]:
+        """The servers that stand for another engine. One whose hash goes with text stands for that, not for its own."""
+        own = self._replies.own if self._replies else 0
+        names = [name for name, theirs in self._others.items() if (theirs.fleet if theirs.firm else theirs.own) != own]
+        return sorted(names + [name for name, differs in self.last_release.items() if differs])
+
+    def confirmed(self) -> None:
+        """Its engine is the one that goes with the text."""
+        if (ours := self._replies) is not None and ours.doubt:
             self._settle(Replies(ours.own, ours.own, firm=True))
+
+    def compared(self, name: str, same: bool) -> None:
+        """That server of the last release has checked the trial replies."""
+        if same:
+            self.vouched = True
+        elif name in self.last_release:
+            self.last_release[name] = True
+            logger.warning(DIFFERS, name)
+
+    def review(self, in_fleet: Callable[[str], object]) -> None:
+        """Call often. Its own text comes before another server's word, which may rest on other text or on none."""
+        if self.in_doubt:
+            self._others = {name: theirs for name, theirs in self._others.items() if in_fleet(name)}
+            self.last_release = {name: differs for name, differs in self.last_release.items() if in_fleet(name)}
+            if self.vouched and not (self.auditing() or self.refuted):
+                self.confirmed()
 
     def heard(self, name: str, theirs: Replies | None) -> bool:
         """False if that server has settled on another hash. Those of the last release have none to compare."""
@@ -71,14 +115,18 @@ class Agreement:
             self._replies = ours = replace(ours, doubt=True)
             if ours.fleet:
                 self._keep(0)
+        before = self._others.pop(name, None)
         if theirs is None:
+            self.last_release.setdefault(name, False)
             return True
-        if theirs.own not in (self._others.pop(name, None), ours.own):
-            logger.warning("the engine of %s gives other trial replies than this server's, with the same model", name)
-        shared = theirs.fleet or theirs.own in (ours.own, *self._others.values())
+        self.last_release.pop(name, None)
+        if theirs.own not in (before and before.own, ours.own):
+            logger.warning(DIFFERS, name)
+        shared = theirs.fleet or theirs.own in (ours.own, *(other.own for other in self._others.values()))
         offered = theirs.fleet or theirs.own
-        self._others[name] = theirs.own
+        self._others[name] = theirs
         if theirs.firm and not ours.firm:
+            self.vouched |= offered == ours.own
             # Its own text comes first: the other server may have checked its engine only against text of its own.
             if self.auditing() or (self.refuted and offered == ours.own):
                 return offered == ours.own
@@ -91,6 +139,6 @@ class Agreement:
         self._replies = ours
         if not ours.doubt:
             self._keep(ours.fleet)
-        if objection := self.objection:
+        if not ours.doubt and (objection := self.objection):
             logger.warning("this server: %s", objection)
         return ours

@@ -2,6 +2,7 @@
 
 The engine makes no token for a cell before some of its text is checked. One difference bars it while that session
 is kept. Once it has reproduced as many tokens as the trial replies have, its hash is the one that goes with the text.
+If another server has vouched for it, one check is enough.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -86,8 +87,8 @@ class Audit:
             if replay.matched >= ENOUGH_TOKENS:
                 break
         self._next_at = self._clock.time() + REST_S
-        if matched := sum(self._matched.values()):
-            agreement.reproduced(enough=matched >= ENOUGH_TOKENS)
+        if agreement.vouched or sum(self._matched.values()) >= ENOUGH_TOKENS:
+            agreement.confirmed()
 
     def _submit_next(self, steps: Iterator[Step]) -> None:
         step = next(steps, None)

@@ -5,6 +5,7 @@ from functools import partial
 
 from draftcell.cell.agreement import Agreement
 from draftcell.cell.audit import Audit
+from draftcell.cell.canvass import SERIALS, Canvass
 from draftcell.cell.cell import Cell
 from draftcell.cell.former import FormerCandidates
 from draftcell.cell.handover.lag import Stalls
@@ -28,6 +29,7 @@ from draftcell.ports import Clock, Disk, Network, Records
 from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
+from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context, logger
@@ -69,6 +71,7 @@ class Node:
         self.copies = Copies(disk, clock, fleet.retention_s)
         greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
+        self._canvass = Canvass(self._peers, verifier.max_batch_tokens)
         self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
         cost = VerifierCost(slots(verifier))
@@ -114,7 +117,7 @@ class Node:
 
     def compare_engines(self, agreement: Agreement) -> None:
         """Call before any link opens. From then on the verifier works only while the agreement has no objection."""
-        self._peers.agreement = agreement
+        self._peers.agreement, agreement.awaited = agreement, self._canvass.awaited
         agreement.holds_text = lambda: any(copy.table for copy in self.copies.values())
         self.resources.loop.runner.objection = lambda: agreement.objection
         agreement.auditing = self.resources.loop.auditing = Audit(
@@ -226,6 +229,7 @@ class Node:
         self.resources.stalls.tick(now, next_at)
         self._clock.call_at(next_at, self._tick)
         self._peers.tick(now, elapsed_s)
+        self._canvass.tick(now)
         self._listener.tick(now, elapsed_s)
         self._probes.tick(now, self.cells, self.resources.fleet)
         for cell in self.cells.values():
@@ -240,10 +244,11 @@ class Node:
         self.copies.tick(now, self.resources.fleet.retention_s)
 
     def _running_elsewhere(self) -> Iterator[tuple[bytes, Request]]:
-        """The replies under way in the cells that this server may have to take over."""
+        """The replies under way in the cells that this server may have to take over, and would keep seats for."""
         for cell in self.cells.values():
             if cell.service is None:
-                sessions = cell.context.copy.table.sessions.values()
+                table = cell.context.copy.table
+                sessions = (each for each in table.sessions.values() if each.touched >= table.clock - int(SEAT_KEPT_S))
                 yield from ((session.id, session.head.request) for session in sessions if not session.finish)
 
     def _calm(self, now: float) -> bool:
@@ -280,6 +285,8 @@ class Node:
             stock.starting = resources.starting()
             self._send(sender.name, stock)
             resources.loop.wake()
+        elif isinstance(message, peer.Lent) and message.serial < SERIALS:
+            self._canvass.lent(sender.name, message, self._clock.time())
         elif (cell := self.cells.get(message.cell)) is not None:
             if isinstance(message, peer.Offer | peer.Lent):
                 resources.loop.catch_up()

@@ -20,6 +20,7 @@ from draftcell.models.base import Verifier
 from draftcell.models.load import PLUGIN, load_verifier, try_engine
 from draftcell.models.plugin.identity import files_of, identity
 from draftcell.models.plugin.interfaces import EngineError
+from draftcell.models.plugin.rehearsal import REQUESTS
 from draftcell.ports import Clock
 from draftcell.settings import ModelSettings
 from draftcell.storage.files import write_durably
@@ -103,7 +104,7 @@ class TrialRecord:
             self._unsaved[REPLIES_FILE_NAME] = kept.sealed()
             self.save()
 
-        self.agreement = Agreement(own, kept.fleet, keep)
+        self.agreement = Agreement(own, kept.fleet, keep, list(zip(REQUESTS, kept.own, strict=True)))
 
     def _read(self, name: str) -> bytes | None:
         with suppress(OSError):
