@@ -26,17 +26,23 @@ since it would most likely cost the helper's riders two restarts too.
 A phone that asked the same again was still told `bad_request`, without its saved tokens, as the tester of this fix found. The engine's objection was given before the session was looked for.
 An objection now stops only a new session, so asking again is like resuming: `test_asking_again_for_a_reply_that_the_primarys_engine_fails_on_is_like_resuming_it`.
 
+With `lend = false` no other engine was asked, so the reply still ended. It is now passed to a standby, which has its text on disk anyway. So no prompt travels further than before.
+A standby of 0.3.0 refuses, and the reply then gets its error.
+
 ## What is left
 
-With `lend = false` no other engine may be asked, so the reply ends. So does one that crashes only the primary's engine. Its tokens stay saved, and it can be resumed after a minute or a failover.
+A reply that crashes only the primary's engine ends. Its tokens stay saved, and it can be resumed after a minute or a failover.
+Nothing tells it from one that crashes every engine, and to try that one on a helper would stop the helper's own riders for two restarts.
 To hand the cell over instead would let any request that fails everywhere depose each primary in turn.
 
 ## The tests
 
 In `tests/sim/test_prefill.py`: `test_a_reply_that_its_helper_fails_on_goes_on_elsewhere`, `test_a_lender_that_fails_on_every_request_ends_no_reply`,
 `test_a_request_that_no_engine_can_answer_is_soon_ended_by_the_primarys_own` and `test_a_helpers_late_mask_costs_one_turn_and_moves_no_text`.
-Then `test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_elsewhere` and the two that follow it. `test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_without_lending` is expected to fail.
+Then `test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_elsewhere` and the two that follow it. Without lending, `test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_without_lending` and the next.
+`test_a_reply_that_crashes_only_the_primarys_engine_goes_on_elsewhere` is expected to fail.
 
 ## What it cost
 
 A request that fails on every engine is tried on up to three, and may be prefilled on each. In the simulator, with a prompt of 8 kB, its error came after 3.3 s, where it had come within 2 s.
+Without lending it is now tried on a standby too. The checker of histories counts a second verifier without lending as a broken `bench` rule, so it would reject a run with caches in which that happens.

@@ -387,7 +387,7 @@ def test_a_reply_that_every_engine_fails_on_is_tried_on_one_other_at_most(cache,
     failed = [fail_on(machine, request) for machine in sim.machines.values()]
     sim.run_for(7)
     assert errors == [("bad_request", sim.primary().name)]
-    assert sum(map(bool, failed)) == 1 + lend
+    assert sum(map(bool, failed)) == 2
 
 
 @pytest.mark.parametrize("away_s", [0, 3, 15])
@@ -407,8 +407,8 @@ def test_asking_again_for_a_reply_that_the_primarys_engine_fails_on_is_like_resu
         sim.run_for(1)
         again.send(wire.Alive())
     assert again.tokens() == simulated.target(simulated.LONG)[: len(again.tokens())]
-    assert len(again.tokens()) > saved + 10 if lend else len(again.tokens()) == saved > 0
-    assert [error.code for error in again.all(wire.Error)] == ([] if lend else ["bad_request"])
+    assert len(again.tokens()) > saved + 10
+    assert not again.all(wire.Error)
 
 
 def test_a_reply_that_crashes_the_primarys_engine_is_given_to_no_other():
@@ -419,12 +419,36 @@ def test_a_reply_that_crashes_the_primarys_engine_is_given_to_no_other():
     assert errors == [("bad_request", CRASHES)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without lending, no other engine may be asked")
-def test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_without_lending():
-    sim, errors, request = with_one_sick_reply(cache=False, lend=False)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it might cost another server's riders two restarts")
+def test_a_reply_that_crashes_only_the_primarys_engine_goes_on_elsewhere():
+    sim, errors, request = with_one_sick_reply(cache=False)
     fail_on(sim.primary(), request)
+    sim.primary().verifier.objection = lambda asked: CRASHES * (asked == request)
     sim.run_for(7)
     assert errors == []
+
+
+@pytest.mark.parametrize("every", [False, True], ids=["one reply", "every reply"])
+@pytest.mark.parametrize("cache", [False, True])
+def test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_without_lending(cache, every):
+    sim, errors, request = with_one_sick_reply(cache, lend=False)
+    fail_on(sim.primary(), None if every else request)
+    sim.run_for(10)
+    assert (errors, len(simulated.flowing(sim))) == ([], 6)
+    checkers = [machine for machine in sim.machines.values() if machine.node.lender.sequences]
+    assert checkers and all(machine in sim.members() for machine in checkers)
+    # The checker of caches allows no second verifier without lending, as its engines never fail.
+    for session in sim.primary().node.copies[0].table.sessions.values():
+        assert session.tokens.tolist() == simulated.target(session.head.request)[: len(session.tokens)]
+
+
+@pytest.mark.parametrize("cache", [False, True])
+def test_a_reply_that_standbys_of_the_last_release_refuse_to_check_gets_its_error(cache, monkeypatch):
+    sim, errors, request = with_one_sick_reply(cache, lend=False)
+    monkeypatch.setattr("draftcell.cell.node.Node._own", lambda node, cell: [])
+    fail_on(sim.primary(), request)
+    sim.run_for(7)
+    assert errors == [("bad_request", sim.primary().name)]
 
 
 def test_a_helpers_late_mask_costs_one_turn_and_moves_no_text(monkeypatch):

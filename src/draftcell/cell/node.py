@@ -1,6 +1,6 @@
 """One server, free of sockets and clocks: the cells that it holds, its verifier, and its links."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial
 
 from draftcell.cell.agreement import Agreement
@@ -269,6 +269,11 @@ class Node:
         stalls = self.resources.stalls
         return self.resources.loop.runner.may_help(self._clock.time(), stalls.woke_at) and not stalls.stalling
 
+    def _own(self, cell: int) -> list[Container[bytes]]:
+        """The sessions that it checks even without lending: those that began here, and its copy of that cell's."""
+        held = [self.copies[cell].table.sessions] if cell in self.cells else []
+        return [*held, *(scheduler.placement.began for scheduler in self.resources.loop.schedulers)]
+
     def _receive(self, sender: Member, message: PeerMessage) -> None:
         resources = self.resources
         if self._stopped:
@@ -277,8 +282,7 @@ class Node:
             if (resources.prefill.needed or (resources.fleet.lend and not resources.draining)) and self._may_help():
                 self.lender.offers.needed(sender.name, message.cell)
         elif isinstance(message, peer.Borrow):
-            began = [scheduler.placement.began for scheduler in resources.loop.schedulers]
-            self.lender.borrowed(sender.name, message, None if resources.fleet.lend else began)
+            self.lender.borrowed(sender.name, message, None if resources.fleet.lend else self._own(message.cell))
             resources.loop.wake()
         elif isinstance(message, peer.Warm):
             stock = self.lender.stock(message, resources.checked(), self._may_help(), resources.draining)

@@ -38,13 +38,15 @@ class Overflow:
         self._owed: dict[Helper, float] = {}
         self.seats: dict[Helper, Flags] = {}  # for each helper that may check only these
 
-    def review(self, own: Stock, lenders: list[str], origins: dict[int, str], running: int, now: float) -> int:
+    def review(
+        self, own: Stock, lenders: list[str], standbys: list[str], origins: dict[int, str], running: int, now: float
+    ) -> int:
         """Returns how many of the cell's sessions are now counted as checked elsewhere. `origins` goes by seat."""
         overfull = running and own.sessions > ROUND_S * own.turns_s
-        if not lenders:
-            self._helpers.passed_on.clear()
-        self._helpers.follow([*(lenders if overfull or self._helpers.passed_on else ()), *origins.values()], now)
-        pool = [helper for helper in self._helpers.up() if helper.stock.hashes and not helper.stock.leaving]
+        asked = (lenders or standbys) if self._helpers.passed_on else lenders if overfull else []
+        self._helpers.follow([*asked, *origins.values()], now)
+        able = (helper for helper in self._helpers.up() if helper.stock.hashes and not helper.stock.leaving)
+        pool = [helper for helper in able if lenders or helper.name in origins.values()]
         loads = np.array([(stock.sessions, stock.turns_s) for stock in (own, *(helper.stock for helper in pool))])
         taken, self._round_s = spill(loads[:, 0], loads[:, 1])
         taken *= running / max(own.sessions, 1)

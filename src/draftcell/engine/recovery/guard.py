@@ -97,7 +97,9 @@ class RecoveryGuard:
         if due and not placement.prefill.needed:
             around, self._reviewed_at = self._surroundings(), now
             origins = placement.origins(now)
-            placement.spilled = self.overflow.review(around.own, around.lenders, origins, around.running, now)
+            placement.spilled = self.overflow.review(
+                around.own, around.lenders, around.standbys, origins, around.running, now
+            )
         elif due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
             self._review(now)
         helpers.tick(now, elapsed_s, placement.texts)
@@ -193,6 +195,7 @@ class RecoveryGuard:
             return
         helpers.changed = False
         holdings = self._holdings = Holdings(placement, around.own, helpers.up(), around.lenders)
+        placement.stand_ins = [] if around.lenders else around.standbys
         rehost(placement, holdings, now)
         if placement.homeless:
             placement.homeless = False

@@ -60,7 +60,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
 
     cached = (cold <= little) & ~(holdings.leaving[:, None] & drawn)
     favour = np.where(cached, -NEVER * (2 - holdings.leaving[:, None]), NEVER * holdings.leaving[:, None])
-    favour[~holdings.checkers] = np.inf
+    favour[~(holdings.checkers[:, None] | (holdings.rows(placement.stand_ins)[:, None] & passed_on))] = np.inf
     favour[0, shed] = 2 * NEVER
     for row, helper in enumerate(holdings.helpers, start=1):
         if barred := placement.barred(helper):

@@ -61,6 +61,7 @@ class Placement:
         self.most_at_home = inf  # texts that this verifier has turns for, beside those of other cells
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
         self.spilled = 0  # sessions whose turns overflow to other verifiers, if there are no caches
+        self.stand_ins: list[str] = []  # without lending, the standbys: they may check a reply that is passed on
         self.prefill = prefill
         self._helpers = helpers
         self._left_s = left_s
@@ -297,9 +298,11 @@ class Placement:
             self.hosted[seat] = lacks <= (top_up if helper.rank[seat] == Rank.NONE else 0)
 
     def lacking(self, helper: Helper, seat: int) -> None:
-        """The helper could not check a turn."""
+        """The helper could not check a turn. A stand-in of the last release never will, so none is asked twice."""
         helper.clear(seat)
         if seat in self.texts and self.host[seat] == helper.number:
+            if helper.name in self.stand_ins:
+                self._helpers.objectors.get(self.texts[seat].entry.key, set()).add(helper.name)
             self._unhost(seat)
 
     def pass_on(self, seat: int, session: Session, reason: str, now: float) -> bool:
