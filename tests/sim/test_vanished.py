@@ -25,3 +25,13 @@ def test_jumps_of_a_servers_clock_close_no_link():
         sim.faults.clock_jump(sim.members()[1])
         sim.run_for(1)
     assert sum(link.host is not None for link in before) == 4
+
+
+def test_the_bench_frees_a_vanished_phones_sockets_only_after_every_server_has_given_them_up():
+    sim = running(1, duration_s=2000)
+    links = sim.riders[0].phone.links
+    sim.riders[0].vanish()
+    sim.run_for(665)
+    assert linked(sim) == [0, 0, 0] and links.any_open
+    sim.run_for(60)
+    assert not links.any_open

@@ -11,8 +11,11 @@ from draftcell.client.session import Listener
 from draftcell.lab.phones.asking import asker_for
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw
 from draftcell.ports import Clock, Network, Timer
+from draftcell.protocol.limits import PING_EVERY_S, PRIMARY_PINGS
 from draftcell.protocol.phone import Ack, Admit, Error, Refuse, Request, session_id
 
+# By then every server has given up a vanished phone's links. An hour's worth would use up this machine's ports.
+SOCKETS_KEPT_S = (PRIMARY_PINGS + 2) * PING_EVERY_S
 PAUSE_AFTER_ERROR_S = 1.0
 
 
@@ -81,6 +84,7 @@ class Rider(Listener):
     def vanish(self) -> None:
         if phone := self._depart():
             phone.vanish()
+            self._vanishing = self._clock.call_at(self._clock.time() + SOCKETS_KEPT_S, phone.links.close)
 
     def admitted(self) -> None:
         self._note("admit", session=self._session)
