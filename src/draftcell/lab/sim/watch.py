@@ -134,7 +134,8 @@ class Watch:
             self._fail(f"the record of cell {cell} went from epoch {before.epoch} to {record.epoch}")
         if self._cluster.store.tampered and self._forgotten(cell, record):
             del self._leaders[cell, record.epoch]
-        if before is not None and before.newer_than(record) and self._cluster.store.tampered:
+        older = before is not None and before.newer_than(record) and self._cluster.store.tampered
+        if before is not None and older and self._outdated(cell, record, before):
             return  # it landed on a rolled-back record, and vouches for no more than that one did
         self._records[cell] = record
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
@@ -145,12 +146,22 @@ class Watch:
 
     def _forgotten(self, cell: int, record: Record) -> bool:
         """Its epoch was served by a process that has died, and no disk has any trace of that. So it may come again."""
-        leader, machines = self._leaders.get((cell, record.epoch)), self._cluster.machines
-        if leader in (None, record.primary) or any(m.process.alive and m.member == leader for m in machines.values()):
+        leader = self._leaders.get((cell, record.epoch))
+        if leader in (None, record.primary) or leader in self._running():
             return False
-        logs = (held.entries for each in machines.values() if (held := each.folder.contents.get(cell)))
-        known = (entries.decode(body).record for log in logs for body in log)
-        return not any(each is not None and each.epoch >= record.epoch for each in known)
+        return not any(each.epoch >= record.epoch for each in self._on_disks(cell))
+
+    def _outdated(self, cell: int, record: Record, latest: Record) -> bool:
+        """A process or a disk may know of a later record. If none can, this one is all that the cell has to go by."""
+        running = not self._running().isdisjoint((latest.primary, *latest.backers))
+        return running or any(each.newer_than(record) for each in self._on_disks(cell))
+
+    def _running(self) -> set[Member]:
+        return {machine.member for machine in self._cluster.machines.values() if machine.process.alive}
+
+    def _on_disks(self, cell: int) -> Iterable[Record]:
+        logs = (held.entries for each in self._cluster.machines.values() if (held := each.folder.contents.get(cell)))
+        return filter(None, (entries.decode(body).record for log in logs for body in log))
 
     def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine, int], Lengths]) -> str:
         """The members that lack these tokens, if that is more than the record allows."""

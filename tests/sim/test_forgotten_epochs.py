@@ -1,0 +1,48 @@
+"""The store and every disk go back together, so that the cell goes on in an epoch before its latest."""
+
+import pytest
+from simulated import LONG, Probe, running, target
+
+from draftcell.lab.sim.custody import Custody
+from draftcell.lab.sim.world import ViolationError
+from draftcell.replication import quorum
+
+
+def gone_back():
+    """Nothing is shown after the backups, so they have every token."""
+    sim = running({"count": 2, "reply_tokens": 10, "think_s": 100}, servers=6, for_s=0)
+    Custody(sim, sound=True)
+    sim.run_for(5)
+    values, backups = dict(sim.store.values), {each: each.folder.copy() for each in sim.machines.values()}
+    sim.faults.inject("kill")()
+    sim.run_for(1)
+    sim.settle()
+    for _ in range(2):
+        sim.faults.inject("kill")
+        sim.run_for(3)
+    latest = sim.record(0)
+    starts = [sim.faults.restore(*each) for each in backups.items()]
+    sim.store.restore(values)
+    for start in starts:
+        start()
+    sim.run_for(5)
+    assert sim.serving() and sim.record(0).epoch < latest.epoch and sim.record(0).names != latest.names
+    return sim
+
+
+def test_the_cell_is_judged_by_the_record_that_it_now_has():
+    sim = gone_back()
+    (probe := Probe(sim)).ask(LONG)
+    sim.run_for(3)
+    assert probe.tokens() and probe.tokens() == target(LONG)[: len(probe.tokens())]
+
+
+def test_an_ack_that_skips_the_standbys_of_that_record_is_caught(monkeypatch):
+    sim = gone_back()
+    _, *standbys = sim.members()
+    monkeypatch.setattr(quorum, "_least", lambda followers, _: max(each.confirmed for each in followers.values()))
+    sim.faults.etcd_down()
+    for standby in standbys:
+        sim.faults.full_disk(standby)
+    with pytest.raises(ViolationError, match=f"the listed {standbys[0].name} and {standbys[1].name} has not synced"):
+        Probe(sim).ask(LONG)
