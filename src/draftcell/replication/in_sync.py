@@ -58,6 +58,9 @@ class InSyncSet:
         self._judge(now)
         hopeful = [f for f in self._answering if f.name not in self.late or f.catching_up]
         hopeful.sort(key=lambda follower: follower.name in self.late or follower.name in self._unsteady)
+        ailing = all(each.condition and not each.condition.healthy for each in hopeful[: context.standbys])
+        if ailing and hopeful[context.standbys :] and not context.condition().willing:
+            hopeful.sort(key=lambda follower: follower.name in self.late or follower.ailing)  # one must take the cell
         leaving.sort(key=lambda follower: follower.stalled)
         # Without any standby the cell would stop, so a draining one must do until another answers.
         self.preferred = [follower.name for follower in hopeful[: context.standbys] or leaving[:1]]

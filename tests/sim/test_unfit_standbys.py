@@ -1,0 +1,21 @@
+"""A primary that must leave its cell needs a standby that can serve it."""
+
+import pytest
+from simulated import flowing, running
+
+
+@pytest.mark.parametrize("standbys", [1, 2])
+@pytest.mark.parametrize("fault", ["drain", "hang_verifier"])
+def test_the_reserve_is_listed_if_no_standby_has_a_working_verifier(fault, standbys):
+    sim = running(standbys=standbys, servers=standbys + 2)
+    for standby in sim.members()[1:]:
+        sim.faults.inject("kill", standby)()
+        sim.run_until(lambda standby=standby: standby.process.alive, 1, "a restart", step_s=0.001)
+        sim.faults.inject("hang_verifier", standby)
+        sim.run_for(6)
+    *_, reserve = sim.machines.values()
+    assert reserve not in sim.members()
+    sim.faults.inject(fault)
+    sim.run_until(lambda: sim.primary() is reserve, 5, "the handover")
+    assert len(flowing(sim)) == 6
+    sim.conclude()
