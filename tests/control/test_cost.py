@@ -46,3 +46,11 @@ def test_short_prompts_in_uneven_batches_never_make_prefill_look_free(seed):
         prefilled = 256 if batch == 5 else 15 * (batch % 200 == 0)
         cost.observe(2, rng.randint(0, 8), (0.03 + 0.0001 * prefilled) * rng.uniform(1, 1.2), prefilled)
         assert batch < 5 or 0.00005 < cost.prefill_token_s < 0.0003
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_long_uneven_prefills_do_not_hide_the_fixed_cost(seed):
+    cost, rng = VerifierCost(1), random.Random(seed)
+    for prefilled in [0] * 4 + [rng.choice((0, 20, 60, 250)) for _ in range(40)]:
+        cost.observe(1, 0, (0.01 + 0.002 * prefilled) * rng.uniform(1, 1.5), prefilled)
+        assert cost.predict(1, 0) > 0.015 / 2  # or a usual batch would count as slow

@@ -1,6 +1,6 @@
 """What a batch costs on one verifier, learnt from the batches that it has run."""
 
-from math import sqrt
+from math import inf, sqrt
 
 import numpy as np
 
@@ -12,6 +12,7 @@ GUESS_S = 0.03  # until the first batch ends
 LEAST_PREFILL_S = 1e-7
 DELAY_SMOOTHING = 0.05
 DOUBT = 4  # standard errors
+LEAST_PART = 0.9  # of the shortest batch's time, that the fit must predict for it
 FIRST_CHUNK = 256  # tokens
 QUICK_BATCHES = 5  # in a row that take under half their predicted time, after which the past is forgotten
 
@@ -25,6 +26,7 @@ class VerifierCost:
 
     The fit is by fading least squares. Short prompts say little about prefill, whose fitted cost can then fall to
     nothing. So that cost is never put below its own doubt, and `most_prefill` bounds a batch whatever it is.
+    The noise of long prefills can likewise swallow the fixed cost, so the shortest batch sets a floor for that.
     """
 
     def __init__(self, max_batch: int) -> None:
@@ -36,6 +38,7 @@ class VerifierCost:
         self._fitted_prefill_s = LEAST_PREFILL_S
         self._proven_tokens_s = 0.0  # the quickest prefill of any batch, with all of its time counted
         self._largest_prefill = 0
+        self._shortest = inf, (0, 0, 0)  # of all batches: its time, and its sequences, drafts and prefill
         self.busy_s = self.prefill_s = 0.0  # in all its batches so far
         self._error = 0.0  # of a prediction, as a part of it
         self._batches = 0
@@ -49,6 +52,7 @@ class VerifierCost:
         self._fresh.append((1, sequences, drafted, prefilled, seconds))
         self._batches += 1
         self.busy_s += seconds
+        self._shortest = min(self._shortest, (seconds, (sequences, drafted, prefilled)))
         self.prefill_s += prefilled * self._fitted_prefill_s
         ratio = seconds / self.predict(sequences, drafted, prefilled)
         if self._batches > REFIT_EVERY:
@@ -94,6 +98,8 @@ class VerifierCost:
         costs = np.zeros(4)
         costs[terms] = fit
         costs = np.maximum(costs, (1e-5, 0, 0, LEAST_PREFILL_S))
+        shortest_s, shape = self._shortest
+        costs[0] = max(costs[0], LEAST_PART * shortest_s - costs[1:] @ shape)
         self.fixed_s, self.per_sequence_s, self.per_token_s, self._fitted_prefill_s = costs.tolist()
         self.prefill_token_s = self._fitted_prefill_s
         if self._proven_tokens_s:
