@@ -10,7 +10,7 @@ With no fault, a cell was handed over after 1.8 s "as its verifier has become sl
 
 ## What caused it
 
-The verifier had one slot, batches of 10 to 15 ms, and prefills of up to 0.7 s that varied as much. The noise of those swallowed the fixed cost, whose fit fell to under 1 ms.
+The verifier had one slot, batches of 10 to 15 ms, and far longer prefills that varied as much. The noise of those swallowed the fixed cost, whose fit fell to under 1 ms.
 Every usual batch then took many times as long as was predicted. The server also reported room for 6,535 sessions, where it had room for about 110.
 
 ## The fix

@@ -1,5 +1,7 @@
 """The running sessions of a cell that this server leads: drafts come in, sequences go to a batch, acks go out."""
 
+from collections import deque
+
 import numpy as np
 
 from draftcell.control.base import Outcome, Room
@@ -48,6 +50,7 @@ class CellScheduler:
         self.deadlines = Deadlines(self.controller, self._deadlines_bind)
         self._acks = Acks(outbox, self.controller.uploads)
         self._accounts = accounts
+        self._ending: deque[float] = deque()  # for each reply whose last ack is held, when the one before went out
         self.verifier = verifier
 
     @property
@@ -125,9 +128,9 @@ class CellScheduler:
         return self.controller.ready(now) if self.serving(now) else 0
 
     def longest_wait_s(self, now: float) -> float:
-        """Since a running session's last ack went out."""
+        """Since an ack went out, among the sessions that are owed another."""
         acked_at = np.frombuffer(self.meter.served_at)[self.controller.active]
-        return now - float(acked_at.min()) if len(acked_at) else 0.0
+        return now - float(acked_at.min(initial=min(self._ending, default=now)))
 
     def checkable(self) -> Flags | None:
         """The seats that the policy may choose for a turn at home, or None for all."""
@@ -230,6 +233,8 @@ class CellScheduler:
     def _finish(self, seat: Seat, session: Session, now: float) -> None:
         """The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long."""
         self.meter.finished(seat.number, now, session.finish, len(session.tokens))
+        self._ending.append(self.meter.served_at[seat.number])
+        self.outbox.when_saved(self._ending.popleft)
         self._end_turns(seat, now)
         seat.settle(finished=True)
         self.placement.began.pop(session.id, None)

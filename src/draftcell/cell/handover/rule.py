@@ -13,7 +13,7 @@ from typing import NamedTuple
 from draftcell.control.estimates.budget import most_waited_s
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
-from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S
+from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 
 TOO_LONG_S = PROMISED_WAIT_S - ANSWER_S  # a move itself adds that much: the swap, the merge and the phones' resumes
 STALLED_S = TOO_LONG_S / 2  # a delay that is enough for a primary to be failing
@@ -101,6 +101,11 @@ def gap_s(round_trip_s: float, lag_s: float, batch_s: float, running_s: float, p
 
 
 def timely(own: Plight, gap_s: float, overdue: bool) -> bool:
-    """A planned move is made when waits are at their shortest. If that is `overdue`, it need only break none."""
+    """A planned move is made when waits are at their shortest. If that is `overdue`, it need only break none.
+
+    The gap is an estimate. Waits grow throughout a long batch, so a move in its first half gains slack at no cost.
+    """
     shortest = own.wait_s + gap_s <= own.load.longest_wait_s(gap_s) + own.load.batch_s
-    return not own.sessions or ((shortest or overdue) and not own.wait_s < PROMISED_WAIT_S < own.wait_s + gap_s)
+    slack_s = min(max(own.load.batch_s - HEARTBEAT_S, 0.0) / 2, LATE_S)
+    breaks = own.wait_s < PROMISED_WAIT_S < own.wait_s + gap_s + slack_s
+    return not (own.sessions or own.wait_s) or ((shortest or overdue) and not breaks)
