@@ -216,6 +216,10 @@ class Cell:
         role = self.replica.role
         if not isinstance(role, Primary) and role.follows(sender, prepare.epoch):
             reached = reach.answering(self.connections, prepare.phones, now)
+            loop = self._resources.loop
+            doubted = prepare.slower or loop.runner.slow or self.condition().lacks(len(self.connections))
+            if prepare.planned and doubted:
+                loop.runner.probe_again(now, loop.has_work)  # with none, it would never learn that it has become quick
             waiting_for = self._get_ready(now) if prepare.planned else ""
             pace = self._resources.prefill.pace
             if prepare.tight:
@@ -229,8 +233,6 @@ class Cell:
         The primary asks ten times a second for as long as it wants to hand over, and goes ahead once nothing is.
         """
         role, runner = self.replica.role, self._resources.loop.runner
-        if self.condition().lacks(len(self.connections)) or runner.slow:
-            runner.probe_again(now)  # with no work, it would never learn that it has become quick
         if runner.slow:
             return "its verifier is slow"
         guest = self._resources.lender.texts.cells[self.settings.id]

@@ -34,6 +34,10 @@ class BatchLoop:
     def running(self) -> int:
         return sum(scheduler.running for scheduler in self.schedulers)
 
+    def has_work(self) -> bool:
+        """Some phone may be waiting for this verifier."""
+        return self._lender.has_guests or any(len(scheduler.seats) for scheduler in self.schedulers)
+
     def occupied(self) -> bool:
         """No batch will be planned before a timer fires, and there will be time then to take in what has come."""
         return (self._lookahead.at > 0 or self.runner.batches > 1) and self.runner.last_s > MOST_LEAD_S

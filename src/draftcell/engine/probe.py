@@ -1,6 +1,6 @@
 """A server's first batches, which show what its verifier costs before any phone is admitted."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from draftcell.control.estimates.cost import FIRST_CHUNK
 from draftcell.engine.prefill.cache import Space
@@ -13,7 +13,9 @@ DRAFTED = 4
 LONG_PROMPT = "Hello there. " * FIRST_CHUNK
 
 
-def probes(verifier: Verifier, prefill: Prefill, now: float) -> Iterator[tuple[list[Job], int]]:
+def probes(
+    verifier: Verifier, prefill: Prefill, now: float, needed_elsewhere: Callable[[], bool] = bool
+) -> Iterator[tuple[list[Job], int]]:
     """Batches of different shapes, each with the cache that it reserves. The first only warms the model up."""
     cache, size = prefill.cache, prefill.max_batch
     texts = [cache.open(PROBE + b"%d" % n, Request("Hello", n, 16)) for n in range(size)]
@@ -26,9 +28,11 @@ def probes(verifier: Verifier, prefill: Prefill, now: float) -> Iterator[tuple[l
                 jobs.append(job)
         if jobs:
             yield jobs, space.reserved
+            if needed_elsewhere():
+                break
     for text in texts:
         prefill.close(text, now)
-    if prefill.needed:
+    if prefill.needed and not needed_elsewhere():
         text = cache.open(PROBE, Request(LONG_PROMPT, 0, 16))
         most = min(FIRST_CHUNK, cache.limit // 2, verifier.context_tokens // 2)
         if jobs := cache.prefill(text, most, Space(now, size, verifier.max_batch_tokens)):

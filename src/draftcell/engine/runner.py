@@ -54,10 +54,10 @@ class BatchRunner:
     def slow(self) -> bool:
         return median(self._recent) > SLOW
 
-    def probe_again(self, now: float) -> None:
+    def probe_again(self, now: float, needed_elsewhere: Callable[[], bool]) -> None:
         """Measure an idle verifier again. Slow batches among these leave the fit alone, or slow would become usual."""
         if self.idle and now > self._probed_at + PROBE_AGAIN_S:
-            self._probes, self._probing_again = probes(self._verifier, self._prefill, now), True
+            self._probes, self._probing_again = probes(self._verifier, self._prefill, now, needed_elsewhere), True
             self._probe(None)
 
     @property

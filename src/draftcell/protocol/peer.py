@@ -246,6 +246,7 @@ class Prepare(Step):
     phones: list[str]  # to try to reach; if none, any that have a link
     planned: bool  # so there is time to get ready
     tight: bool = False  # the move is about to be made, and fits only if the standby keeps its batches short
+    slower: bool = False  # the move does not fit, and the standby's batches are said to be longer than the primary's
 
 
 class Prepared(Step):

@@ -20,6 +20,7 @@ from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ANSWER_S
 
 CROWD = 1.02  # the growth in linked phones that counts as one
+SLOWER = 1.25  # times as long; like verifiers are measured to differ by less
 PATIENCE_S = 3 * PROMISED_RESUME_S  # before a drain goes ahead regardless, or a home that did not act is asked again
 SPARES_WITHIN_S = 8.0  # of its first token, a weak phone has a spare link to each of two standbys
 DRAINING = "it is draining"
@@ -139,7 +140,8 @@ class Handover:
             trip = f"with a round trip of {successor.round_trip_s * 1000:.0f} ms to {name}"
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
         no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
-        self._poll(successor, planned=True)  # whatever holds the move, since a slow verifier is then measured again
+        # Whatever holds the move, since a slow verifier is then measured again.
+        self._poll(successor, planned=True, slower=self._thinning and successor.batch_s > SLOWER * load.batch_s)
         if (own.draining or self.closing or not self.held) and not no_room and not self._guard.ready_for(name, now):
             self.unsafe = sessions > 0
             self.held = self.held or f"the sessions are still being prefilled for {name}"
@@ -149,10 +151,10 @@ class Handover:
             self.closing |= now > self._draining_since + PATIENCE_S - SPARES_WITHIN_S
         self.held = self.held or successor.unready(sessions, now) or no_room * f"{name} has no room for its sessions"
 
-    def _poll(self, successor: Successor, planned: bool) -> None:
+    def _poll(self, successor: Successor, planned: bool, slower: bool = False) -> None:
         step = self._context.cell, self._primary.epoch, successor.follower.sync
         phones = self._reach.linked() if planned else list(self._reach.sample)
-        self._context.send(successor.name, peer.Prepare(*step, phones, planned, self.tight))
+        self._context.send(successor.name, peer.Prepare(*step, phones, planned, self.tight, slower))
 
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
         context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at
