@@ -329,7 +329,10 @@ class RecoveryGuard:
         if holdings.staying[0] and (empty := self._full() - around.own.sessions) > 0:
             away = np.flatnonzero(holdings.host > 0)
             cheapest = away[np.argsort(holdings.planned[0, away] / (1 + holdings.to_come[away]))[:empty]]
+            before = holdings.planned[holdings.staying].min(axis=0)
             copies.some(rows == 0, np.isin(np.arange(len(holdings.seats)), cheapest), inf)
+            drawn = before - holdings.planned[holdings.staying].min(axis=0)
+            self._ahead += float(drawn[holdings.leaving[holdings.host]].sum())  # which counts towards a drain's pace
 
     def _life_s(self, holdings: Holdings, elapsed_s: float) -> Floats:
         """How long each session will go on, at its seat's usual rate."""
