@@ -287,9 +287,9 @@ def test_a_full_cell_with_slow_saves_is_thinned_before_a_planned_handover():
     old.node.drain()
     since_s, handover = sim.now_s, old.node.cells[0].service.handover
     sim.run_until(lambda: handover.unsafe, 1, "the move to be found too long")
-    sim.run_until(lambda: not (handover.unsafe and handover.closing), 15, "replies to end, with newcomers refused")
+    sim.run_until(lambda: not (handover.unsafe and handover.closing), 12, "replies to end, with newcomers refused")
     sim.run_until(lambda: sim.primary() is not old, 2, "a handover, now that it fits")
-    assert sim.now_s < since_s + 15
+    assert sim.now_s < since_s + 12
     sim.conclude()
 
 
