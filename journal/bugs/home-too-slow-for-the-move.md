@@ -19,6 +19,8 @@ Trial batches also ran to their end, one after another. A cell that failed over 
 - A primary whose move does not fit tells the successor if its batches are said to be over 1.25 times its own. The successor then runs its trial batches again (`cell/handover/handover.py`). That is a new last field of `Prepare`, which 0.3.0 neither sends nor reads.
 - Repeated trial batches stop as soon as the server has a seat or a guest (`engine/probe.py`).
 
+At 81bb549 with the fix, the four cells are home 4.5 to 6.9 s after the verifier has become quick.
+
 ## The tests
 
 `tests/sim/test_measuring_again.py` has one for each.

@@ -12,10 +12,7 @@ A seed's run shifts with every change to the core, so none of these is a test.
 
 | Seeds | What the check said | Cause |
 | --- | --- | --- |
-| 5000542, 5001009, 5001436, 5001927 at 81bb549 | A cell was not at home within 30 s | Not traced. In the first two, the home's verifier had been slow, and the cell was being served elsewhere. |
-| 5000951, 5001622 at 81bb549; 7200004 | Waits of 4.4, 2.1 and 2.6 s | Not traced |
-| 5001153 at 81bb549 | Listed servers lacked shown tokens | Probably a false alarm. The store and the disks had gone back from epoch 6 to 3, and the watch went on judging by the record of epoch 6. The check was left as it is. |
-| 3000060 at e9e9f17 | A resume was 0.18 s late | A verifier with one slot became slow, and its heir had 3.6 s of text to prefill. Leaving the slow verifier sooner did not help. |
+| 3000060 at e9e9f17 | A resume was 0.18 s late | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md). |
 
 Earlier batches had waits of 2.2 to 3.1 s that were not traced: seed 600709 at 906c325, seed 100071 at 0b0a28a, and one storm with slow verifiers and more faults of the record.
 
@@ -23,6 +20,11 @@ Earlier batches had waits of 2.2 to 3.1 s that were not traced: seed 600709 at 9
 
 | Seeds | Cause |
 | --- | --- |
+| 5000542, 5001009, 5001436, 5001927 | [A home that had become quick was not measured again](home-too-slow-for-the-move.md). |
+| 5000951 | [No standby could serve, and the reserve was not listed](no-standby-can-serve.md). |
+| 5001622 | [A slow primary handed over at the worst moment](move-at-the-end-of-a-long-batch.md). |
+| 7200004 | [A sound verifier was taken to have become slow](fixed-cost-falls-to-nothing.md). |
+| 5001153 | [A false alarm of the watch](watch-keeps-a-forgotten-record.md) |
 | 2000255 | [A short copy outlasted its cell's removal](copies-that-nobody-expired.md). |
 | 2000344, 3000253 | [A reply that was rightly gone got the wrong answer](wrong-answer-to-a-resume-that-cannot-go-on.md). |
 | 3200080, 916083 | [Recoveries aged a session](recoveries-age-sessions.md), so it expired early. Their faults differ with the fix, so a rerun proves nothing. |

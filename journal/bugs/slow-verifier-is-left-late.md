@@ -1,0 +1,24 @@
+# A slow verifier is left too late for its cold text
+
+State: open
+
+Found by: `chaos`, seed 3000060 at e9e9f17
+
+## How it shows
+
+A verifier with one slot goes from batches of 30 ms to 600 ms, in a fleet that does not lend. Its cell has nearly as much cold text as admission allows, and its heir has riders of its own.
+Replies resume up to 1.0 s after the 5 s, in 11 of 11 seeds. With a crash in place of the slowdown, 5 of 5 are in time.
+
+## What causes it
+
+The budget of a failover has 1 s for noticing the loss (`engine/recovery/bounds.py`). A verifier counts as slow after three slow batches, so the cell moves after 2.1 to 2.4 s.
+
+## What was tried
+
+Counting it as slow after two very late batches moved the cell after 1.4 to 1.7 s. All of 12 seeds were still late, by 0.1 to 0.7 s, so that was not kept.
+
+Allowing 2.4 s in the budget was not built. It would take about 40% of the cold text from every cell with a cache, for this one fault.
+
+## The test
+
+`test_replies_resume_when_a_verifier_with_much_cold_text_becomes_slow` in `tests/sim/test_late_leaving.py` is expected to fail.

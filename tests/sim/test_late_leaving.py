@@ -1,0 +1,34 @@
+"""Cells that leave a server too late. Each has its file in journal/bugs, and its mark goes when it is mended."""
+
+from sim.test_open_waits import known
+from sim.test_spare_links import LONG
+from simulated import fleet, running
+
+from draftcell.client.links import Links
+
+
+@known("the budget of a failover has 1 s for noticing, and a slow verifier is left after more than 2 s")
+def test_replies_resume_when_a_verifier_with_much_cold_text_becomes_slow():
+    verifier = {"max_batch": 1, "fixed_ms": 30, "prefill_token_ms": 2, "jitter": 0.2, "cache_tokens": 8000}
+    riders = {"prompt_bytes": [400, 2000], "reply_tokens": 300}
+    groups = [riders | {"count": count, "cell": cell} for cell, count in enumerate((14, 4, 4))]
+    for seed in range(3, 6):
+        sim = fleet(verifier, *groups, seed=seed, lend=False)
+        sim.run_for(8)
+        sim.faults.inject("slow_verifier")
+        sim.conclude()
+
+
+@known("the phones that are asked whether they reach a successor are those with the nine oldest seats")
+def test_a_few_early_phones_with_no_spare_link_do_not_hold_up_a_drain(monkeypatch):
+    due_times = Links._due_times
+
+    def no_spares(links):
+        early = links in [sim.riders[n].phone.links for n in range(6) if n in sim.riders and sim.riders[n].phone]
+        return {} if early and links.primary else due_times(links)
+
+    sim = running(LONG | {"count": 6}, LONG | {"count": 14, "join_s": 2}, for_s=0)
+    monkeypatch.setattr(Links, "_due_times", no_spares)
+    sim.run_for(10)
+    (old := sim.primary()).node.drain()
+    sim.run_until(lambda: sim.primary() is not old, 10, "the handover")
