@@ -26,7 +26,7 @@ amount, and no further. No timer is involved (`sessions/lines.py`). The first fo
 
 ## What it cost
 
-- One more field in three messages and in a log's entries. The last release ignores it, and nothing is carried between a new server and one of that release.
+- One more field in three messages and in a log's entries. The last release ignores it: see [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md) and [an-old-release-returns](an-old-release-returns.md).
 - Carrying stalled the cell at first: see [carry-stalls-the-cell](carry-stalls-the-cell.md).
 
 ## What was guessed wrong

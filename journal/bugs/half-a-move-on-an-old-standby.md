@@ -8,23 +8,38 @@ Found by: the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stal
 
 In mid-upgrade, a cell was served from an old disk, and a copy that had run on returned. The primary was killed 0.3 s after it moved its line, and a standby of 0.3.0 took over. Of 6,199 acknowledged replies, 4,523 and 5,799 expired early in two runs.
 
+The first fix left a standby that was paused during the move. When it woke and took over, 6,003 of 6,199 fresh replies expired.
+
 ## What caused it
 
-Such a standby moves no session itself, so it was made to catch up again, while it stayed listed. It took the new clock at once, and the sessions' new seconds a page at a time. As primary it expired all that it had not been sent.
+Such a server moves no session itself. In a catch-up it takes the new clock at once, and the sessions' new seconds a page at a time. It also takes the clock from any copy that it merges as primary, and from the record's erasures. It then expires all that it has not been sent.
 
 ## The fix
 
-It stays in step, and the write that brings it the clock also brings the new second of every session that moved. Other standbys are sent none, as before. It applies a write's erasures first, so the later sessions of a rider whose erasure moved are sent whole.
+- A standby that is in step stays so, and the write that brings it the clock also brings the new second of every session that moved. It applies a write's erasures first, so the later sessions of a rider whose erasure moved are sent whole.
+- A listed one that missed that write gets no catch-up until it has been unlisted. Until then, no record that lists it is written.
+- A new primary that must merge a listed one does so before it moves a line.
+- A server that was given up, and whose clock is ahead, does not answer a primary of 0.3.0. That primary keeps its old clock.
 
-## The test
+## The tests
 
-`test_a_standby_of_the_last_release_takes_a_lines_clock_and_sessions_in_one_write` in `tests/sim/test_unnamed_lines.py`.
+`tests/sim/test_moves_in_mid_upgrade.py`, and `test_a_standby_of_the_last_release_takes_a_lines_clock_and_sessions_in_one_write` in `tests/sim/test_unnamed_lines.py`.
 
 ## What it cost
 
-While a standby runs 0.3.0, the primary reads the whole line in one step, and that standby logs it in one. A cell with very many sessions stalls for that time.
-With 13,805 sessions on busy cores, riders waited 2.9 s in one run, the epoch rose by three, and nothing was lost. The catch-up had made them wait 6.6 s with 10,770.
+- One more field in a standby's first answer.
+- While a standby runs 0.3.0, the primary reads the whole line in one step, and that standby logs it in one. With 13,805 sessions on busy cores, riders waited 2.9 s in one run, the epoch rose by three, and nothing was lost. The catch-up had made them wait 6.6 s with 10,770.
+- If the returning server is the only other one that is up, a primary of 0.3.0 has no standby. The cell waits until the last primary is back.
+- If the only standby missed the move and the returning server dies before it is in step, the cell waits until that one is back, or the standby has restarted.
+
+## What was not built
+
+- Putting off the move until no server of 0.3.0 is in the cell. The returning server could not become a standby meanwhile, so a dead standby of 0.3.0 could never be replaced.
+- Sending the sessions before the clock. A server of 0.3.0 sets its clock by any session that a catch-up brings.
 
 ## What is left
 
-A server of 0.3.0 that misses that write still gets the clock first when it catches up. If it leads before that has ended, it keeps only the last 60 s of the line. It does the same whenever it is the primary that meets the returning copy, and only an upgrade mends that.
+A folder of 0.3.0 does not say at which second a line began. If 0.3.0 made the recovery, or no other folder of the line is left, the line cannot move. A returning copy then ages its sessions by the gap between the clocks. A test that is expected to fail shows that.
+Moving the whole folder would also move the erasures that it inherited, and those would delete later replies on the returning copy.
+
+The rules above are also kept by each primary alone. If the next one catches up a listed standby of 0.3.0 that missed the move, and is lost at that moment too, that standby can lead with the new clock. This was reasoned, and not reproduced.

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from sim.test_expiry_by_line import QUIET, SHORT, ask_and_leave, backups, erase, from_old_disks, restart_from, resumable
 from simulated import running
 
-from draftcell.protocol.peer import Holdings, encode
+from draftcell.protocol.peer import Holdings, Join, encode
 from draftcell.protocol.phone import session_id
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.log_format import entries
@@ -78,6 +78,8 @@ def test_a_standby_of_the_last_release_takes_a_lines_clock_and_sessions_in_one_w
 
     def nameless(standby, primary, pieces, message):
         stripped = old(standby) and isinstance(message, Holdings)
+        if old(standby) and isinstance(message, Join):
+            message = replace(message, moves_lines=False)
         reply(standby, primary, pieces, replace(message, lines=None) if stripped else message)
 
     def watched(standby, *args):

@@ -157,6 +157,7 @@ class Join(Step):
 
     condition: Condition
     skippable: bool = True  # read only by servers of the last release
+    moves_lines: bool = False  # as the last release does not
 
 
 class Compare(Step):

@@ -266,6 +266,8 @@ class Primary:
         self.release()
         wanted = in_sync.choose(membership.record, membership.bound, self._released)
         may_swap = self._copy.synced >= self._inheritance.written and self._unaccounted_at() is None
+        if wanted is not None and any(map(self._streams.lacks_move, wanted.standbys)):
+            may_swap = False  # as it took over, it would set its clock by the record's erasures
         listed = filter(None, map(in_sync.of, membership.record.standbys))
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
         membership.steer(now, wanted if may_swap else None, again=doubted)

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Lines, Member, Piece
 from draftcell.replication import catch_up
+from draftcell.replication.claims import EPOCH_LEAP
 from draftcell.replication.context import Context
-from draftcell.replication.timing import GIVE_UP_S, LATE_S
+from draftcell.replication.timing import AUDIT_S, GIVE_UP_S, LATE_S
 from draftcell.sessions import lines
 from draftcell.sessions.table import Erasures
 
@@ -36,6 +37,7 @@ class Standby:
         self._lines: Lines | None = None  # the primary's
         self._seq: int | None = None  # the last write taken; None outside a stream
         self._needed = False  # the primary cannot go on without this copy
+        self._shunned = (0, -inf)  # an epoch whose primary gets no answer, and until when
         self._replies: deque[tuple[int, str, peer.FromStandby]] = deque()
         self._copy.on_synced = self._send_replies
 
@@ -70,7 +72,7 @@ class Standby:
         if isinstance(message, peer.Lead | peer.Write):
             self._heard(message)
         attempt = (message.epoch, message.sync)
-        if attempt < self._following:
+        if attempt < self._following or self._shuns(sender, message):
             return
         if isinstance(message, peer.Lead):
             self._needed = message.needed
@@ -83,10 +85,25 @@ class Standby:
         if isinstance(message, peer.Lead):
             if attempt > self._following:
                 self._following, self._seq, self.in_step = attempt, None, False
-            self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition()))
+            self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition(), moves_lines=True))
         elif attempt != self._following or not self._take(sender, message):
             self._seq, self.in_step = None, False
             self._decline(sender, message)
+
+    def _shuns(self, sender: Member, message: Step) -> bool:
+        """A cell that went on without this server may be on old disks, and a primary of the last release moves no line.
+
+        It would take this copy's clock, and expire all that it has served.
+        """
+        copy, now = self._copy, self._context.clock.time()
+        if isinstance(message, peer.Compare) and message.lines is None:
+            given_up = message.epoch - copy.in_step_epoch > EPOCH_LEAP // 2  # a restored store's epoch leaps from lower
+            if given_up and copy.table.clock > message.clock + lines.SLACK_S:
+                if self._shunned[0] != message.epoch:
+                    self._context.log(f"this copy ran on, so it waits for {sender.name} to be upgraded or replaced")
+                self._shunned, self._seq, self.in_step = (message.epoch, now + AUDIT_S), None, False
+        epoch, until = self._shunned
+        return message.epoch == epoch and now < until
 
     def _give(self, sender: Member, message: Step, attempt: Attempt) -> None:
         """A server whose disk takes no writes, or was emptied, still gives its copy, or it would block every recovery.
@@ -99,7 +116,7 @@ class Standby:
                 self._following, self._seq, self.in_step = attempt, None, False
             condition = context.condition()
             stalled = replace(condition, healthy=False, lag_s=max(condition.lag_s, GIVE_UP_S))  # so it is sent nothing
-            context.send(sender.name, peer.Join(message.cell, *attempt, stalled))
+            context.send(sender.name, peer.Join(message.cell, *attempt, stalled, moves_lines=True))
             return
         self._seq, self.in_step = None, False
         if isinstance(message, peer.Compare):

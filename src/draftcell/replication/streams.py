@@ -5,6 +5,9 @@
 Writes stream from the start of the catch-up, which fills the gaps behind them and so never holds an ack. Any message
 may be lost, and the conversation then starts again from Lead. An epoch's first Compare does not wait for Join, since
 phones are waiting.
+
+A server of the last release moves no line, and every step of a catch-up gives it the clock. If it led with that clock
+and its sessions' old seconds, it would expire them. So one that is listed takes a move in one write, or not at all.
 """
 
 from typing import TYPE_CHECKING
@@ -39,11 +42,17 @@ class Streams:
         self._table = primary.table
         self._told_lines = primary.table.lines
         self._syncs = 0
+        self._moved_seq = 0  # the last write that moved a line
         self._disputes = Disputes(context.copy.progress, context.differed)
 
     @property
     def _complete(self) -> bool:
         return self._context.copy.in_step_epoch == self._primary.epoch
+
+    @property
+    def _listed(self) -> list[Member]:
+        """The processes that could take over."""
+        return [member for member in self._primary.membership.bound if member.start != peer.NO_PROCESS]
 
     def write(self, pieces: list[Piece], record: Record, deaf: bool, now: float) -> None:
         context, table = self._context, self._table
@@ -52,8 +61,10 @@ class Streams:
             context.copy.in_step_seq = self.seq
         news = self.erasures, None if table.lines is self._told_lines else table.lines
         followers, moved = self._in_sync.followers.values(), []
-        if self.moved_since is not None and any(follower.must_be_sent_moves for follower in followers):
-            moved = lines.moved_pieces(table, self.moved_since, self.erasures)
+        if self.moved_since is not None:
+            self._moved_seq = self.seq
+            if any(follower.must_be_sent_moves for follower in followers):
+                moved = lines.moved_pieces(table, self.moved_since, self.erasures)
         self.erasures, self.moved_since, self._told_lines = {}, None, table.lines
         for follower in followers:
             follower.owe(self.seq, now)
@@ -62,6 +73,11 @@ class Streams:
                 standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock, table.mark)
                 sent = moved + pieces if follower.must_be_sent_moves else pieces if follower.fed else []
                 context.send(follower.name, peer.Write(*step, *standing, sent, *news))
+
+    def lacks_move(self, member: Member) -> bool:
+        """That process cannot move a line itself, and has not confirmed the write that did it for it."""
+        follower = self._in_sync.of(member)
+        return follower is not None and not follower.moves_lines and follower.confirmed < self._moved_seq
 
     def tick(self, now: float, record: Record, deaf: bool) -> None:
         context, to_merge = self._context, self._in_sync.to_merge
@@ -121,8 +137,10 @@ class Streams:
             return
         if sender != follower.member:
             follower.member, follower.confirmed = sender, 0
-        follower.condition, follower.lost_at = join.condition, None
+        follower.condition, follower.lost_at, follower.moves_lines = join.condition, None, join.moves_lines
         self.heard_at = follower.heard_at = now
+        if self.lacks_move(sender) and sender in self._listed and sender.name not in self._in_sync.to_merge:
+            return  # it is unlisted once another is in step, and may then catch up
         self._begin_catch_up(follower, now)
         if follower.catch_up is not None:
             follower.stage = Stage.CATCHING_UP
@@ -143,22 +161,29 @@ class Streams:
         if lines.far_behind(theirs, table, serving):  # this clock jumped after the Compare
             follower.restart(now)
             return False
+        if theirs.lines is None and theirs.clock > table.clock + lines.SLACK_S:
+            theirs = replace(theirs, lines=lines.followed_by(table.lines, theirs.in_step_epoch, self._complete))
         late = lines.behind(table, theirs, serving)
-        followers = self._in_sync.followers.values()
-        outdated = [each for each in followers if late and each.catch_up is not None and each.stage != Stage.IN_STEP]
-        for each in outdated:
-            if not each.must_be_sent_moves:  # a new Compare would give it the clock ahead of the sessions
+        if late and any(self._merges_first(member) for member in self._listed if member.name != follower.name):
+            follower.restart(now + HEARTBEAT_S)
+            return False
+        for each in self._in_sync.followers.values():
+            if late and each.catch_up is not None and each.stage != Stage.IN_STEP:
                 each.restart(now)
         if late or lines.forked(table.lines, theirs.lines or {}):
             self._primary.carry(theirs, serving)
-        for each in outdated:
-            each.restart(now)
         if late:
             return False
         if waiting := self._complete and lines.crossed(table.lines, theirs.lines):  # it has taken nothing yet
             follower.restart(now)
         lines.join(table, theirs.lines or {})
         return not waiting
+
+    def _merges_first(self, listed: Member) -> bool:
+        """After a move, merging that process would give it the clock, and it may run the last release."""
+        follower = self._in_sync.followers.get(listed.name)
+        running = follower is not None and follower.member in (None, listed)
+        return follower is not None and running and not follower.moves_lines and listed.name in self._in_sync.to_merge
 
     def _take(self, catch_up: CatchUp, filled: peer.Filled, now: float, round_trip_s: float) -> bool:
         yielded = self._disputes.yielded

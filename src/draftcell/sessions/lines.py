@@ -73,6 +73,16 @@ def followed_unnamed(table: Table, epoch: int) -> None:
     join(table, {f"{epoch}{UNNAMED}": table.clock})
 
 
+def followed_by(ours: Lines, epoch: int, serving: bool) -> Lines:
+    """Our lines that a copy of the last release has, which ran on further than we did and was in step in that epoch.
+
+    It cannot have run on in the line that we are `serving`, whatever its epoch.
+    """
+    named = _named(ours)
+    newest = max(named.values(), default=0)
+    return {line: since for line, since in named.items() if _epoch(line) <= epoch and not (serving and since == newest)}
+
+
 def join(table: Table, theirs: Lines) -> None:
     if later := {line: since for line, since in theirs.items() if since > table.lines.get(line, -1)}:
         newest = sorted((table.lines | later).items(), key=itemgetter(1, 0))[-MOST_LINES:]

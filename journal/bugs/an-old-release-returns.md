@@ -1,0 +1,25 @@
+# A returning server of 0.3.0 expired every fresh reply
+
+State: fixed
+
+Found by: reading the code, in the fix of [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md)
+
+## How it showed
+
+Two upgraded servers went on from old disks, without a third that still ran 0.3.0. When that one returned, all 399 replies of the last few seconds were gone, with a retention of 30 s.
+
+## What caused it
+
+A copy of 0.3.0 lists no lines, and no line was ever moved past such a copy. The primary still took its clock and its mark.
+
+## The fix
+
+If such a copy's clock is ahead, it counts as having the lines that began by the last epoch in which it was in step, but never the one that is being served (`lines.followed_by`). The others move past it as usual.
+
+## The test
+
+`test_a_line_moves_past_a_returning_copy_of_the_last_release` in `tests/sim/test_moves_in_mid_upgrade.py`. On real processes, none of the 399 was missing.
+
+## What it cost
+
+Nothing beyond the move.

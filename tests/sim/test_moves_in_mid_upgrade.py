@@ -1,0 +1,168 @@
+"""A server of the last release moves no line, so it must never lead with the new clock and the old seconds."""
+
+import pytest
+from msgspec.structs import astuple, replace
+from sim.test_expiry_by_line import SHORT, ask_and_leave, backups, erase, from_old_disks, resumable
+from sim.test_unnamed_lines import unnamed, unnamed_records
+
+from draftcell.cell.node import Node
+from draftcell.protocol import peer
+from draftcell.protocol.phone import session_id
+from draftcell.replication.marks import Marks
+from draftcell.replication.primary import Primary
+from draftcell.replication.standby import Standby
+from draftcell.sessions import lines
+from draftcell.sessions.table import Table
+
+RAN_ON_S = 200  # the returning copy's clock
+
+
+class Nameless(Table):
+    lines = property(lambda table: {}, lambda table, lines: None)
+
+
+def on_the_last_release(monkeypatch, old):
+    """That server neither keeps nor tells any line, and follows every primary."""
+    send, hold, receive, apply = Node._send, Node._hold, Standby.receive, Marks.apply
+
+    def nameless(node, settings):
+        if node.me.name == old:
+            node.copies[settings.id].table.__class__ = Nameless
+        return hold(node, settings)
+
+    def stripped(node, name, message):
+        if old in (node.me.name, name) and hasattr(message, "lines"):
+            message = replace(message, lines=None)
+        elif old == node.me.name and isinstance(message, peer.Join):
+            message = peer.Join(*astuple(message)[:5])
+        send(node, name, message)
+
+    def trusting(standby, sender, message):
+        if standby._context.me.name == old and isinstance(message, peer.Compare):
+            standby._copy.table.clock = max(standby._copy.table.clock, message.clock)
+            message = replace(message, lines={}, serving=False)
+        receive(standby, sender, message)
+
+    def unmoved(marks, copy):
+        apply(replace(marks, lines={}) if isinstance(copy.table, Nameless) else marks, copy)
+
+    monkeypatch.setattr(Marks, "apply", unmoved)
+    monkeypatch.setattr(Node, "_hold", nameless)
+    monkeypatch.setattr(Node, "_send", stripped)
+    monkeypatch.setattr(Standby, "receive", trusting)
+    monkeypatch.setattr(lines, "begin", lambda *args, begin=lines.begin: begin(*args[:3], mixed=True))
+
+
+def table_of(sim, name):
+    return sim.machines[name].node.copies[0].table
+
+
+def has_the_reply(sim, name):
+    return table_of(sim, name).get(session_id("probe", SHORT)) is not None
+
+
+def missing_the_move(monkeypatch, erased=False):
+    """s1 runs the last release, and is paused while s0 moves its line. Returns what wakes it."""
+    on_the_last_release(monkeypatch, "s1")
+    sim, start_newer = from_old_disks()
+    if erased:
+        erase(sim)
+    ask_and_leave(sim)
+    sim.run_for(3)
+    wake = sim.faults.inject("pause", sim.machines["s1"])
+    sim.run_for(3)
+    start_newer()
+    sim.run_until(lambda: table_of(sim, "s0").clock > RAN_ON_S, 5, "the move", step_s=0.0002)
+    return sim, wake
+
+
+@pytest.mark.parametrize("erased", [False, True])
+def test_a_standby_that_missed_a_move_is_unlisted_before_it_is_given_the_clock(monkeypatch, erased):
+    sim, wake = missing_the_move(monkeypatch, erased)
+    wake()
+    sim.run_until(lambda: table_of(sim, "s1").clock > RAN_ON_S, 5, "it to take the clock", step_s=0.0002)
+    assert "s1" not in sim.record(0).names
+    sim.run_until(sim.whole, 5, "it to be listed again")
+    sim.faults.inject("kill", sim.machines["s0"])
+    sim.run_for(5)
+    assert resumable(sim)
+
+
+@pytest.mark.parametrize("erased", [False, True])
+def test_a_copy_that_ran_on_does_not_follow_a_primary_that_cannot_move_its_line(monkeypatch, erased):
+    sim, wake = missing_the_move(monkeypatch, erased)
+    start = sim.faults.inject("kill", sim.machines["s0"])
+    wake()
+    sim.run_for(12)
+    assert sim.primary().name == "s1"
+    assert has_the_reply(sim, "s1")
+    start()
+    sim.run_until(sim.whole, 10, "all three to serve")
+    assert resumable(sim)
+
+
+def test_the_record_takes_no_erasure_that_moved_while_it_lists_a_standby_that_missed_the_move(monkeypatch):
+    """That standby would set its clock by the erasure as it took over."""
+    on_the_last_release(monkeypatch, "s1")
+    sim, start_newer = from_old_disks()
+    erase(sim)
+    ask_and_leave(sim)
+    carry, rejoins = Primary.carry, []
+
+    def unheard(primary, *args):
+        rejoins.append(sim.faults.cut([("s0", "s1"), ("s0", "s2")]))
+        carry(primary, *args)
+
+    monkeypatch.setattr(Primary, "carry", unheard)
+    start_newer()
+    sim.run_until(lambda: rejoins, 5, "the move")
+    sim.run_for(0.2)
+    sim.faults.inject("kill", sim.machines["s0"])
+    sim.run_for(8)
+    assert sim.primary().name == "s1"
+    assert has_the_reply(sim, "s1")
+
+
+def test_a_new_primary_merges_a_listed_standby_of_the_last_release_before_it_moves(monkeypatch):
+    on_the_last_release(monkeypatch, "s2")
+    sim, start_newer = from_old_disks(servers=4)
+    ask_and_leave(sim)
+    sim.run_for(3)
+    sim.faults.inject("kill", sim.machines["s0"])
+    sim.run_until(lambda: sim.primary().name == "s1", 5, "a takeover", step_s=0.0002)
+    wake = sim.faults.inject("pause", sim.machines["s2"])
+    start_newer()
+    sim.run_for(3)
+    wake()
+    sim.run_until(lambda: table_of(sim, "s2").clock > RAN_ON_S, 5, "it to take the clock", step_s=0.0002)
+    table = table_of(sim, "s2")
+    assert "s2" not in sim.record(0).names or table.get(session_id("probe", SHORT)).touched > RAN_ON_S
+    sim.run_for(5)
+    assert resumable(sim)
+
+
+@pytest.mark.parametrize("stopped", [False, True])
+def test_a_line_moves_past_a_returning_copy_of_the_last_release(monkeypatch, stopped):
+    on_the_last_release(monkeypatch, "s2")
+    sim, start_newer = from_old_disks()
+    ask_and_leave(sim)
+    if stopped:
+        sim.faults.inject("power_cut")()
+    start_newer()
+    sim.run_for(8)
+    assert [resumable(sim, name=name) for name in ("probe", "lately", "long ago")] == [True, True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no folder of the last release says where a line began")
+def test_a_line_that_only_the_last_release_has_held_moves_past_a_copy_that_ran_on():
+    sim, start_newer = from_old_disks()
+    ask_and_leave(sim)
+    sim.run_for(3)
+    folders = [unnamed(folder) for folder in backups(sim)[:-1]]
+    sim.store.restore(unnamed_records(sim))
+    for machine, folder in zip(sim.machines.values(), folders, strict=False):
+        sim.faults.restore(machine, folder)()
+    sim.watch.give_up()
+    start_newer()
+    sim.run_for(8)
+    assert resumable(sim)
