@@ -1,6 +1,6 @@
 # An erasure in a cell that was out of the fleet file was not recorded
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of operations
 
@@ -18,9 +18,12 @@ Each server that erases from its copy of such a cell adds the erasure to the sto
 
 The first form left out copies that had been dropped after `retention_s`, as the tester of expiry found. They still have their clocks, so they now record the erasure too.
 
-## The test
+The second form still let `erase` exit with 0 if the record was missing or full, or if no copy's seconds fitted it. Each server now says whether the record has its erasure. The command succeeds only if a copy of the record's newest line says so, and none says otherwise.
+A copy whose sessions had all expired recorded nothing either, although an old disk may still have them. It now does.
 
-The last two in `tests/sim/test_erasure.py`.
+## The tests
+
+The last two in `tests/sim/test_erasure.py`, and the last three in `tests/sim/test_erasure_rounds.py`.
 
 ## What it cost
 
@@ -28,7 +31,8 @@ A read and a swap for each removed cell of which a server has or has dropped a c
 A copy adds nothing if its seconds would mean something else there:
 see [erasure-ages-a-removed-cell](erasure-ages-a-removed-cell.md).
 
-## What is left
+If the record is missing, full or restored, every `erase` exits with 1 until the cell has been put back and served. A full record needs `retention_s` of that.
 
-`erase` still exits with 0 if such a cell's record is missing or full, or if no copy's seconds fit it. The running disks are erased, but a restore of all of them brings the text back.
-The case of a missing record is expected to fail in that test.
+## What was not built
+
+A value with erasures and no record, in place of one that is missing. A stale copy could write it first, and then no later line's erasure would fit it.

@@ -209,21 +209,16 @@ def test_a_rider_who_moves_cannot_fetch_them_from_a_spare_servers_old_disk(prima
     assert (moved.tokens(), holders(sim)) == ([], ["s5"])
 
 
-def put_back(sim, fleet, backups, recover=bool):
+def put_back(sim, fleet, backups):
     starts = [sim.faults.restore(*each) for each in zip(sim.machines.values(), backups, strict=True)]
     sim.watch.give_up()  # in the other cell
     sim.reload(fleet)
     for start in starts:
         start()
-    recover()
     sim.run_until(sim.serving, 8, "a recovery")
 
 
-NO_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no record, the erasure is kept nowhere")
-
-
-@pytest.mark.parametrize("record_lost", [False, pytest.param(True, marks=NO_RECORD)])
-def test_an_erasure_in_a_cell_whose_copies_were_dropped_outlasts_old_disks(record_lost):
+def test_an_erasure_in_a_cell_whose_copies_were_dropped_outlasts_old_disks():
     sim = running(1, 1, retention_s=15)
     probe = Probe(sim)
     probe.ask(FINISHED)
@@ -233,9 +228,8 @@ def test_an_erasure_in_a_cell_whose_copies_were_dropped_outlasts_old_disks(recor
     sim.run_for(1)
     backups = [machine.folder.copy() for machine in machines]
     sim.run_until(lambda: not holders(sim), 30, "the copies to be dropped", step_s=1)
-    recover = sim.faults.inject("lose_record", machines[0]) if record_lost else bool
     assert not erase(sim, *machines).unconfirmed
-    put_back(sim, fleet, backups, recover)
+    put_back(sim, fleet, backups)
     sim.run_for(3)
     assert holders(sim) == []
 

@@ -1,11 +1,15 @@
 """`erase` says that it is done only if no server has the rider's text."""
 
+import pytest
+from msgspec.structs import replace
+from sim.test_expiry_by_line import QUIET, ask_and_leave, backups, restart_from, without_the_last
 from simulated import Probe, running
 
 from draftcell.cell.erasure import Erasing
 from draftcell.cell.erasure_rounds import ErasureRounds
 from draftcell.protocol import phone as wire
 from draftcell.protocol.admin import Erased
+from draftcell.replication import marks
 
 PRIVATE = wire.Request("private", seed=2, max_tokens=3000)
 
@@ -89,3 +93,62 @@ def test_a_server_that_failed_is_left_out_only_of_the_round_that_spreads_the_sec
     rounds.answered("a", Erased({0: 7}, 0, {0: 7}))
     assert not done(rounds)
     assert rounds.begin()[0] == ["a", "b"]
+
+
+def finished(sim):
+    """The whole command, with the cells that the fleet file has now."""
+    rounds = ErasureRounds("probe", list(sim.machines), [cell.id for cell in sim.fleet.cells])
+    for _ in range(4):
+        play(sim, rounds)
+    return rounds
+
+
+@pytest.mark.parametrize("dropped", [False, True])
+@pytest.mark.parametrize("record", ["sound", "missing", "full", "of an earlier line"])
+def test_an_erasure_is_done_only_once_a_removed_cells_record_has_it(monkeypatch, record, dropped):
+    sim = running(QUIET, QUIET, retention_s=15)
+    fleet, before = sim.fleet, sim.store.values[0]
+    restart_from(sim, backups(sim))
+    sim.run_for(2)
+    sim.reload(replace(fleet, cells=fleet.cells[1:]))
+    sim.run_for(20 if dropped else 1)
+    recover = sim.faults.inject("lose_record", sim.machines["s0"]) if record == "missing" else bool
+    if record == "of an earlier line":
+        sim.store.restore(sim.store.values | {0: before})
+    with monkeypatch.context() as patch:
+        patch.setattr(marks, "MOST_ERASURES", 0 if record == "full" else marks.MOST_ERASURES)
+        refused = [problem for problem in finished(sim).problems if problem.startswith("cell 0 is out of the fleet")]
+    assert len(refused) == (record != "sound")
+    sim.reload(fleet)
+    recover()
+    sim.run_until(sim.whole, 10, "the cell to be served")
+    assert done(finished(sim))
+
+
+@pytest.mark.parametrize("newest_line", ["held", "wiped"])
+def test_a_copy_that_ran_on_leaves_the_record_of_a_removed_cell_to_a_copy_of_its_newest_line(newest_line):
+    sim = running(QUIET, QUIET, retention_s=60)
+    old = backups(sim)[:-1]
+    sim.run_for(20)
+    start = without_the_last(sim, old)
+    sim.reload(replace(sim.fleet, cells=sim.fleet.cells[1:]))
+    for name in ("s0", "s1") if newest_line == "wiped" else ():
+        sim.faults.inject("wipe", sim.machines[name])()
+    start()
+    sim.run_for(8)
+    assert done(finished(sim)) == (newest_line == "held")
+
+
+def test_an_erasure_in_a_removed_cell_whose_sessions_had_all_expired_outlasts_old_disks():
+    sim = running(QUIET, QUIET, retention_s=15)
+    ask_and_leave(sim, replace(PRIVATE, max_tokens=3))
+    fleet, old = sim.fleet, backups(sim)
+    sim.run_until(lambda: not any(each.node.copies[0].table for each in sim.machines.values()), 60, "expiry", step_s=1)
+    sim.reload(replace(fleet, cells=fleet.cells[1:]))
+    sim.run_for(1)
+    assert done(finished(sim))
+    sim.watch.give_up()
+    sim.reload(fleet)
+    restart_from(sim, old)
+    sim.run_for(3)
+    assert holders(sim) == []

@@ -5,7 +5,7 @@ from functools import partial
 from draftcell.cell.node import Node
 from draftcell.ports import Reading
 from draftcell.protocol.admin import Erased, Erasure
-from draftcell.replication.marks import with_erasure
+from draftcell.replication.marks import has_erasure, with_erasure
 from draftcell.replication.primary import Primary
 from draftcell.sessions.lines import AHEAD_S, erasure_second
 from draftcell.sessions.table import owner
@@ -19,6 +19,7 @@ class Erasing:
         self.sessions = 0  # in the cells that this server leads
         self.unconfirmed: set[int] = set()  # cells whose second is not recorded, or may be a deposed primary's
         self.left: list[int] = []  # cells whose copy here has a later session of the rider, or is fetching one
+        self.removed: dict[int, bool | None] = {}  # see `Erased`
         self._led: dict[int, Primary] = {}
         self._name = name = owner(erasure.phone)
         for number, copy in node.copies.items():
@@ -34,7 +35,7 @@ class Erasing:
                 # A cell that has left the fleet file has no primary, and its clock has stopped.
                 copy.erase({name: self.before.get(number, 0) if cell else copy.table.clock + AHEAD_S})
                 copy.save([])
-            if cell is None and (copy.removed or name in copy.table.erasures):
+            if cell is None and (copy.whole or copy.removed or name in copy.table.erasures):
                 self.unconfirmed.add(number)
                 self._record(node, number)
             fetching = cell and cell.service and cell.service.session_manager.fetching(erasure.phone)
@@ -48,7 +49,9 @@ class Erasing:
         """
 
         def read(old: Reading) -> None:
-            if (new := with_erasure(old.value, node.copies[cell].table, self._name)) is None:
+            table = node.copies[cell].table
+            if (new := with_erasure(old.value, table, self._name)) is None:
+                self.removed[cell] = has_erasure(old.value, table, self._name)
                 self.unconfirmed.discard(cell)
             else:
                 node.records.swap(cell, old, new, lambda landed: self._record(node, cell), lambda reason: None)
@@ -57,7 +60,7 @@ class Erasing:
 
     @property
     def answer(self) -> Erased:
-        return Erased(self.before, self.sessions, self.recorded, self.left)
+        return Erased(self.before, self.sessions, self.recorded, self.left, self.removed)
 
     @property
     def recorded(self) -> dict[int, int]:

@@ -22,6 +22,7 @@ class ErasureRounds:
         self._recorded: dict[int, int] = {}
         self._failures: dict[str, str] = {}
         self._left: dict[int, list[str]] = {}  # by cell: the servers that still had a session, in this round
+        self._removed: dict[int, set[bool | None]] = {}  # likewise: what they said of a removed cell's record
 
     @property
     def has_news(self) -> bool:
@@ -33,7 +34,7 @@ class ErasureRounds:
         names = [name for name in self._servers if not (self.has_news and name in self._failures)]
         if not (self.has_news or self._failures or self._unserved()):
             self._before = {cell: second for cell, second in self._before.items() if cell not in self._left}
-        self._sent, self._left = dict(self._before), {}
+        self._sent, self._left, self._removed = dict(self._before), {}, {}
         return names, Erasure(self._phone, self._sent)
 
     def answered(self, server: str, erased: Erased) -> None:
@@ -43,6 +44,8 @@ class ErasureRounds:
             ours.update({cell: max(second, ours.get(cell, 0)) for cell, second in theirs.items()})
         for cell in erased.left:
             self._left.setdefault(cell, []).append(server)
+        for cell in erased.removed.keys() - self._cells:
+            self._removed.setdefault(cell, set()).add(erased.removed[cell])
 
     def failed(self, server: str, reason: str) -> None:
         self._failures[server] = reason
@@ -65,6 +68,12 @@ class ErasureRounds:
             *(
                 f"the record store has not taken cell {cell}'s erasure, so old disks could undo it: run this again"
                 for cell in unrecorded
+            ),
+            *(
+                f"cell {cell} is out of the fleet file and its record cannot take the erasure, so old disks could undo "
+                "it: put the cell back, and run this again once it is served"
+                for cell, answers in sorted(self._removed.items())
+                if answers - {None} != {True}
             ),
             *(
                 f"cell {cell} still has a session of the rider on {names}: run this again once that has caught up with "

@@ -87,6 +87,8 @@ class Erased(Struct):
     sessions: int  # in the cells that it leads
     recorded: dict[int, int]  # for those cells: the second that the record store has, so far
     left: list[int] = []  # cells in which this server has a session of the rider all the same
+    # By cell that has left its fleet file: whether the record has the erasure. None if a later line's copy must say.
+    removed: dict[int, bool | None] = {}
 
 
 class StoredSession(Struct):

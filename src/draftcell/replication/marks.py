@@ -70,7 +70,7 @@ def with_erasure(value: bytes | None, table: Table, name: bytes) -> bytes | None
         fields = msgspec.json.decode(value or b"", type=dict[str, object])
     except msgspec.DecodeError:
         return None
-    marks, before = Marks.read(value), table.erasures.get(name, lines.erasure_second(table))
+    marks, before = Marks.read(value), _second(table, name)
     room = name in marks.erasures or len(marks.erasures) < MOST_ERASURES
     news = before > marks.erasures.get(name, marks.expired)
     if not (room and news and lines.means_the_same(before, table.lines, marks.lines)):
@@ -78,3 +78,15 @@ def with_erasure(value: bytes | None, table: Table, name: bytes) -> bytes | None
     if isinstance(puts := fields.get("puts"), int):
         fields["puts"] = puts + 1
     return msgspec.json.encode(fields | msgspec.to_builtins(Marks(marks.erasures | {name: before})))
+
+
+def has_erasure(value: bytes | None, table: Table, name: bytes) -> bool | None:
+    """Whether that value would erase all that this copy has had. None if only a copy of a later line can say."""
+    marks, before = Marks.read(value), _second(table, name)
+    if lines.earlier(table.lines, marks.lines):
+        return None
+    return marks.erasures.get(name, marks.expired) >= before and lines.means_the_same(before, table.lines, marks.lines)
+
+
+def _second(table: Table, name: bytes) -> int:
+    return max(table.erasures.get(name, 0), lines.erasure_second(table))

@@ -98,6 +98,12 @@ def means_the_same(erasure: int, ours: Lines, theirs: Lines) -> bool:
     return _named(ours).items() <= theirs.items() and all(erasure - AHEAD_S < since for since in lacking)
 
 
+def earlier(ours: Lines, theirs: Lines) -> bool:
+    """The other has all of our lines, and has moved one or begun another since."""
+    named = _named(ours)
+    return named != _named(theirs) and all(theirs.get(line, -1) >= since for line, since in named.items())
+
+
 def crossed(ours: Lines, theirs: Lines | None) -> bool:
     return bool(theirs and _lacking(_named(ours), theirs) and _lacking(_named(theirs), ours))
 
