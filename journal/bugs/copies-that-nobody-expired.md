@@ -48,6 +48,20 @@ One server that slept through a removal looks just like two that were stopped wh
 A mark would not do even with agreement. Two servers that were paused can serve on without the one that dropped its copy, in the very second that its mark covers. Writing the removal to the record store was not built: it needs the
 same agreement first, and a restore would undo it.
 
+## The primary that slept
+
+The fourth check of the promises found that a sleeping primary's copy, which is not short, was served again. Its last writes may be later than every note although no phone saw them, so progress alone cannot tell.
+
+- An ack needs two of the record's servers. So if all but one have a note, and no copy was in step in a later epoch, nothing has been shown since. The census then expires every session.
+- A primary that meets a note of its own epoch stands down, so that no epoch goes on past a note. If it has shown nothing that the other server lacked, it drops its copy and leaves a note too.
+- The census begins a new line in a later epoch, so notes that come back on old disks expire nothing.
+
+That costs one needless failover if the cell was in fact served meanwhile.
+
 ## What is left
 
-If the server that slept holds a copy that is not short, as a primary's is, the cell serves it again when it is put back. Every token is right, but the text should have gone. The fourth check of the promises found that, and the test with the primary asleep is expected to fail.
+If the primary and a standby both slept, they serve on with each other when they wake, unless a note reaches them first. Every token is right, but the text should have gone. A test that is expected to fail shows it.
+To those two, it looks just like a stopped cell whose other servers are down. They would have to wait for every server after each long pause, and a suspended machine cannot even tell that it was paused.
+Once they have served, the note cannot be applied: it would delete the replies of that same second.
+
+With one standby, a primary that was cut off and whose own fleet file lacked the cell takes it back without a census, and so keeps its copy. This was reasoned, and not reproduced.

@@ -163,10 +163,7 @@ def test_a_drained_server_that_keeps_running_drops_its_text():
     assert holders(sim) == []
 
 
-WHOLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy that is not short is served again")
-
-
-@pytest.mark.parametrize("sleeper", ["s2", pytest.param("s0", marks=WHOLE)])
+@pytest.mark.parametrize("sleeper", ["s2", "s0"])
 def test_a_server_that_slept_while_its_cell_was_removed_brings_nothing_back(sleeper):
     sim = running(1, 1, retention_s=15)
     fleet = sim.fleet

@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from sim.test_expiry_by_line import ask_and_leave, holders, resumable
+from sim.test_expiry_by_line import ask_and_leave, backups, holders, resumable
 from simulated import Probe, running
 
 from draftcell.protocol import phone as wire
@@ -78,3 +78,72 @@ def test_a_dropped_copy_expires_nothing_once_others_have_served_on():
     sim.run_for(1)
     sim.run_until(sim.serving, 8, "a recovery")
     assert resumable(sim)
+
+
+def asleep_through_a_removal(*sleepers, **keys):
+    """They are paused, and never see the fleet file that lacks the cell. Returns what wakes them, and the folders."""
+    sim = running(1, 1, retention_s=15, **keys)
+    ask_and_leave(sim)
+    wakes = [sim.faults.inject("pause", sim.machines[name]) for name in sleepers]
+    awake = [machine.node for name, machine in sim.machines.items() if name not in sleepers]
+    for node in awake:
+        node.reload(without_the_cell(sim.fleet))
+    sim.run_for(20)
+    assert holders(sim) == list(sleepers)
+    folders = backups(sim)
+    for node in awake:
+        node.reload(sim.fleet)
+    return sim, wakes, folders
+
+
+@pytest.mark.parametrize("keys", [{}, {"servers": 5}, {"standbys": 1}], ids=str)
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_primary_that_slept_through_a_removal_serves_nothing_again(keys, restarts):
+    sim, [wake], _ = asleep_through_a_removal("s0", **keys)
+    if restarts:
+        sim.faults.inject("kill", sim.machines["s0"])()
+    else:
+        wake()
+    sim.run_for(5)
+    assert not resumable(sim)
+    assert holders(sim) == []
+
+
+@pytest.mark.parametrize("sleepers", [["s0"], ["s0", "s1"]], ids=str)
+def test_the_notes_of_a_removal_that_return_on_old_disks_expire_nothing_that_was_served_since(sleepers):
+    sim, wakes, folders = asleep_through_a_removal(*sleepers, servers=3 + 2 * (len(sleepers) - 1))
+    for wake in wakes:
+        wake()
+    sim.run_for(5)
+    sim.run_until(sim.whole, 5, "the cell to be whole")
+    ask_and_leave(sim, name="since")
+    sim.faults.inject("kill", sim.machines["s0"])()
+    for machine, folder in list(zip(sim.machines.values(), folders, strict=True))[1:]:
+        sim.faults.restore(machine, folder)()
+    sim.watch.give_up()  # in the other cell
+    sim.run_for(5)
+    assert resumable(sim, name="since")
+
+
+def test_two_that_slept_and_served_on_lose_nothing_to_the_note_of_a_third():
+    sim, wakes, _ = asleep_through_a_removal("s0", "s1", servers=7)
+    starts = [sim.faults.inject("kill", sim.machines[name]) for name in ("s2", "s3")]
+    for wake in wakes:
+        wake()
+    sim.run_for(3)
+    ask_and_leave(sim, name="since")
+    for start in starts:
+        start()
+    sim.run_for(5)
+    assert resumable(sim, name="since")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to the two, it looks as if the cell had only stopped")
+def test_two_that_slept_through_a_removal_serve_nothing_again():
+    sim, wakes, _ = asleep_through_a_removal("s0", "s1", servers=7)
+    for name in ("s2", "s3"):
+        sim.faults.inject("kill", sim.machines[name])
+    for wake in wakes:
+        wake()
+    sim.run_for(3)
+    assert not resumable(sim)

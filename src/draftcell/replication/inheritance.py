@@ -5,7 +5,8 @@ since the record listed it knows that it has forgotten nothing. So a listed proc
 skip, and otherwise once it has merged one more such process. Any other primary needs a census.
 
 Copies that were dropped with a removed cell leave only a note of how far they had got. If a census finds none left that
-got as far, the rest may be short, so their sessions expire too.
+got as far, the rest may be short, so their sessions expire too. They also do if all but one of the record's servers
+have such a note: an ack needs two of them, so the cell has not been served since.
 """
 
 from draftcell.protocol.peer import Holdings, Lines, Member, Progress, Record
@@ -31,7 +32,9 @@ class Inheritance:
         self._mixed = False  # a server of the last release was among them
         copy = context.copy
         self._furthest = copy.progress if copy.whole else (0, 0)  # of the copies that are left
-        self._dropped: list[tuple[Progress, Lines]] = [(copy.removed, copy.table.lines)] if copy.removed else []
+        self._dropped: dict[str, tuple[Progress, Lines]] = {}
+        if copy.removed:
+            self._dropped[context.me.name] = copy.removed, copy.table.lines
 
     @property
     def awaited(self) -> list[str]:
@@ -46,7 +49,7 @@ class Inheritance:
         if theirs.lines is None and whole and not self.complete:
             lines.followed_unnamed(self._context.copy.table, self._record.epoch - 1)
         if theirs.removed:
-            self._dropped.append((theirs.removed, theirs.lines or {}))
+            self._dropped.setdefault(member.name, (theirs.removed, theirs.lines or {}))
         elif whole:  # the last release does not say how far it got, so it may be the furthest
             progress = (self._record.epoch if theirs.lines is None else theirs.in_step_epoch), theirs.in_step_seq
             self._furthest = max(self._furthest, progress)
@@ -63,16 +66,18 @@ class Inheritance:
             self.complete, copy.whole, self.written = True, True, copy.written
             if census_at >= self.began_at:
                 self._context.log("merged the copy of every server that may hold the cell")
-                self._expire_if_short()
+                self._expire_if_removed()
             if census_at >= self.began_at or self._record.version == FOUNDING:
                 lines.begin(copy.table, self._record.epoch, self._context.me.start, self._mixed)
         return self.complete
 
-    def _expire_if_short(self) -> None:
+    def _expire_if_removed(self) -> None:
         """A dropped copy that lacks one of our lines says nothing of what that line served."""
         table = self._context.copy.table
-        further = (known for progress, known in self._dropped if progress > self._furthest)
-        if not self._vouched and any(table.lines.keys() <= known.keys() for known in further):
+        notes = {name: note for name, (note, known) in self._dropped.items() if table.lines.keys() <= known.keys()}
+        short = not self._vouched and any(note > self._furthest for note in notes.values())
+        last = {name for name, (epoch, _) in notes.items() if epoch == self._furthest[0]}
+        if short or (last and len(set(self._record.holders) - last) < 2):
             self._context.log("the cell was out of the fleet file for too long, so the sessions that are left expire")
             table.clock += lines.AHEAD_S
             table.expire(table.clock)

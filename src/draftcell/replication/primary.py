@@ -209,10 +209,22 @@ class Primary:
             return
         if isinstance(message, peer.Decline) and self._outdone(sender, message.known):
             return
+        if isinstance(message, peer.Holdings) and message.removed and message.removed[0] == self.epoch:
+            self._missed_removal(sender, message.removed[1])
+            return
         clock = self.table.clock
         self._streams.receive(sender, message, now := self._context.clock.time())
         if self.table.clock > clock:
             self._second_at = now
+
+    def _missed_removal(self, sender: Member, seq: int) -> None:
+        """That server had this epoch's writes up to `seq`, and has dropped them with the cell.
+
+        No epoch goes on after that, so a census can trust the note. If nothing later was shown, this copy goes too.
+        """
+        self._deposed(f"the cell was out of the fleet file for so long that {sender.name} dropped its copy")
+        if seq >= self._released:
+            self._copy.discard(removed=True)
 
     # From the streams.
 
