@@ -22,14 +22,14 @@ inherited. A folder of the last release lists no lines, which read as never havi
 - The record lists the lines too, so a line that begins on blank disks is known to follow them. A new primary meets the record's marks as it would a copy.
 - An erasure that a line makes is always later than those that it inherited, and only those that it made move.
 - A folder without lines counts as having followed all that began by its epoch and its clock.
-- If each copy has a line that the other lacks, a primary that is already serving is the later. Its census gave up all that it did not merge. Before it serves, the order is unknown: the clocks are evened, and the erasures of one spare what the other served.
+- If each copy has a line that the other lacks, a primary that is already serving is the later. Its census gave up all that it did not merge. So is one that takes over from such a primary. In a recovery the order is unknown: the clocks are evened, and the erasures of one spare what the other served.
 - A line begins in a second of its own, so no session that it inherits moves with it. That second then lasts twice as long, so the clock gains nothing.
 - A stale copy's erasure moves with its line even if the other copy has one at the same second, unless an entry says that the line was only evened.
 - A spare used to drop its copy as expired when the cell's clock had only jumped. It now waits the retention if its lines have yet to move.
 
 ## What is left
 
-One case brings erased text back, and no fix for it exists. The record is lost or restored along with the disks, the cell goes on without a server, and a rider is erased. The cell then stops, and that server's copy is merged before it serves again.
+One case brings erased text back, and no fix for it exists. The record is lost or restored along with the disks, the cell goes on without a server, and a rider is erased. The cell then stops, and that server's copy is merged in the recovery.
 `draftcell erase` exits with 1 while that server is in the fleet file, and running it again removes the text.
 
 Two histories leave the very same disks and record:
@@ -52,5 +52,6 @@ In the first her session must go, and in the second it holds acknowledged tokens
 
 ## What was guessed wrong
 
+- That the order is unknown to any primary that has yet to serve. The second history above restarts every process, so a listed process that is sure of the store rules it out. A copy that returned during a mere takeover brought the erased text back, and no longer does.
 - A line first began in a second of its own. The clock then outran real time, which the simulator's checker refused. It was brought back with the longer second, which a founding pays in advance.
 - To spare the stall, a line was left in place if it had overtaken the other copy and no erasure lay between them. With a third copy, erased sessions came back in the random test.

@@ -434,3 +434,17 @@ def test_an_erasure_from_a_copy_that_ran_on_ages_nothing_in_a_cell_that_is_out_o
     sim.reload(fleet)
     sim.run_for(8)
     assert [resumable(sim, name=name) for name in ("probe", "lately")] == [True, False]
+
+
+def test_a_copy_that_returns_during_a_takeover_brings_back_nothing_that_was_erased_since():
+    sim = running(QUIET, retention_s=RETENTION_S)
+    sim.run_for(30)
+    ask_and_leave(sim)
+    sim.store.restore({})
+    start = without_the_last(sim, [{}, {}])
+    erase(sim)
+    sim.faults.kill(sim.primary())
+    sim.store.delay_s = 0.05  # so the copy is met before the claim is read back
+    start()
+    sim.run_for(5)
+    assert not resumable(sim)

@@ -41,6 +41,7 @@ class Streams:
         self._primary = primary
         self._table = primary.table
         self._told_lines = primary.table.lines
+        self._took_over = not primary.membership.record.quorum
         self._syncs = 0
         self._moved_seq = 0  # the last write that moved a line
         self._disputes = Disputes(context.copy.progress, context.differed)
@@ -48,6 +49,11 @@ class Streams:
     @property
     def _complete(self) -> bool:
         return self._context.copy.in_step_epoch == self._primary.epoch
+
+    @property
+    def _serving(self) -> bool:
+        """A census has given up whatever this copy lacks: its own, or that of the primary which listed this process."""
+        return self._complete or self._took_over
 
     @property
     def _listed(self) -> list[Member]:
@@ -152,12 +158,12 @@ class Streams:
             step = self._context.cell, self._primary.epoch, follower.sync
             follower.catch_up = CatchUp(step, fed, follower.name, self._disputes)
             compare = follower.catch_up.compare(self.seq, self._table)
-            self._context.send(follower.name, replace(compare, serving=self._complete))
+            self._context.send(follower.name, replace(compare, serving=self._serving))
 
     def _meet(self, follower: Follower, theirs: peer.Holdings, now: float) -> bool:
         """False if either copy's seconds had to move, so that the two must be compared again."""
         table = self._table
-        serving = table if self._complete else None
+        serving = table if self._serving else None
         if lines.far_behind(theirs, table, serving):  # this clock jumped after the Compare
             follower.restart(now)
             return False
@@ -174,7 +180,7 @@ class Streams:
             self._primary.carry(theirs, serving)
         if late:
             return False
-        if waiting := self._complete and lines.crossed(table.lines, theirs.lines):  # it has taken nothing yet
+        if waiting := self._serving and lines.crossed(table.lines, theirs.lines):  # it has taken nothing yet
             follower.restart(now)
         lines.join(table, theirs.lines or {})
         return not waiting

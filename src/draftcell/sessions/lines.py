@@ -9,8 +9,9 @@ another, it carries its lines forward, with their sessions and erasures:
 - a line that only this copy knows, past the other's clock, since it came later.
 
 If each has a line that the other lacks, as when the record was lost along with the disks, the lines show no order. A
-primary that is already serving is then the later, since its census has given up all that it did not merge. Otherwise
-the one that is behind catches up with the other's clock. Its sessions keep their age, and no erasure crosses over.
+primary that is already serving, or takes over from one, is then the later, since its census has given up all that it
+did not merge. Otherwise the one that is behind catches up with the other's clock. Its sessions keep their age, and no
+erasure crosses over.
 
 The last release names no lines, so its copies get an entry for all that they may have followed. Epochs and seconds can
 both come twice, so that entry stands only for lines that began beside such a server. With others, the order is unknown.
