@@ -64,4 +64,4 @@ If the primary and a standby both slept, they serve on with each other when they
 To those two, it looks just like a stopped cell whose other servers are down. They would have to wait for every server after each long pause, and a suspended machine cannot even tell that it was paused.
 Once they have served, the note cannot be applied: it would delete the replies of that same second.
 
-With one standby, a primary that was cut off and whose own fleet file lacked the cell takes it back without a census, and so keeps its copy. This was reasoned, and not reproduced.
+With one standby and no reserve, a primary that did read both fleet files takes the cell back without a census, and so keeps its copy. A second test shows that. Its new epoch is in step before it hears the note, which then looks like one from an old disk.

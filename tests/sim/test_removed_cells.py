@@ -147,3 +147,20 @@ def test_two_that_slept_through_a_removal_serve_nothing_again():
         wake()
     sim.run_for(3)
     assert not resumable(sim)
+
+
+ALONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no reserve, a takeover takes no census")
+
+
+@pytest.mark.parametrize("servers", [3, pytest.param(2, marks=ALONE)])
+def test_a_primary_with_one_standby_that_reads_both_fleet_files_as_it_wakes_serves_nothing_again(servers):
+    sim = running(1, 1, retention_s=15, standbys=1, servers=servers)
+    fleet = sim.fleet
+    ask_and_leave(sim)
+    wake = sim.faults.inject("pause", sim.machines["s0"])
+    sim.reload(without_the_cell(fleet))
+    sim.run_for(20)
+    sim.reload(fleet)
+    wake()
+    sim.run_for(5)
+    assert not resumable(sim)
