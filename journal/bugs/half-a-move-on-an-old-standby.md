@@ -20,6 +20,7 @@ Such a server moves no session itself. In a catch-up it takes the new clock at o
 - A listed one that missed that write gets no catch-up until it has been unlisted. Until then, no record that lists it is written.
 - A new primary that must merge a listed one does so before it moves a line.
 - A server that was given up, and whose clock is ahead, does not answer a primary of 0.3.0. That primary keeps its old clock.
+- The next primary does not know who missed the move, and may be lost while it catches that standby up. So a reserve that caused a move does not answer a primary of 0.3.0 until it has been in step. It keeps that in memory only.
 
 ## The tests
 
@@ -41,5 +42,3 @@ Such a server moves no session itself. In a catch-up it takes the new clock at o
 
 A folder of 0.3.0 does not say at which second a line began. If 0.3.0 made the recovery, or no other folder of the line is left, the line cannot move. A returning copy then ages its sessions by the gap between the clocks. A test that is expected to fail shows that.
 Moving the whole folder would also move the erasures that it inherited, and those would delete later replies on the returning copy.
-
-The rules above are also kept by each primary alone. If the next one catches up a listed standby of 0.3.0 that missed the move, and is lost at that moment too, that standby can lead with the new clock. This was reasoned, and not reproduced.

@@ -11,6 +11,7 @@ from draftcell.protocol.phone import session_id
 from draftcell.replication.marks import Marks
 from draftcell.replication.primary import Primary
 from draftcell.replication.standby import Standby
+from draftcell.replication.streams import Streams
 from draftcell.sessions import lines
 from draftcell.sessions.table import Table
 
@@ -165,4 +166,32 @@ def test_a_line_that_only_the_last_release_has_held_moves_past_a_copy_that_ran_o
     sim.watch.give_up()
     start_newer()
     sim.run_for(8)
+    assert resumable(sim)
+
+
+def test_a_reserve_that_ran_on_vouches_for_no_standby_that_the_next_primary_gave_half_a_move(monkeypatch):
+    on_the_last_release(monkeypatch, "s2")
+    sim, start_newer = from_old_disks(servers=4)
+    ask_and_leave(sim)
+    meet, carry = Streams._meet, Primary.carry
+
+    def once_it_is_named(streams, follower, theirs, now):
+        if follower.name != "s3" or sim.record(0).reserve == follower.member:
+            return meet(streams, follower, theirs, now)
+        return follower.restart(now)
+
+    monkeypatch.setattr(Streams, "_meet", once_it_is_named)
+    monkeypatch.setattr(Primary, "carry", lambda *args: sim.faults.cut([("s0", "s2")]) and carry(*args))
+    start_newer()
+    starts = []
+    for lost, heir in (("s0", "s1"), ("s1", "s2")):
+        sim.run_until(lambda heir=heir: table_of(sim, heir).clock > RAN_ON_S, 5, "it to take the clock", step_s=0.0002)
+        starts.append(sim.faults.inject("kill", sim.machines[lost]))
+    sim.run_for(8)
+    assert sim.primary().name == "s2"
+    assert has_the_reply(sim, "s2")
+    monkeypatch.setattr(Streams, "_meet", meet)
+    for start in [*starts, sim.faults.inject("kill", sim.machines["s2"])]:
+        start()
+    sim.run_for(5)
     assert resumable(sim)

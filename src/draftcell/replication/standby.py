@@ -37,6 +37,7 @@ class Standby:
         self._lines: Lines | None = None  # the primary's
         self._seq: int | None = None  # the last write taken; None outside a stream
         self._needed = False  # the primary cannot go on without this copy
+        self._outran = False  # a line has had to move past this copy, which has not been in step since
         self._shunned = (0, -inf)  # an epoch whose primary gets no answer, and until when
         self._replies: deque[tuple[int, str, peer.FromStandby]] = deque()
         self._copy.on_synced = self._send_replies
@@ -93,12 +94,14 @@ class Standby:
     def _shuns(self, sender: Member, message: Step) -> bool:
         """A cell that went on without this server may be on old disks, and a primary of the last release moves no line.
 
-        It would take this copy's clock, and expire all that it has served.
+        It would take this copy's clock, and expire all that it has served. If it has half of a move already, this
+        reserve would let it serve without the copies that have the rest.
         """
         copy, now = self._copy, self._context.clock.time()
         if isinstance(message, peer.Compare) and message.lines is None:
             given_up = message.epoch - copy.in_step_epoch > EPOCH_LEAP // 2  # a restored store's epoch leaps from lower
-            if given_up and copy.table.clock > message.clock + lines.SLACK_S:
+            reserve = copy.record is not None and copy.record.reserve == self._context.me
+            if (given_up and copy.table.clock > message.clock + lines.SLACK_S) or (self._outran and reserve):
                 if self._shunned[0] != message.epoch:
                     self._context.log(f"this copy ran on, so it waits for {sender.name} to be upgraded or replaced")
                 self._shunned, self._seq, self.in_step = (message.epoch, now + AUDIT_S), None, False
@@ -155,6 +158,7 @@ class Standby:
             self._copy.erase(message.erasures)
         else:  # the answer makes it do so and call again, and nothing more of this attempt may be taken
             self._following, self._seq, self.in_step = (message.epoch, message.sync + 1), None, False
+            self._outran = True
         self._reply(
             sender, [], replace(self._holdings(message), lines=known)
         )  # so that the primary sees which it lacked
@@ -182,7 +186,7 @@ class Standby:
                 return False
             # Before this, a session here may look expired only because its news is still to come.
             table.expire(write.mark)
-            self.in_step, self._needed = True, False
+            self.in_step, self._needed, self._outran = True, False, False
             self._copy.in_step(write.epoch, write.seq)
         standing = self._context.condition(), self._context.stored.doubted_version
         confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, *standing)
