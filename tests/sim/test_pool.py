@@ -103,10 +103,10 @@ def test_a_move_that_may_be_under_way_admits_no_long_cold_text(lend):
 def test_a_calm_primary_polls_no_more_in_a_larger_fleet(monkeypatch):
     polls, send = Counter(), Peers.send
 
-    def counted(peers, name, message):
+    def counted(peers, name, message, **keys):
         if isinstance(message, peer.Warm) and message.cell == 0:
             polls[name] += 1
-        send(peers, name, message)
+        send(peers, name, message, **keys)
 
     monkeypatch.setattr(Peers, "send", counted)
     for servers, helpers in (12, 11), (70, 31):
