@@ -64,6 +64,8 @@ export class Links {
   #deniedAt = null;
   /** The servers that have denied the phone in this search for a primary. */
   #deniedBy = new Set();
+  /** Spares that could not get in, and are left alone while there is a primary. */
+  #shunned = new Set();
   #afreshAt = -Infinity;
   /** By server, why it closed its last link, until it is heard from again or there is a switch. */
   #reasons = new Map();
@@ -211,6 +213,7 @@ export class Links {
     }
     const link = { url, socket, status: null, heardAt: this.#now(), dialledIn: this.#epoch, relayAskedAt: 0 };
     this.#links.set(url, link);
+    this.#shunned.delete(url);
     socket.binaryType = "arraybuffer";
     this.#greet(link, hello);
     // Node reports a refused connection with no close. A real close comes first, since it may have a reason.
@@ -267,8 +270,10 @@ export class Links {
 
   #deny(url, reason, final) {
     // With a primary the reply goes on, and this server may have been put right by the time that it is needed.
-    if (this.primary) this.#redialAt.set(url, this.#now() + REDIAL_MS.denied);
-    else if (final || this.#now() - (this.#deniedAt ??= this.#now()) >= DENIED_FOR_MS) {
+    if (this.primary) {
+      this.#redialAt.set(url, this.#now() + REDIAL_MS.denied);
+      this.#shunned.add(url);
+    } else if (final || this.#now() - (this.#deniedAt ??= this.#now()) >= DENIED_FOR_MS) {
       this.forgetDenials();
       this.#options.onDenied(reason);
     }
@@ -296,6 +301,8 @@ export class Links {
   #losePrimary(relayed = this.primary.status.relayed) {
     this.#lostAt = this.primary.heardAt - (relayed ? LOST_MS : 0);
     this.primary = null;
+    for (const url of this.#shunned) this.#redialAt.delete(url);
+    this.#shunned.clear();
     this.pacer.clear();
     this.#takeoverUntil = this.#now() + TAKEOVER_MS;
   }

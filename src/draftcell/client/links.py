@@ -52,8 +52,8 @@ class Owner(Protocol):
 
     def offered(self, prefixes: Prefixes) -> None: ...
 
-    def greet(self, send: Callable[[bytes], object]) -> None:
-        """Send the hello for a new link, now or once there is a token."""
+    def greet(self, send: Callable[[bytes], object], give_up: Callable[[str], object]) -> None:
+        """Send the hello for a new link, now or once there is a token. If none can be had, give the link up."""
 
     def denied(self, reason: str, by_primary: bool) -> None:
         """A server has closed a link as denied, and there is no primary."""
@@ -115,6 +115,7 @@ class Links:
         self._redial_at: dict[str, float] = {}
         self._unreached: Counter[str] = Counter()  # dials in a row that were not accepted in time
         self._denied_by: set[str] = set()  # in this search for a primary
+        self._shunned: set[str] = set()  # spares that could not get in, and are left alone while there is a primary
         self._likeliest_failed_at = 0.0
         self._unhurried_at = 0.0  # no spare is opened, and no guess dialled beside an open link, before this
         self._lost_at = clock.time()  # since when a primary has been missed
@@ -208,9 +209,10 @@ class Links:
             self._likeliest_failed_at = self._clock.time()
         denied = reason.startswith(DENIED)
         spare, by_primary = self.primary not in (None, line), line is self.primary
-        self._forget(
-            line, reason, REDIAL_DENIED_S if denied and spare else REDIAL_LIKELIEST_S if likeliest else REDIAL_S
-        )
+        if denied and spare:
+            self._shun(line, reason)
+        else:
+            self._forget(line, reason, REDIAL_LIKELIEST_S if likeliest else REDIAL_S)
         if denied and self.primary is None:
             self._owner.denied(reason.removeprefix(DENIED), by_primary)
         elif line.relayed and self._needed:
@@ -315,6 +317,8 @@ class Links:
         if self.primary is not None:
             self._lost_at = self.primary.heard_at - LOST_S * self.primary.relayed
         self.primary, self.flowing, self.trouble = None, False, why
+        while self._shunned:
+            self._redial_at.pop(self._shunned.pop(), None)
         self.pacer.clear()
         self._hold_off(TAKEOVER_S)
 
@@ -327,6 +331,21 @@ class Links:
             self._lose_primary(f"{line.url}: {why}")
         elif not self._lines:
             self.trouble = f"{line.url}: {why}"
+
+    def _shun(self, spare: Line, why: str) -> None:
+        self._forget(spare, why, REDIAL_DENIED_S)
+        self._shunned.add(spare.url)
+
+    def _lacks_token(self, line: Line, why: str) -> None:
+        """The server would wait 10 s for the hello, and could not be dialled again meanwhile."""
+        if self._stopped or self._lines.get(line.url) is not line:
+            return
+        line.link.close()
+        if self.primary is None:
+            self._forget(line, why, REDIAL_S)
+        else:
+            self._shun(line, why)
+        self._dial_next()
 
     def _tick(self) -> None:
         now = self._clock.time()
@@ -392,11 +411,12 @@ class Links:
         url = min(due, key=lambda url: max(due[url], now))
         if due[url] <= now:
             line = self._lines[url] = Line(self, self._network, url, now)
+            self._shunned.discard(url)
             winner = url == self._members[0] and 0 < self.epoch < self.known_epoch
             within_s = (REACH_WINNER_S if winner else REACH_WITHIN_S) * 2 ** self._unreached[url]
             if within_s < self._handshake_s:
                 self._clock.call_at(now + within_s, partial(self._pass_over, line))
-            self._owner.greet(line.link.send)
+            self._owner.greet(line.link.send, partial(self._lacks_token, line))
         elif due[url] < self._tick_at:
             self._dial_timer = self._clock.call_at(due[url], self._dial_next)
 

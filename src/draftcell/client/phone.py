@@ -124,16 +124,21 @@ class Phone:
         self.links.vanish()
         self.cancel()
 
-    def greet(self, send: Callable[[bytes], object]) -> None:
+    def greet(self, send: Callable[[bytes], object], give_up: Callable[[str], object]) -> None:
         cell = self.cell
 
         def greet_with(token: str) -> None:
             send(encode(Hello(VERSION, cell, token, self._drafter.tokenizer, self.quoter.prefixes.version, True)))
 
+        def lacks_token(reason: str) -> None:
+            if self.links.primary is None:
+                self._deny(reason, not self._begun)
+            give_up(reason)
+
         if isinstance(self._credential, str):
             greet_with(self._credential)
         else:
-            self._credential.fetch(greet_with, self._lacks_token)
+            self._credential.fetch(greet_with, lacks_token)
 
     def offered(self, prefixes: Prefixes) -> None:
         self.quoter.prefixes = prefixes
@@ -165,10 +170,6 @@ class Phone:
     @property
     def _begun(self) -> bool:
         return self.session is not None and self.session.id is not None
-
-    def _lacks_token(self, reason: str) -> None:
-        if self.links.primary is None:
-            self._deny(reason, not self._begun)
 
     def _deny(self, reason: str, final: bool) -> None:
         self.denial, self.denial_is_final = reason, final
