@@ -59,7 +59,11 @@ export class Tree {
     return [...this.#asked];
   }
 
-  add(guesses, path = this.#asked) {
+  /** A token that is given twice keeps its first place, since each node is named by its path. */
+  add(given, path = this.#asked) {
+    const first = new Map();
+    for (const [token, confidence] of given) if (!first.has(token)) first.set(token, confidence);
+    const guesses = [...first];
     this.#answers.set(`${path}`, { path, guesses });
   }
 

@@ -5,12 +5,13 @@ import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from math import inf
-from typing import TypeVarTuple
+from typing import TypeVar, TypeVarTuple
 
 from draftcell.client.links import Links
 from draftcell.client.rest import Rest
 from draftcell.models.base import Drafter
 from draftcell.models.chats import common_length
+from draftcell.models.guesses import checked_token
 from draftcell.ports import Clock
 from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_DRAFT_TOKENS
 from draftcell.protocol.packed import pack
@@ -22,6 +23,7 @@ LARGEST_COUNT = 2**31 - 1
 NEVER = sys.maxsize
 
 Arguments = TypeVarTuple("Arguments")
+Result = TypeVar("Result")
 
 log = logging.getLogger(__name__)
 
@@ -100,14 +102,18 @@ class Drafting(ABC):
     def alive(self, now: float) -> Alive:
         return Alive(self._stamp, self._held_ms(now)) if self._obeying else Alive()
 
-    def _tell(self, method: Callable[[*Arguments], object], *arguments: *Arguments) -> None:
-        """A drafter is the app's code, and only saves time. One that raises is left alone until the next reply."""
+    def _tell(self, method: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result | None:
+        """Call the drafter, or check what it gave. None if it has failed.
+
+        A drafter is the app's code, and only saves time. One that fails is left alone until the next reply.
+        """
         if not self._broken:
             try:
-                method(*arguments)
+                return method(*arguments)
             except Exception:
                 self._broken = True
                 log.exception("the drafter has failed, so this reply goes on without it")
+        return None
 
     def _heard(self, ack: Ack) -> None:
         self._obeying, self._stamp, self._acked_at = True, ack.stamp, self._clock.time()
@@ -201,7 +207,9 @@ class Chain(Drafting):
         self._draft_max = min(position, self._request.max_tokens)
         self._tell(self._drafter.run_to, self._draft_max)
 
-    def _add(self, token: int) -> None:
+    def _add(self, given: int) -> None:
+        if (token := self._tell(checked_token, given)) is None:
+            return
         now = self._clock.time()
         self._pace.observe(now - self._token_began_at)
         self._token_began_at = now

@@ -9,6 +9,7 @@ from msgspec.structs import astuple
 from draftcell.client.drafting import NEVER, Drafting, Pace
 from draftcell.client.links import Links
 from draftcell.models.base import Guesses, RankedDrafter
+from draftcell.models.guesses import checked_guesses
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Ack, Request, TreeOrder
@@ -135,9 +136,9 @@ class Tree(Drafting):
             self._asked = None
             self._tell(self._drafter.abandon)
 
-    def _guessed(self, guesses: Guesses) -> None:
+    def _guessed(self, given: Guesses) -> None:
         path, self._asked, now = self._asked, None, self._clock.time()
-        if path is None:
+        if path is None or (guesses := self._tell(checked_guesses, given)) is None:
             return
         self._pace.observe(now - self._token_began_at)
         self._answers[path] = guesses

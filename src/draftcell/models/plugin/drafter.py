@@ -7,11 +7,11 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
-from operator import index
 from queue import Empty, SimpleQueue
 from threading import Thread, current_thread
 
 from draftcell.models.base import Guesses
+from draftcell.models.guesses import checked_token
 from draftcell.models.plugin.find import describe, find_engine, loading
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.protocol.phone import Request
@@ -57,10 +57,10 @@ class PluginDrafter:
 
     def checked_guess(self, request: Request, tokens: Sequence[int]) -> Guesses:
         """Blocks."""
-        guesses = [(index(token), float(chance)) for token, chance in self._drafter.guess(request, tokens)]
+        guesses = [(checked_token(token), float(chance)) for token, chance in self._drafter.guess(request, tokens)]
         if not 0 < len(guesses) == len(dict(guesses)) <= MOST_GUESSES:
             raise EngineError(f"a step must give from 1 to {MOST_GUESSES} different tokens")
-        if not all(0 <= token < 2**31 and 0 <= chance <= 1 for token, chance in guesses):
+        if not all(0 <= chance <= 1 for _, chance in guesses):
             raise EngineError("a guess must be a token id and a confidence from 0 to 1")
         return guesses
 
