@@ -72,13 +72,13 @@ class Lasting:
         One that was served a moment ago may be changing primaries, which has the usual wait.
         """
         trial, served, now = self._trial, self._trial.ledger.served, self._trial.world.now
-        unexplained = [cell for cell in trial.scenario.cells if cell in trial.store.values and not self._explains(cell)]
-        for cell in unexplained:
-            while not self._explains(cell):
+        unexplained = [cell for cell in trial.scenario.cells if cell in trial.store.values]
+        while unexplained := [cell for cell in unexplained if not self._explains(cell)]:
+            for cell in unexplained:
                 if served.seconds(cell, now) <= served.seconds(cell, trial.world.now - LONGEST_WAIT_S):
                     what = f"cell {cell} stood still, and did not say that it awaited {self._machine.name}"
                     raise ViolationError(f"at {trial.now_s:.3f} s, {what}: {trial.describe()}")
-                trial.run_for(LOOK_EVERY_S)
+            trial.run_for(LOOK_EVERY_S)
 
     def _explains(self, cell: int) -> bool:
         name, machines = self._machine.name, self._trial.machines.values()
