@@ -20,6 +20,7 @@ from tools import need
 from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.settings import RecordSettings, TlsSettings
+from draftcell.storage import sqlite_worker
 from draftcell.storage.records import CellRecords, open_store
 from draftcell.storage.store import LINEAGE, StoreError
 
@@ -156,6 +157,7 @@ def test_a_locked_file_fails_in_time_and_a_killed_worker_is_replaced(tmp_path):
 SWAPPER = """
 import asyncio, os, sys
 from draftcell.settings import RecordSettings
+from draftcell.storage import sqlite_worker
 from draftcell.storage.records import CellRecords, open_store
 async def main():
     records = CellRecords(open_store(RecordSettings(sqlite=sys.argv[1])))
@@ -379,3 +381,16 @@ def test_a_retried_swap_is_never_a_clean_false_and_never_lands_twice(tmp_path):
             assert await other.read(2) == b"old"
 
     uvloop.run(run())
+
+
+@pytest.mark.parametrize("existing", [False, True])
+def test_what_root_makes_for_a_sqlite_store_belongs_to_the_servers_user(tmp_path, monkeypatch, existing):
+    path, given = tmp_path / "records", {}
+    if existing:
+        path.touch()
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    monkeypatch.setattr(os, "fchown", lambda file, *owner: given.update({os.fstat(file).st_ino: owner}))
+    assert sqlite_worker.answer(str(path), float("inf"), [], 0, None, "00") == {"value": True}
+    made = {each for each in tmp_path.iterdir() if not (existing and each == path)}
+    assert len(made) == 3 - existing
+    assert given == {each.stat().st_ino: (path.stat().st_uid, path.stat().st_gid) for each in made}

@@ -18,7 +18,7 @@ import sqlite3
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 BUSY_RETRY_S = 0.002
@@ -64,6 +64,14 @@ def digest(value: object) -> str:
     return hashlib.blake2b(repr(value).encode(), digest_size=16).hexdigest()
 
 
+def make_for_owner(path: str) -> None:
+    """Root's files would lock the servers out, so new ones go to the owner of the store, or of its folder."""
+    owner = (store if (store := Path(path)).exists() else store.parent).stat()
+    for name in (path, f"{path}-era", f"{path}-rows"):
+        with suppress(OSError), os.fdopen(os.open(name, os.O_CREAT | os.O_EXCL, 0o600)) as made:
+            os.fchown(made.fileno(), owner.st_uid, owner.st_gid)
+
+
 @contextmanager
 def noting(path: str) -> Iterator[Eras]:
     """The eras, which the block may change. No other worker has them meanwhile."""
@@ -95,6 +103,8 @@ def answer(
     # SQLite's own waiting backs off to 100 ms, which a takeover would feel.
     while time.monotonic() < until:
         try:
+            if os.geteuid() == 0:
+                make_for_owner(path)
             with noting(path) as eras:
                 return transact(path, eras, guards, cell, old, new, era)
         except BlockingIOError:
