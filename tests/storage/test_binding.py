@@ -1,6 +1,8 @@
 """Which data folders and record stores a server takes for its own."""
 
 import asyncio
+import errno
+import os
 import shutil
 import subprocess
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -320,3 +322,21 @@ def test_a_store_that_is_adopted_from_a_folder_that_missed_a_switch_loses_nothin
         assert await asyncio.to_thread(reopened, folder) == sessions
 
     run(script)
+
+
+def test_a_full_disk_only_delays_the_stamp(tmp_path, monkeypatch):
+    def no_room(file):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def run():
+        (tmp_path / "a").mkdir()
+        async with starter() as start:
+            fleet = fleet_on(in_file(tmp_path / "records"))
+            with monkeypatch.context() as patched:
+                patched.setattr(os, "fsync", no_room)
+                server = await start(fleet, tmp_path / "a")
+            assert read_stamp(tmp_path / "a") is None
+            server.binding.keep_stamp()
+            assert read_stamp(tmp_path / "a").lineage == server.binding.lineage
+
+    uvloop.run(run())

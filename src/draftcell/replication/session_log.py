@@ -17,7 +17,7 @@ from draftcell.ports import Clock, Compaction, Disk, Stored
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.peer import Lines, Piece, Progress, Record, encode
 from draftcell.replication.log_format import Checkpoint, Entry, entries
-from draftcell.replication.timing import LIVE_S
+from draftcell.replication.timing import AUDIT_S, LIVE_S
 from draftcell.sessions import texts
 from draftcell.sessions.archive import EVERYTHING, Sums, Totals, Version
 from draftcell.sessions.moves import Moves
@@ -129,6 +129,11 @@ class SessionLog:
         standing = self.record, False, table.clock, table.mark
         later = self.in_step_epoch, table.lines, self.in_step_seq, self.removed
         return encode(Entry(*standing, pieces, blocks, checkpoint, *later))
+
+    def stall(self) -> None:
+        """The disk is known to take no writes, so nothing is confirmed, and nobody need wait to find that out."""
+        self.written += 1
+        self._unsynced_since.appendleft(self._clock.time() - AUDIT_S)
 
     def stalled_s(self, now: float) -> float:
         """How long the oldest write has been waiting for the disk."""

@@ -39,7 +39,7 @@ from draftcell.server.trial import TrialRecord
 from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, check_addresses, load_fleet
 from draftcell.storage.binding import Binding
-from draftcell.storage.folder import DataFolder
+from draftcell.storage.full_folder import FullFolder, open_folder
 from draftcell.storage.records import CellRecords, open_store
 from draftcell.storage.store import Store
 from draftcell.streams import finish_log
@@ -131,7 +131,7 @@ async def _build_node(
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
     await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
-    disk = DataFolder(launch.data, fleet.retention_s, _start_again)
+    disk = open_folder(launch.data, fleet.retention_s, _start_again)
     stack.callback(disk.close)
     trial.save()
     headers = partial(security.credentials.headers, "peer", launch.name)
@@ -150,8 +150,12 @@ async def _build_node(
     stack.callback(clock.stop)
     (me,) = [server for server in fleet.servers if server.name == launch.name]
     node.host_concerns = HostChecks(security, store, me.host, disk)
-    disk.keep_stamp = binding.keep_stamp
-    disk.in_memory = lambda: {cell: copy.remnant() for cell, copy in node.copies.items()}
+    if isinstance(disk, FullFolder):
+        for copy in node.copies.values():
+            copy.stall()
+    else:
+        disk.keep_stamp = binding.keep_stamp
+        disk.in_memory = lambda: {cell: copy.remnant() for cell, copy in node.copies.items()}
     binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
     return node, store, binding
 

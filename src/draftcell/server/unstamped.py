@@ -14,13 +14,14 @@ from draftcell.net.clock import RealClock
 from draftcell.sessions.table import Session
 from draftcell.settings import ModelSettings
 from draftcell.storage.entries import FILE_NAME
+from draftcell.storage.files import look
 from draftcell.storage.preview import unfinished
 from draftcell.storage.registry import SWITCH
 
 
 async def check_sessions(folder: Path, settings: ModelSettings, verifier: Verifier) -> None:
     """Verify every unfinished reply again, since only those could be continued by another model."""
-    if not (folder / FILE_NAME).exists():
+    if not ((found := look(folder / FILE_NAME)) and found.st_size):  # a start on a full disk leaves it empty
         return
     if settings.name == STAND_IN:
         verifier = load_verifier(ModelSettings(seed=settings.seed, fixed_ms=0), RealClock())

@@ -13,7 +13,7 @@ from draftcell.errors import UserError
 from draftcell.settings import Fleet
 from draftcell.storage.contents import session_files
 from draftcell.storage.damaged import set_aside
-from draftcell.storage.files import lock
+from draftcell.storage.files import NO_ROOM, lock
 from draftcell.storage.lineage import Lineage, Stamp, erase_sessions, read_stamp, write_stamp
 from draftcell.storage.preview import has_generation
 from draftcell.storage.registry import SWITCH, Registry
@@ -113,7 +113,11 @@ class Binding:
     def _restamp(self, lineage: Lineage) -> None:
         with self._stamping:
             if (stamp := Stamp(lineage, self._store.place)) != self._stamp:
-                write_stamp(self._folder, stamp)
+                try:
+                    write_stamp(self._folder, stamp)
+                except OSError as error:
+                    if error.errno not in NO_ROOM:  # otherwise `keep_stamp` or the next start writes it
+                        raise
                 self._stamp = stamp
 
     def _end_old_sessions(self) -> None:

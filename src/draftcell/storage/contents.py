@@ -64,9 +64,7 @@ class Contents:
 
     def open(self) -> int:
         """Returns the format."""
-        filled = {path.name for path in session_files(self._folder) if path.stat().st_size}
-        if FILE_NAME not in filled and filled - {f"{FILE_NAME}-journal"}:  # SQLite would begin anew, and delete its log
-            raise CorruptError(f"{FILE_NAME} is missing or empty")
+        check_main_file(self._folder)
         with checking():
             self._file = EntryFile(self._path)
             self._connections.append(self._file.db)
@@ -77,8 +75,7 @@ class Contents:
             self._file.start(SCHEMA)
             db = self._file.db
             logs = self._logs.read(db)
-            for *span, size in db.execute("SELECT * FROM segments").fetchall():
-                self._segments.load(Span(*span), size, id_sums.indexed(db, span[0]))
+            load_segments(db, self._segments)
             self._connect(self._file)
             self._last = self._last_write.read()
             if self._path.stat().st_size < CHECKED_AT_START_BYTES:
@@ -92,16 +89,10 @@ class Contents:
         return {cell: Stored(entries, intact) for cell, entries in logs.items()}
 
     def note_losses(self) -> bool:
-        """False if writes that had been synced are gone. A power cut can tear only the last."""
+        """False if writes that had been synced are gone."""
         with checking():
             _, frames, _ = self._file.db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
-        lost = None if self._commits is None else sum(frame > frames for frame in self._commits)
-        if lost not in (0, 1):
-            self.lost = f"{self._path}-wal is damaged, and its last {f'{lost} ' if lost else ''}writes are lost"
-        elif not self._logs.reach(self._last):
-            self.lost = f"{self._path}-wal is damaged, cut short or missing, and its last writes are lost"
-        elif lost:
-            log.warning("%s-wal: its last write is incomplete or damaged, as after a power cut", self._path)
+        self.lost = lost_writes(self._path, self._commits, frames, self._logs.reach(self._last))
         if self.lost:
             self._last = None
             try:  # the start is about to delete what is left of those writes
@@ -273,6 +264,31 @@ class Contents:
     def _check_all(self, db: sqlite3.Connection) -> Iterator[int]:
         check_structure(db)
         yield from check_sessions(db, self._segments)
+
+
+def check_main_file(folder: Path) -> bool:
+    """False if the folder is new."""
+    filled = {path.name for path in session_files(folder) if path.stat().st_size}
+    if FILE_NAME not in filled and filled - {f"{FILE_NAME}-journal"}:  # SQLite would begin anew, and delete its log
+        raise CorruptError(f"{FILE_NAME} is missing or empty")
+    return FILE_NAME in filled
+
+
+def load_segments(db: sqlite3.Connection, into: Segments) -> None:
+    for *span, size in db.execute("SELECT * FROM segments").fetchall():
+        into.load(Span(*span), size, id_sums.indexed(db, span[0]))
+
+
+def lost_writes(path: Path, commits: list[int] | None, sound_frames: int, reached_last: bool) -> str:
+    """Which synced writes are gone from SQLite's log, if any are. A power cut can tear only the last."""
+    lost = None if commits is None else sum(frame > sound_frames for frame in commits)
+    if lost not in (0, 1):
+        return f"{path}-wal is damaged, and its last {f'{lost} ' if lost else ''}writes are lost"
+    if not reached_last:
+        return f"{path}-wal is damaged, cut short or missing, and its last writes are lost"
+    if lost:
+        log.warning("%s-wal: its last write is incomplete or damaged, as after a power cut", path)
+    return ""
 
 
 def session_files(folder: Path) -> list[Path]:

@@ -75,6 +75,12 @@ def check_structure(db: sqlite3.Connection) -> None:
         raise CorruptError(" ".join(verdict.split()))
 
 
+def check_schema(db: sqlite3.Connection, schema: list[str]) -> None:
+    found = dict(db.execute("SELECT name, sql FROM sqlite_master"))
+    if set(found.values()) != {*schema, *(_create(name) for name in found if LOG_NAME.fullmatch(name))}:
+        raise CorruptError("its schema has changed")
+
+
 class EntryFile:
     """Owns this process's one connection that writes."""
 
@@ -101,9 +107,7 @@ class EntryFile:
         if new:
             self.write([*schema, f"PRAGMA user_version = {FORMAT}"])
         self.db.execute("DELETE FROM holes WHERE 0")  # a damaged header can let SQLite read but not write
-        found = dict(self.db.execute("SELECT name, sql FROM sqlite_master"))
-        if set(found.values()) != {*schema, *(_create(name) for name in found if LOG_NAME.fullmatch(name))}:
-            raise CorruptError("its schema has changed")
+        check_schema(self.db, schema)
 
     def write(self, statements: list[str]) -> None:
         """Commit and sync. Call it again after an error: that rewrites the same pages, where a second fsync would not.

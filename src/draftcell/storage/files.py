@@ -1,5 +1,6 @@
 """Making files and folders last, and keeping a folder for one server."""
 
+import errno
 import fcntl
 import os
 import time
@@ -8,6 +9,7 @@ from pathlib import Path
 
 from draftcell.errors import UserError
 
+NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 LOCK_TRIES, LOCK_AGAIN_S = 100, 0.005  # for the writer process of a server that has just been killed to end
 
 

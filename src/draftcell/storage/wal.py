@@ -40,6 +40,17 @@ def commit_frames(database: Path) -> list[int] | None:
     return [number for number, (size, first, second) in frames if size and (first == salts[0] or second == salts[1])]
 
 
+def sound_frames(database: Path) -> int:
+    """How many frames of its log SQLite reads."""
+    try:
+        file = database.with_name(f"{database.name}-wal").open("rb", 0)
+    except FileNotFoundError:
+        return 0
+    with file:
+        header = file.read(HEADER.size)
+        return sum(map(len, commits_after(file.fileno(), header, HEADER.size, b""))) if sound_header(header) else 0
+
+
 def commits_after(file: int, header: bytes, place: int, last: bytes) -> Iterator[np.ndarray]:
     """The frames of each sound commit from that place on. `last` is the frame that ends there, if one does."""
     before, most = last[SUMS] or header[-8:], 4

@@ -1,0 +1,35 @@
+# A server with a full disk could not start, and blocked every recovery
+
+State: fixed
+
+Found by: the third tester of the operator's tools
+
+## How it showed
+
+One of five servers had a full disk, and the cell rode that out. After a power cut that server exited at every start with `database or disk is full`. A recovery needs every candidate,
+so the cell stayed stopped until space was freed, even when the full server was a spare with no text.
+
+## What caused it
+
+Only a running server could give its copy without syncing. A start copies SQLite's log into the main file, and any error there ended it. The simulator has no files, so it never met this.
+
+## The fix
+
+If the folder cannot be opened and a trial write finds no room, the server opens it for reading alone (`storage/full_folder.py`).
+
+- It reads SQLite's log too, checks every session, and finds lost writes by the same rule as any start. It sets nothing aside.
+- Its copies count as stalled from the first moment, so it confirms nothing and a recovery ranks it last.
+- It tries a write every second. Once there is room it restarts, and opens the folder as usual.
+- A stamp that cannot be written for lack of room is written later.
+
+Putting off the checkpoint, which was the first idea, is not enough. SQLite needs 32 kB for the index of its log even to read, and a clean stop deletes that file. The reader keeps the index in memory.
+
+## The tests
+
+`tests/storage/test_full_disk.py`, and `test_a_full_disk_only_delays_the_stamp` in `tests/storage/test_binding.py`. In the last test of the first file, the full disk has the only copy of a reply.
+On a full tmpfs the cell was served 2.0 to 2.2 s after the power cut, with the home, the reserve or a spare full.
+
+## What it cost
+
+Such a server restarts once more, which ends a drain, and checks its whole archive before it answers. Its expired text stays until there is room.
+It still refuses to start, and keeps its files, if they are corrupt, are of format 1, have lost their stamp or predate a switch of model. Each of those needs room for a copy.

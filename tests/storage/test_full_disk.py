@@ -1,0 +1,158 @@
+"""A start on a full disk. A limit on the size of files stands in for one."""
+
+import asyncio
+import resource
+import shutil
+from contextlib import closing, contextmanager
+
+import psutil
+import pytest
+from folders import RECORD, everything, fill, no_restart, opened, piece, reopened, synced, take
+from real_fleet import contents, real_fleet, resumed, until
+
+from draftcell.client import Request
+from draftcell.errors import UserError
+from draftcell.lab.check.target import target_reply
+from draftcell.net.clock import RealClock
+from draftcell.ports import Stored
+from draftcell.replication.session_log import SessionLog
+from draftcell.storage import full_folder, wal
+from draftcell.storage.full_folder import FullFolder, open_folder
+from draftcell.storage.watch import SHM, WAL
+
+PIECES = [piece(n, stop=20 - n % 2, prompt=f"<prompt {n}>".ljust(10_000)) for n in range(120)]
+WHOLE = {each.session: each for each in PIECES}
+NO_ROOM_AT_ALL, ROOM_FOR_THE_INDEX = 0, 1 << 15
+
+
+@contextmanager
+def full(most_bytes=NO_ROOM_AT_ALL):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (most_bytes, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+@pytest.fixture
+def crashed(tmp_path):
+    """A folder whose writes are still in SQLite's log."""
+
+    async def write():
+        async with opened(tmp_path / "running") as (_, copy):
+            copy.record, copy.whole = RECORD, True
+            for first in range(0, len(PIECES), 10):
+                take(copy, *PIECES[first : first + 10])
+                await synced(copy)
+            return shutil.copytree(tmp_path / "running", tmp_path / "crashed")
+
+    return asyncio.run(write())
+
+
+def given(path, most_bytes=NO_ROOM_AT_ALL):
+    async def load():
+        with full(most_bytes), closing(open_folder(path, 900, no_restart)) as folder:
+            assert isinstance(folder, FullFolder)
+            copy = SessionLog(0, folder, RealClock(), folder.load().get(0, Stored([])), 900)
+            return everything(copy), copy.whole
+
+    return asyncio.run(load())
+
+
+def kept(path):
+    return {name: data for name, data in contents(path).items() if name.name != SHM and data}
+
+
+@pytest.mark.parametrize("most_bytes", [NO_ROOM_AT_ALL, ROOM_FOR_THE_INDEX])
+def test_the_whole_copy_is_given_and_is_still_there_afterwards(crashed, most_bytes):
+    log = (crashed / WAL).read_bytes()
+    assert log and list(crashed.glob("sessions-*"))
+    assert given(crashed, most_bytes) == given(crashed, most_bytes) == (WHOLE, True)
+    assert (crashed / WAL).read_bytes() == log and not list(crashed.glob("corrupt-*"))
+    assert reopened(crashed) == WHOLE
+
+
+def test_so_is_that_of_a_server_that_was_stopped(tmp_path):
+    fill(tmp_path, PIECES)
+    until(lambda: not (tmp_path / WAL).exists())
+    before = kept(tmp_path)
+    assert given(tmp_path) == (WHOLE, True) and kept(tmp_path) == before
+
+
+def test_a_new_folder_gives_a_copy_that_is_not_whole(tmp_path):
+    assert given(tmp_path) == ({}, False)
+    assert reopened(tmp_path) == {}
+
+
+@pytest.mark.parametrize("frames_left", [0, 100])
+def test_a_copy_whose_log_was_cut_does_not_pass_for_whole(crashed, frames_left):
+    (crashed / WAL).write_bytes((crashed / WAL).read_bytes()[: wal.HEADER.size + frames_left * wal.FRAME_BYTES])
+    before = kept(crashed)
+    if frames_left:
+        sessions, whole = given(crashed)
+        assert 0 < len(sessions) < len(WHOLE) and not whole
+    else:
+        assert given(crashed) == ({}, False)
+    assert kept(crashed) == before
+
+
+def test_damage_is_not_given_as_a_copy(crashed):
+    (segment,) = crashed.glob("sessions-*")
+    segment.write_bytes(segment.read_bytes().replace(b"<prompt 2>", b"<prompt 3>"))
+    before = kept(crashed)
+    with pytest.raises(UserError, match=r"is corrupt .* and its disk is full"):
+        given(crashed)
+    assert kept(crashed) == before
+
+
+def test_no_write_is_done_and_the_server_starts_again_only_when_there_is_room(crashed, monkeypatch):
+    monkeypatch.setattr(full_folder, "LOOK_EVERY_S", 0.01)
+
+    async def run():
+        restarted, done = asyncio.Event(), asyncio.Event()
+        with full():
+            folder = open_folder(crashed, 900, restarted.set)
+            folder.append(0, b"entry", done.set)
+            folder.sweep(0, done.set)
+            await asyncio.sleep(0.2)
+            assert not restarted.is_set()
+        with closing(folder):
+            await asyncio.wait_for(restarted.wait(), 20)
+        assert not done.is_set()
+
+    asyncio.run(run())
+
+
+@pytest.mark.cluster
+def test_a_recovery_takes_the_only_copy_from_a_full_disk_whose_server_carries_on_later(tmp_path):
+    request = Request("Next train to Harrow?", 2, 200)
+
+    async def first_tokens():
+        async with fleet.client("rider") as client:
+            reply = client.ask(request)
+            async for _ in reply:
+                if len(reply.tokens) >= 20:
+                    break
+            return reply.tokens[:]
+
+    with real_fleet(tmp_path) as fleet:
+        seen = asyncio.run(first_tokens())
+        for name in "abc":
+            fleet.kill(name)
+        for name in "bc":
+            shutil.rmtree(tmp_path / name)
+            fleet.start(name)
+        (tmp_path / "logs" / "a.log").write_text("")  # so that it stays under the limit
+        with full(ROOM_FOR_THE_INDEX - 1):
+            fleet.start("a")
+        primary = until(lambda: next((name for name in "bc" if fleet.cell(name).get("serving")), None))
+        until(lambda: "listening for phones" in fleet.log(primary).partition("listening for phones")[2])
+        assert seen + asyncio.run(resumed(fleet, primary, "rider", request, len(seen))) == target_reply(1, request)
+        assert "a" not in fleet.cell(primary)["standbys"] and "primary in epoch" not in fleet.log("a")
+        until(lambda: fleet.cell("a"))
+        assert "the disk has stalled" in fleet.http("a", "/status")[1]
+        psutil.Process(fleet.servers["a"].process.pid).rlimit(
+            resource.RLIMIT_FSIZE, resource.getrlimit(resource.RLIMIT_FSIZE)
+        )
+        fleet.settled("a")
