@@ -34,6 +34,7 @@ def metric(fleet, name, series):
 
 
 def told(fleet, name, cause, words):
+    until(lambda: fleet.cell(name))  # a server catches up before it opens its admin port
     until(lambda: metric(fleet, name, f'concern{{cause="{cause}"}}'))
     until(lambda: words in fleet.run("status").stdout.splitlines()[1])
 
