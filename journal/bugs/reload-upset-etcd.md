@@ -19,6 +19,10 @@ Any change to the list of URLs replaced every held connection, although the old 
 A token is kept while the account is unchanged, and the trial's token is used afterwards. `draftcell reload` asks eight servers at a time.
 The held connections stay if any URL does. A new member gets an anchor only once the reload is accepted, since it may belong to another store.
 
+## What failed
+
+The tester of this fix had a sound reload refused. Only one member is in use, so the kept tokens of the others had expired. The trial now asks each member twice.
+
 ## The tests
 
 `test_a_reload_logs_in_only_with_a_new_password_and_then_only_once` and `test_a_member_that_is_added_or_removed_is_no_break` in `tests/storage/test_reaching_etcd.py`.

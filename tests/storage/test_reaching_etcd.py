@@ -152,3 +152,23 @@ async def test_a_distant_etcd_is_reached_by_many_cells_at_once(answer_s):
         async with closing_store(settings) as store, asyncio.timeout(30):
             readings = [reading for _ in range(3) for reading in await asyncio.gather(*map(look, range(8)))]
     assert len({reading.era for reading in readings}) == 1
+
+
+@in_loop
+async def test_a_reload_logs_in_again_if_the_token_that_it_kept_has_expired(tmp_path):
+    expired = set()
+
+    async def handle(request):
+        if request.headers.get("Authorization") in expired:
+            return web.Response(status=401, text="etcdserver: invalid auth token")
+        return web.json_response(EMPTY | {"token": f"{request.url.port}-{len(expired)}"})
+
+    (password := tmp_path / "password").write_text("open")
+    async with member(handle) as first, member(handle) as second:
+        urls = tuple(f"http://127.0.0.1:{port}" for port in (first, second))
+        settings = RecordSettings(etcd=urls, user="root", password_file=str(password))
+        async with closing_store(settings) as store:
+            await store.survey(patient=True)
+            expired.add(f"{second}-0")
+            await store.reload(replace(settings, etcd=urls[1:]))
+            assert list(await store.survey(patient=True)) == [urls[1]]

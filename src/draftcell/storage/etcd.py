@@ -67,8 +67,11 @@ class EtcdStore:
         found: dict[str, Identity | str] = {member.url: SILENT for member in members}
 
         async def ask(member: EtcdMember) -> None:
-            reply = await member.transact({"success": self._reads(LINEAGE)})
-            found[member.url] = reply if isinstance(reply, str) else _identity(reply)
+            for _ in range(2):  # the token of a member that is seldom asked may have expired
+                reply = await member.transact({"success": self._reads(LINEAGE)})
+                found[member.url] = reply if isinstance(reply, str) else _identity(reply)
+                if not isinstance(reply, str):
+                    break
             if not patient and not isinstance(reply, str) and not limit.expired():
                 limit.reschedule(min(until, _deadline(ASK_ANOTHER_AFTER_S)))
 
