@@ -1,35 +1,65 @@
-# A cell of long replies outgrows its budget, and shuts the cell of its heir
+# A cell of long replies outgrew its budget, and shut the cell of its heir
 
-State: open
+State: fixed
 
 Found by: the tester of the budget
 
-## How it shows
+## How it showed
 
-Three cells are on three servers with caches, and do not lend. One is full of replies of several hundred tokens. The cell of its heir then admits nobody for as long as that lasts, even when it is empty.
-Its riders are not refused either, but wait. Version 0.3.0 admitted them within 0.5 s.
+Three servers have caches, and do not lend. One cell is full of replies of several hundred tokens.
 
-In the simulator the full cell can still resume late: by 0.1 to 0.7 s on three seeds of six, with 16 slots, batches of 120 ms and replies of 800 to 1,000 tokens.
+- **One crash of its primary resumed late.** In the simulator that took 5.7 s, with 16 slots, batches of 120 ms and replies of 800 to 1,000 tokens. On real processes, with 64 slots and 300 riders, it took 5.2 to 6.9 s in seven runs of eight.
+- **The cell of its heir admitted nobody** for as long as that lasted, even when it was empty. Its riders were not refused either, but waited. Version 0.3.0 admitted them within 0.5 s.
 
-## What causes it
+## What caused it
 
-Admission counts a session's text as it is then. The replies grow faster than the heir's spare time can copy them, so a recovery stays over [its bound](one-budget-for-every-wait.md): 2.9 to 3.9 s, against 2 s.
-The primary then tells the heir that it has turns for no sessions of its own.
+Admission counted a session's text as it was then, and nothing kept [the budget](one-budget-for-every-wait.md) true afterwards.
 
-## What was tried
+1. A verifier makes tokens faster than one busy heir copies them. With 89 replies growing by 520 tokens a second, a recovery stayed at 6 to 7 s of prefill, against a bound of 2.5 s.
+2. A copy trails its reply by about two tokens however hard the heir works. With 189 sessions that alone was 3.5 s, against 2 s.
+3. A cell over its bound told its heir that it had turns for no sessions of its own.
+4. The rule that refuses after 10 s looked only at the cell's own recovery, and spared those who already had a seat.
 
-| The heir may admit | Its cell | Seeds of six that resumed late |
-| --- | --- | --- |
-| What the budget leaves, as now | Shut | 3 |
-| What fits the batches that the inherited turns take anyway (f30ce59) | An empty one admits within 0.6 s | 6, by up to 1 s |
-| One whole batch | Not measured | Late on the one seed that was run, which holds now |
+## The fix
 
-I had thought the second free, since it adds no batch to a round after the failover. It is not, probably because the heir's own turns also take the time in which it makes copies. A refused newcomer is better than a late token, so it was undone.
+All of it is in `engine/recovery/`, and no message changed.
 
-## What might fix it
-
-Admit a session to the full cell only if its reply's growth can be copied too. The heir would then keep its turns, and the full cell would seat fewer.
+1. Past four fifths of the bound, replies may grow at half of the heirs' rate of prefill. While they are ahead of that, they have only their due turns, with no drafts, and a tenth sooner than the longest wait.
+2. Each session counts as at least two cold tokens, so a cell stops admitting before the lag fills its bound.
+3. The estimate sets aside turns for an heir's own cell: a quarter as many as it would inherit. The heir may always use those.
+4. When no session could have been admitted for 10 s, for any reason in the budget, those that wait are refused.
 
 ## The tests
 
-The last two in `tests/sim/test_open_waits.py`, which are expected to fail.
+`tests/sim/test_long_replies.py`.
+
+## What it cost
+
+Such cells seat fewer phones, and their replies are slower. These are single runs in the simulator, with [the other changes to the budget](one-budget-for-every-wait.md) that came with it.
+They were measured with a lag of three tokens, and before that tenth and the last two changes to [planned moves](planned-moves-over-budget.md).
+
+| Fleet | Goodput | Seats, by cell | Refusals | The longest wait |
+| --- | --- | --- | --- | --- |
+| 16 slots and 120 ms, with a crash | 544 to 407 | 83, 6 and 24 to 83, 24 and 25 | 6,369 to 6,467 | 6.0 to 2.5 s |
+| 64 slots and 300 riders, with a crash | 185 to 132 | 166 to 119 | 3,533 to 25,122 | 7.3 to 2.0 s |
+| The same with shorter replies, two quiet neighbours and no fault | 262 to 229 | 154, 1.8 and 0.3 to 100, 1.9 and 1.8 | 16,533 to 32,018 | 1.5 to 1.3 s |
+| `helper-lost` | 4,037 to 4,026 | 654 to 655 in the full one | 372 to 363 | 2.8 to 2.9 s, in its failover |
+| `assistant`, cut to 58 s | 3,618, unchanged | 797, unchanged | None | 1.1 s, unchanged |
+| `rush-hour`, which has no cache | 6,328, unchanged | All 600 phones | None | 0.8 s, unchanged |
+
+A refusal is counted at each try, which is about once a second for a rider who used to wait in silence. The fix has not been run on real processes.
+
+## What failed or was guessed wrong
+
+| The heir may admit, with nothing else changed | Its cell | Seeds of six that resumed late |
+| --- | --- | --- |
+| What the budget leaves | Shut | 3 |
+| What fits the batches that the inherited turns take anyway (f30ce59) | An empty one admits within 0.6 s | 6, by up to 1 s |
+| One whole batch | Not measured | Late on the one seed that was run |
+
+I had thought the second free, since it adds no batch to a round after the failover. But the heir's own turns also take the time in which it makes copies, and nothing slowed the replies.
+
+With a lag of three tokens, `slow-verifier` seated 85 phones, against 112 with two. With due turns at the longest wait itself, one wait there was 1.55 s. With no easing of the pace for prefill, it seated 100.
+
+The next idea was to admit a session only if its growth up to `max_tokens` could be covered. It was not built. A cell with fewer sessions gives each more turns and longer drafts, so it grows about as fast.
+If whole replies had to fit in the bound, those cells would seat one or two phones.

@@ -16,6 +16,10 @@ All with caches, and mostly with batches of 100 ms or more or with verifiers nea
 | A helper is lost 3 s after a failover, as in `helper-lost` with jitter | 2.8 s | Fixed while caches have room for second copies |
 | A helper with 300 ms batches is lost | 2.7 s | Fixed for sessions that it had by choice |
 | A planned move home with 300 ms batches | 2.0 to 2.6 s | [Partly fixed](planned-moves-over-budget.md) |
+| A cell of long replies loses its primary | 6.9 s, on real processes | [Fixed](full-cell-shuts-its-heir.md) |
+| A verifier hangs just after a crowd has come to the only warm standby (seed 7107) | 7.8 s | Fixed |
+| A cell returns to a home that is measuring its verifier (seed 7132) | 2.36 s | Fixed |
+| A primary is lost while newcomers wait on its heir | 6.0 s | Fixed |
 | A weak phone in `scarce-uplink`, with seed 88104 | 2.17 s | [Fixed](drain-with-no-spare-link.md): it had no spare link yet. |
 
 Of 44 random fleets of three or four busy servers, with 4 to 16 slots and batches of 100 to 300 ms, 29 resumed late after one primary was lost.
@@ -46,12 +50,16 @@ For hosting, the bound on what one helper alone holds was only an aim, and a bud
 - Second copies go to the most exposed helper first, and a crowded cache no longer releases the only other copy of a text that a helper checks.
 - Newcomers' prompts do not count against a verifier when resumes are shared out, since they are prefilled last. Nor do their turns.
 - A new primary passes on the inherited sessions that it has cached but has no turns for, if others have.
+- A newcomer that waits to be admitted keeps no time for its first check. The planner used to take that time out of every batch, so a queue that should have had 156 tokens a batch got 11.
+- A newcomer that was seated before a failover is admitted only if the verifier still has a turn for it.
+- A failing primary hands over to a warm standby rather than a cold one with more room, as an election does. In seed 7107 the warm one lacked room for one session of twelve.
+- A verifier that is being measured again stops that for turns. In seed 7132 the request to get ready started four trial batches of 0.3 s, and the cell came during the first.
 
 `Warm` and `Stock` each have a new last field, which 0.3.0 ignores. An heir on 0.3.0 takes no notice of its limit.
 
 ## The tests
 
-`tests/sim/test_budget.py`, `tests/control/test_wait_budget.py`, and `test_a_turn_is_lent_only_if_there_would_be_time_to_do_it_again` in `tests/sim/test_waits.py`. `benchmarks/random_fleets.py` searches for more.
+`tests/sim/test_budget.py`, the last in `tests/sim/test_tight_moves.py`, `tests/control/test_wait_budget.py`, and `test_a_turn_is_lent_only_if_there_would_be_time_to_do_it_again` in `tests/sim/test_waits.py`. `benchmarks/random_fleets.py` searches for more.
 
 | Random fleets, by `benchmarks/random_fleets.py` | Broke a promise |
 | --- | --- |
@@ -59,7 +67,7 @@ For hosting, the bound on what one helper alone holds was only an aim, and a bud
 | About 180 from seed 5000, before the last two changes above and the fix of planned moves | 6 |
 | Seeds 7000 to 7299, with everything | 5, all without lending; none of those with lending |
 
-A second checker, which shares no code with the product, judged them too.
+Three of those five had [a spare server that is no standby](spare-server-that-is-no-standby.md), and the others were seeds 7107 and 7132. A second checker, which shares no code with the product, judged them too.
 
 ## What it cost
 
@@ -77,11 +85,9 @@ Busy fleets with slow verifiers seat fewer phones, and fill more slowly.
 
 ## What is left
 
-- **Without lending,** three of those five fleets had [a spare server that is no standby](spare-server-that-is-no-standby.md), and pass since that was fixed. In seed 7132, with no cache and 300 ms batches, a return home took 2.36 s.
-  In seed 7107 a verifier hung just after a crowd had come to the only warm standby. The cell went to the cold one, probably since only that had turns for it, and resumed after 7.8 s. `tests/sim/test_open_waits.py` has a test of that which is expected to fail.
 - **A second loss before the copies are made.** A failover or a drain must put sessions on helpers, whatever the budget says. With batches of over about 100 ms, the loss of such a helper can take over 2 s however warm the text:
   at 300 ms the turn has waited up to 1.4 s there, noticing takes 0.4 s, and the next verifier needs 1.1 s. In a narrow pool whose caches have no room for second copies, new sessions are not refused on that account.
-- **Planned moves** still leave out [the successor's own round](planned-moves-over-budget.md).
+  With four full servers and 300 ms batches, a second loss 3 or 5 s after the first broke a time on six seeds of six: waits of up to 2.9 s, and resumes of up to 7.1 s. `tests/sim/test_open_waits.py` has one, which is expected to fail.
 
 ## What failed or was guessed wrong
 
@@ -93,5 +99,7 @@ Busy fleets with slow verifiers seat fewer phones, and fill more slowly.
 - **Half measures.** Of 24 busy fleets, 14 broke a time. With copies queued behind the prompts that already wait, 9 did, and 10 with inherited turns counted as a fraction of a batch too.
 - **Hurrying gaps smaller than a top-up** for a helper's loss wastes slots: it then cost 1.96 s and 1.91 s, against 1.59 s and 1.82 s.
 - **Hurrying copies during a drain** made the one among crowded caches take 21 s and refuse 28 sessions, against 9.9 s and none. A drain goes first for its 14 s.
+- **Ten refusals of admitted sessions** in one run of `full-heirs` on overloaded cores looked like a lack of room. Each said to retry in 0.3 s, which is the answer to a phone that has asked on two links at once, and not the 0.25 s of a full cell.
+  The one phone that I followed kept its seat and went on getting tokens. The same seed has no such refusal in the simulator.
 - **The successor's chunk.** Adding `chunk_s` to `rule.gap_s` changed neither of two late moves. In both, the successor had begun a 0.69 s batch of copies for another cell just before it took over. Then every text lacked
   about ten tokens, and those that the checks had no allowance for waited three more batches.

@@ -20,6 +20,10 @@ With caches and batches of 150 to 300 ms, a return home or a drain cost waits of
 2. If that is tight, the successor cuts its chunks to a quarter of a batch, and the primary gives turns without drafts. The copies then catch up, and the move soon fits.
 3. A drain draws a session only when its wait so far, and the text that is queued before it, fit the same budget (`recovery/hosts.py`).
 4. When phones wait for no more than 0.6 s of prefill in all, it may spend half of the reserve (`engine/planner.py`).
+5. A newcomer that waits on the successor keeps no time for its first check (`engine/recovery/placement.py`). Such newcomers had left a moved cell 30 tokens of prefill a batch, where there was time for 366.
+6. A successor that is measuring its verifier again stops that for the cell's turns (`engine/runner.py`).
+7. Texts that phones wait for take every slot that no due turn needs, however short they are. Six short ones had taken four batches, at two slots each.
+8. The gap has one more batch if over a batch's time of prefill is left, since a text's turn follows its prefill.
 
 A standby of the last release reports nothing, and is taken to be like the primary.
 
@@ -40,11 +44,17 @@ Moves among slow, full verifiers come later, and newcomers are refused while one
 
 So that sample shows the cost, and no gain. Of seven fleets that had failed at some point in this work, two broke the 2 s without the fix, by 0.35 and 0.56 s, and none with it.
 
+Of 48 other fleets, with batches of 200 or 300 ms and one such move, three broke the 2 s without the fifth change, by up to 0.6 s. None did with it, before the last two.
+Only one of the three was traced to that cause. Another had lending, and may pass only because its run changed. Without lending, a drain among these full verifiers often takes a minute, as it did before.
+
 ## What is left
 
-The gap leaves out the successor's own round. A cell that fills its successor to the last seat leaves it almost no time for prefill, and one wait was 2.08 s. That was a drain among three such verifiers, with 8 slots, 15 riders each and no lending. The run passed after unrelated changes, so no test shows it.
-Counting that round as a wait so far should mend it, at the cost of still later moves. It was not built.
+The gap still leaves out the successor's own round, and the last two changes were tried on only the five fleets of the tests. No fleet is known that still breaks the 2 s, so no test is expected to fail.
 
-## What failed
+## What failed or was guessed wrong
+
+Neither of the last two changes mended a drain of 2.26 s alone.
+
+I had put the last late moves down to the successor's own round. In the one that was traced, that round left plenty of time, and the waiting newcomers took it.
 
 Letting such prefill ignore the pace, but not the longest wait, changed nothing: on those verifiers the pace already was the longest wait.

@@ -3,6 +3,8 @@
 import pytest
 from simulated import fleet
 
+from draftcell.engine.seating import capacity
+
 
 def test_replies_resume_among_busy_heirs():
     verifier = {"max_batch": 16, "fixed_ms": 120, "per_token_ms": 1.5, "jitter": 0.5, "prefill_token_ms": 0.855}
@@ -112,3 +114,43 @@ def test_a_busy_standby_has_turns_for_a_cell_whose_spare_server_is_far_away():
     sim.run_for(4)
     sim.faults.inject("kill")
     sim.conclude()
+
+
+def test_replies_resume_when_a_crowd_has_just_come_to_the_only_warm_standby():
+    verifier = {"max_batch": 4, "fixed_ms": 150, "jitter": 0.3, "per_token_ms": 1.875, "prefill_token_ms": 1.25}
+    riders = {"prompt_bytes": [100, 900], "reply_tokens": [100, 600]}
+    cells = {"count": 42, "join_s": [0, 1], "reply_tokens": [20, 200]}, {"count": 5}, {"count": 11, "join_s": [7, 9]}
+    groups = [riders | keys | {"cell": cell} for cell, keys in enumerate(cells)]
+    sim = fleet(verifier | {"cache_tokens": 56_000}, *groups, seed=7107)
+    sim.run_for(8.59)
+    sim.faults.inject("hang_verifier")
+    sim.conclude()
+
+
+def test_newcomers_that_wait_on_an_heir_do_not_starve_its_prefill():
+    verifier = {"max_batch": 8, "fixed_ms": 300, "prefill_token_ms": 2.5, "cache_tokens": 48_000}
+    groups = [
+        {"cell": cell, "count": count, "prompt_bytes": [30, prompt], "round_trip_ms": [10, trip]}
+        for cell, (count, prompt, trip) in enumerate([(24, 300, 150), (15, 300, 40), (12, 900, 150)])
+    ]
+    sim = fleet(verifier, *groups, seed=16)
+    sim.run_for(12)
+    sim.faults.inject("pause")
+    sim.conclude()
+
+
+def test_newcomers_seated_before_a_failover_get_no_turns_that_the_heir_lacks():
+    verifier = {"max_batch": 8, "fixed_ms": 300, "prefill_token_ms": 1, "cache_tokens": 18_300}
+    groups = [
+        {"cell": cell, "count": 24, "prompt_bytes": [30, prompt], "round_trip_ms": [10, trip]}
+        for cell, (prompt, trip) in enumerate([(300, 150), (300, 150), (900, 150), (300, 40)])
+    ]
+    sim = fleet(verifier, *groups, servers=4, lend=True, seed=147)
+    sim.run_for(12)
+    repair = sim.faults.inject("pause")
+    sim.run_for(9)
+    repair()
+    heir = sim.primary().node.resources
+    for _ in range(40):
+        sim.run_for(0.5)
+        assert heir.checked() - heir.starting() <= capacity.sessions(heir.cost, after_loss=True)

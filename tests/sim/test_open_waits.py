@@ -1,7 +1,7 @@
 """Waits that are still too long. Each has its file in journal/bugs, and its mark goes when it is mended."""
 
 import pytest
-from simulated import events, fleet
+from simulated import fleet
 
 from draftcell.lab.sim.world import ViolationError
 
@@ -33,35 +33,13 @@ def test_turns_go_on_through_a_move_home():
     sim.conclude(waits_from_s=sim.now_s)
 
 
-@known("without lending, a hung verifier's cell goes to a cold standby with turns, not to the warm one without")
-def test_replies_resume_when_a_crowd_has_just_come_to_the_only_warm_standby():
-    verifier = {"max_batch": 4, "fixed_ms": 150, "jitter": 0.3, "per_token_ms": 1.875, "prefill_token_ms": 1.25}
-    riders = {"prompt_bytes": [100, 900], "reply_tokens": [100, 600]}
-    cells = {"count": 42, "join_s": [0, 1], "reply_tokens": [20, 200]}, {"count": 5}, {"count": 11, "join_s": [7, 9]}
-    groups = [riders | keys | {"cell": cell} for cell, keys in enumerate(cells)]
-    sim = fleet(verifier | {"cache_tokens": 56_000}, *groups, seed=7107)
-    sim.run_for(8.59)
-    sim.faults.inject("hang_verifier")
-    sim.conclude()
-
-
-def outgrown():
-    verifier = {"max_batch": 16, "fixed_ms": 120, "prefill_token_ms": 1.0, "cache_tokens": 100_000}
-    full = {"count": 200, "join_s": [0, 5], "prompt_bytes": [100, 300], "reply_tokens": [800, 1000]}
-    others = [{"cell": cell, "count": 40, "join_s": [20, 22], "reply_tokens": [20, 60]} for cell in (1, 2)]
-    sim = fleet(verifier, full | {"draft_tokens_s": [5, 60]}, *others, seed=6)
-    sim.run_for(50)
-    return sim
-
-
-@known("replies grow faster than their heir can copy them")
-def test_a_full_cell_of_long_replies_resumes_in_time():
-    sim = outgrown()
+@known("with 300 ms batches, a second loss comes before the failover's sessions have other copies")
+def test_turns_go_on_when_a_slow_helper_is_lost_just_after_a_failover():
+    verifier = {"max_batch": 8, "fixed_ms": 300, "jitter": 0.1, "prefill_token_ms": 2.5, "cache_tokens": 40_000}
+    groups = [{"cell": cell, "count": count, "prompt_bytes": [100, 300]} for cell, count in enumerate((24, 15, 15, 15))]
+    sim = fleet(verifier, *groups, servers=4, lend=True, seed=5)
+    sim.run_for(8)
     sim.faults.inject("kill")
+    sim.run_for(5)
+    sim.faults.inject("pause", cell=3)
     sim.conclude()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cell that is over its budget leaves its heir no turns")
-def test_a_full_cell_of_long_replies_does_not_shut_the_cell_of_its_heir():
-    admitted = {row["phone"] for row in events(outgrown(), "admit", 25)}
-    assert admitted & set(range(200, 240)) and admitted & set(range(240, 280))

@@ -42,3 +42,26 @@ def test_a_return_home_allows_for_the_homes_running_batch():
     since_s = sim.now_s
     sim.run_until(lambda: sim.primary() is home, 60, "the return home")
     sim.conclude(waits_from_s=since_s)
+
+
+def test_a_home_that_is_measuring_its_verifier_stops_for_the_turns():
+    """More phones have links to it than it has room for, which makes it measure again just as the cell comes."""
+    riders = {"prefix": "trips", "channel": [0.2, 1], "prompt_bytes": [100, 900], "reply_tokens": [20, 200]}
+    cells = (36, [0, 1], 0), (4, [0, 1], 4), (9, [0, 5], 0)
+    groups = [
+        riders | {"cell": cell, "count": count, "join_s": join_s, "ranked": ranked}
+        for cell, (count, join_s, ranked) in enumerate(cells)
+    ]
+    keys = {"uplink": {"capacity_mbit_s": 40, "bytes_per_draft_token": 4000}, "prefix_bytes": {"trips": 1200}}
+    sim = fleet({"max_batch": 8, "fixed_ms": 300, "jitter": 0.1, "per_token_ms": 1.875}, *groups, **keys, seed=7132)
+    sim.run_for(8.43)
+    home, repair = sim.primary(), sim.faults.inject("pause")
+    sim.run_for(5)
+    repair()
+    sim.run_until(lambda: sim.primary() is home, 20, "the return home")
+    sim.conclude()
+
+
+def test_a_drain_is_not_held_up_by_newcomers_that_wait_on_its_successor():
+    cells = [(48, 900, 40), (31, 900, 150), (31, 900, 150), (48, 900, 40)]
+    drain(slow_fleet(16, 1.0, 24_000, cells, lend=False, seed=38))

@@ -190,7 +190,8 @@ class Service:
         relays = [name for phone, name in self.relayed().items() if phone not in bridged] if relayed else []
         self.handover.consider(now, own, self._plight(now, relays))
         deadlines, handover = self.scheduler.deadlines, self.handover
-        deadlines.leaving, deadlines.tight = handover.leaving, handover.tight and self._resources.prefill.needed
+        deadlines.leaving = handover.leaving
+        deadlines.tight = (handover.tight and self._resources.prefill.needed) or self.guard.outgrown
 
     def _plight(self, now: float, relays: list[str]) -> Plight:
         """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""
@@ -247,7 +248,8 @@ class Service:
         own = self._resources.lender.summary(self._context.cell, self._resources.checked(), self._resources.draining)
         own.starting = self._resources.starting()
         most = capacity.sessions(self._resources.cost, after_loss=True)
-        return Surroundings(standbys, lenders, me == home, others_s, own, self.scheduler.running, most)
+        homes = [cell.home for cell in fleet.cells if cell.id != self._context.cell]
+        return Surroundings(standbys, lenders, homes, me == home, others_s, own, self.scheduler.running, most)
 
     def _seats_elsewhere(self) -> int:
         return self._resources.sessions() - len(self.scheduler.seats)

@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from draftcell.control.base import Controller
-from draftcell.control.estimates.cost import LONGEST_WAIT_S
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
 
@@ -44,7 +44,7 @@ class Deadlines:
 
     def __init__(self, controller: Controller, binding: Callable[[], bool]) -> None:
         self.leaving = False  # a planned handover is about to add to every wait, so the pace is the quickest possible
-        self.tight = False  # and turns have no drafts, so that the successor's copies catch up with the texts
+        self.tight = False  # only due turns are given, with no drafts, so that copies catch up with the texts
         self._controller = controller
         self._binding = binding  # says when even a baseline must keep them
         self._excused_s: dict[int, float] = {}
@@ -66,10 +66,11 @@ class Deadlines:
         """The seats that wait for a turn, and three rows of the time left: until each wants its turn, until it falls
         behind the pace, and until it eats into the reserve."""
         waits_s, (pace_s, longest_s) = self._controller.waits_s(now), self._controller.pace_s()
-        if longest_s > LONGEST_WAIT_S and self._binding():
+        if longest_s > LONGEST_WAIT_S and (self.tight or self._binding()):
             longest_s = LONGEST_WAIT_S
         (seats,) = (waits_s >= 0 if among is None else (waits_s >= 0) & among).nonzero()
-        pace_s = 0.0 if self.leaving else min(pace_s + backlog_s, longest_s)
+        # With only due turns no wait ends early, so the pace keeps some slack of its own.
+        pace_s = 0.0 if self.leaving else min(pace_s + backlog_s, longest_s * (TURNS_PART if self.tight else 1))
         allowed_s = np.array([[pace_s], [pace_s], [longest_s]])
         if self._excused_s:
             excused_s = self._excuses_s()[seats]

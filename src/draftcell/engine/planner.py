@@ -103,7 +103,7 @@ class BatchPlanner:
 
         kept = top_ups + slots + (owed if recovering else wanted)  # of the batch's tokens
         # Only the turns that are due keep their slots, or a chunk would end where one text does.
-        if slots and (recovering or prefill.overdrawn()):
+        if slots and (prefill.queue.waiting[Rank.URGENT] or prefill.overdrawn()):
             slots = 2 * texts
         spare_s, slots = spare_s - top_ups * cost.prefill_token_s, min(slots, space.slots - owed)
         jobs = self._prefills(spare_s, slots, kept, space) if prefill.needed else []

@@ -29,6 +29,12 @@ OVERFULL = "its verifier has too few turns for its sessions"
 UNREACHED = "phones do not reach it"
 
 
+def _warm(roomy: Successor, fit: list[Successor], plight: Plight) -> Successor:
+    """As in an election, a cached text counts for more than room for its turns, since it may take many rounds."""
+    warm = (each for each in fit[: fit.index(roomy)] if each.condition.willing and not each.condition.cold)
+    return next((each for each in warm if roomy.condition.cold and rule.lagging(plight, each.condition)), roomy)
+
+
 class Handover:
     """Owns the cell's cooldown and the progress of a handover, during one epoch."""
 
@@ -77,7 +83,7 @@ class Handover:
                 if plight.unreached and reached:
                     self._ask(successor, UNREACHED, 0.0, now)
                 elif rule.lagging(plight, successor.condition):
-                    self._ask(successor, plight.reason, plight.lag_s, now)
+                    self._ask(_warm(successor, fit, plight), plight.reason, plight.lag_s, now)
                 else:
                     self._ask(successor, OVERFULL, 0.0, now)
                 return True
@@ -105,8 +111,9 @@ class Handover:
         if forced or not self.held:
             self.leaving, overdue = True, now > self._cleared_at + PROMISED_WAIT_S
             gap_s = max(successor.gap_s, successor.gap_now_s(plight.load.batch_s, self._guard.move_s))
-            if self._guard.hosted:
-                gap_s += plight.load.batch_s  # a helper first runs the loans that the move makes useless
+            # A helper first runs the loans that the move makes useless, and a long text's turn follows its prefill.
+            if self._guard.hosted or self._guard.move_s > plight.load.batch_s:
+                gap_s += plight.load.batch_s
             self.tight |= plight.load.longest_wait_s(gap_s) + plight.load.batch_s > PROMISED_WAIT_S
             if (forced and overdue) or rule.timely(plight, gap_s, overdue):
                 self._cleared_at = -inf

@@ -12,6 +12,8 @@ GROWTH = 0.1  # of a failover's prefill, kept for what replies gain before their
 MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
 LEAST_HOSTING_S = 0.4  # with less, a helper could keep up with neither the turns nor the copies
 COPY_S = 3.0  # that a copy may wait behind new prompts
+LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
+OWN_PART = 0.25  # of the sessions that an heir would inherit, which its own cell may always have
 
 
 def most_cold_s(batch_s: float, chunk_s: float) -> float:

@@ -19,6 +19,7 @@ from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import (
     COPY_S,
     GROWTH,
+    LAG_TOKENS,
     MOVE_S,
     hosting,
     most_cold_s,
@@ -37,6 +38,7 @@ from draftcell.protocol.phone import Request
 FULL_BATCHES = 2  # of sessions; a verifier with fewer has empty slots, so text is worth bringing to it
 AIM = 0.6  # of a bound that has no slack of its own, since copies lag behind the text
 HURRY = 0.8  # of the prefill that a failover has time for, past which copies go ahead of new prompts
+OUTRUN = 0.5  # of the heirs' rate of prefill, at which replies may grow meanwhile
 UNNOTICED = 0.03  # of a busy verifier's time
 RATE_SMOOTHING = 0.03  # of a session's rate of tokens, at each review
 
@@ -47,6 +49,7 @@ class Surroundings:
 
     standbys: list[str]
     lenders: list[str]  # the servers that may check its sessions, if any
+    homes: list[str]  # of the other cells
     at_home: bool
     others_s: list[float]  # the recoveries of the other cells that this server leads, which would be lost with it
     own: Stock  # this server's verifier
@@ -59,6 +62,7 @@ class RecoveryGuard:
 
     def __init__(self, placement: Placement, helpers: Helpers, surroundings: Callable[[], Surroundings]) -> None:
         self.inheritable_at = inf  # when other verifiers last worked and had room for the sessions' text
+        self.outgrown = False  # replies are outrunning the copies that the budget needs, so they have only due turns
         self.overflow = Overflow(helpers)
         self._placement = placement
         self._helpers = helpers
@@ -71,7 +75,8 @@ class RecoveryGuard:
         self._others_s, self._room = 0.0, inf
         self._may_start = inf  # new sessions on this verifier, before a neighbour's failover would be too slow
         self._reviewed_at = self._resuming_until = -inf
-        self._recoverable_at = inf
+        self._open_at = inf  # when the budget last had time for one more session
+        self._may_gain = 0.0  # tokens, for all replies together
         self._ahead = 0.0  # tokens by which a drain is ahead of its pace
         self._lengths, self._tokens_s = np.zeros(MAX_SEATS), np.ones(MAX_SEATS)
 
@@ -90,6 +95,10 @@ class RecoveryGuard:
     def pooled(self) -> bool:
         """Other servers would share this cell's turns with whichever inherited it."""
         return bool(self._surroundings().lenders)
+
+    def shut(self, now: float) -> bool:
+        """New sessions wait for the budget for as long as a seat is kept, and are then refused."""
+        return now > self._open_at + SEAT_KEPT_S
 
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
@@ -116,8 +125,7 @@ class RecoveryGuard:
         placement, prefill = self._placement, self._placement.prefill
         if not prefill.needed or session in placement.seats:
             return True
-        # New sessions wait for a cell to become recoverable for as long as a seat is kept, and are then refused.
-        if new and (now > self._recoverable_at + SEAT_KEPT_S or now < self._resuming_until):
+        if new and (self.shut(now) or now < self._resuming_until):
             return False
         text = prefill.cache.open(session, request)
         if new and placement.destination(text) is not None:
@@ -205,8 +213,10 @@ class RecoveryGuard:
         lacking = holdings.cold[holdings.host, columns] * holdings.admitted
         helpers.hurried = lacking[lacking > pace.top_up].sum() > pace.tokens(pace.chunk_s)
         self._assess(holdings, around, now)
-        self._limit_turns(holdings, now)
-        copies = Copies(placement, holdings, self._life_s(holdings, elapsed_s), now)
+        self._limit_turns(holdings, around, now)
+        gained = self._gained(holdings)
+        self._limit_growth(holdings, float(gained[holdings.host == 0].sum()), elapsed_s)
+        copies = Copies(placement, holdings, self._life_s(holdings, gained, elapsed_s), now)
         staying, (_, exposed_s) = holdings.staying, hosting(pace.batch_s, pace.chunk_s)
         parts = np.zeros(len(staying))
         self._drain(copies, now, elapsed_s)
@@ -252,10 +262,8 @@ class RecoveryGuard:
         heirs = holdings.rows(around.lenders) & ~holdings.leaving
         if not heirs.any():
             heirs = holdings.rows([helper.name for helper in chosen])
-        self._heirs = Heirs(holdings, heirs)
+        self._heirs = Heirs(holdings, heirs, LAG_TOKENS, around.homes)
         placement.recovery_s, self._others_s = self._heirs.seconds(), sum(around.others_s)
-        if self.recovery_s <= self.most_s or self._recoverable_at == inf:
-            self._recoverable_at = now
         self._room = float(holdings.room[heirs].sum()) if heirs.any() else inf
         for row, helper in enumerate(holdings.helpers, start=1):
             helper.claim = ceil(heirs[row] * holdings.room[row] / max(self._room, 1) * max(peak, 1))
@@ -268,7 +276,7 @@ class RecoveryGuard:
         if self._movers is None or (self._movers.seconds() < self._nearest[0] - MOVE_S and not self._outrun(now)):
             self._nearest = self._movers.seconds() if self._movers else inf, now
 
-    def _limit_turns(self, holdings: Holdings, now: float) -> None:
+    def _limit_turns(self, holdings: Holdings, around: Surroundings, now: float) -> None:
         """A verifier's new sessions slow its prefill, so they wait if a recovery, under way or not, would be late."""
         spent = self.recovery_s * (1 - GROWTH) / max(self.most_s, MOVE_S)
         # With one helper, the loss of this server would stop the cell however quick the prefill.
@@ -276,7 +284,19 @@ class RecoveryGuard:
         for row, helper in enumerate(holdings.helpers, start=1):
             helper.most_sessions = most.get(row)
         recovering = holdings.urgent[0] > MOVE_S * holdings.rates[0]
-        self._may_start = 0 if recovering else self._placement.prefill.budget.most_sessions(now) - holdings.running[0]
+        # Newcomers may have had their seats since before this verifier inherited any turns.
+        most_here = min(self._placement.prefill.budget.most_sessions(now), around.most_sessions)
+        self._may_start = 0 if recovering else most_here - holdings.running[0]
+        turns = self._may_start >= 1 or self._placement.emptiest
+        if (turns and self._heirs.seconds(0) + self._others_s <= self.most_s) or self._open_at == inf:
+            self._open_at = now
+
+    def _limit_growth(self, holdings: Holdings, gained: float, elapsed_s: float) -> None:
+        """A verifier can make tokens faster than its heirs can copy them, however few the sessions."""
+        pressed = len(holdings.helpers) > 1 and self._heirs.rows.any() and self.recovery_s > HURRY * self.most_s
+        tokens_s = OUTRUN * float(self._heirs.rates().sum())
+        self._may_gain = max(min(self._may_gain + tokens_s * elapsed_s - gained, 0), -tokens_s * COPY_S) * pressed
+        self.outgrown = self._may_gain < 0
 
     def _keep_warm(self, copies: Copies, around: Surroundings, exposed_s: float) -> None:
         """For the loss of this server, for a planned move, and for the loss of an heir just after either."""
@@ -334,13 +354,16 @@ class RecoveryGuard:
             drawn = before - holdings.planned[holdings.staying].min(axis=0)
             self._ahead += float(drawn[holdings.leaving[holdings.host]].sum())  # which counts towards a drain's pace
 
-    def _life_s(self, holdings: Holdings, elapsed_s: float) -> Floats:
+    def _gained(self, holdings: Holdings) -> Floats:
+        """By each reply, since the last review."""
+        gained = holdings.reply - self._lengths[holdings.seats]
+        self._lengths[holdings.seats] = holdings.reply
+        return np.where(gained < 0, holdings.reply, gained)
+
+    def _life_s(self, holdings: Holdings, gained: Floats, elapsed_s: float) -> Floats:
         """How long each session will go on, at its seat's usual rate."""
         seats = holdings.seats
-        gained = holdings.reply - self._lengths[seats]
-        gained = np.where(gained < 0, holdings.reply, gained)
         self._tokens_s[seats] += RATE_SMOOTHING * (gained - self._tokens_s[seats] * elapsed_s) / REFRESH_EVERY_S
-        self._lengths[seats] = holdings.reply
         life_s: Floats = holdings.to_come / np.maximum(self._tokens_s[seats], 1 / PROMISED_WAIT_S)
         return life_s
 

@@ -1,6 +1,7 @@
 """What each verifier lacks of each of a cell's texts, as tables with a row for a verifier and a column for a text."""
 
 from collections import Counter
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -99,5 +100,5 @@ class Holdings:
     def private(self, shared: list[Entry]) -> int:
         return sum(part.tokens for part in shared if part not in self._common)
 
-    def rows(self, names: list[str]) -> Flags:
+    def rows(self, names: Sequence[str]) -> Flags:
         return np.array([False, *(helper.name in names for helper in self.helpers)])

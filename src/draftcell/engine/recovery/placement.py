@@ -91,7 +91,12 @@ class Placement:
 
     @property
     def with_checks(self) -> int:
-        """The tokens that the next checks will prefill."""
+        """The tokens that the next checks will prefill. Newcomers do not count, since they may wait long for theirs."""
+        return sum(tokens for seat, tokens in self._with_check.items() if not self.unadmitted[seat])
+
+    @property
+    def _promised(self) -> int:
+        """The same, with the newcomers'."""
         return sum(self._with_check.values())
 
     def begin(self, session: bytes) -> None:
@@ -234,7 +239,7 @@ class Placement:
         if not self.prefill.needed:
             return ~self.passed_on() if self._helpers.passed_on else None
         queued, done, self._prefilled = self._queued, self._prefilled, []
-        most = max(self.prefill.pace.with_checks - self.with_checks, 0) if queued else 0
+        most = max(self.prefill.pace.with_checks - self._promised, 0) if queued else 0
         for seat in (*done, *islice(queued, self.prefill.max_batch)):
             if (text := queued.pop(seat, None)) is not None:
                 queued[seat] = text
@@ -265,7 +270,7 @@ class Placement:
 
     def _allowance(self, seat: int, most: int) -> float:
         """For its next check to prefill."""
-        pace, others = self.prefill.pace, self.with_checks - self._with_check.get(seat, 0)
+        pace, others = self.prefill.pace, self._promised - self._with_check.get(seat, 0)
         return min(max(pace.with_checks - others, pace.with_any_check), most)
 
     def bring_home(self, seat: int) -> None:

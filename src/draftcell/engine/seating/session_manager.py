@@ -137,6 +137,8 @@ class SessionManager:
             self._review_at = now + HEARTBEAT_S
             self._admission.forget(now)
             self._seat_uploads(now)
+            while self._guard.shut(now) and self._turn_away_newcomer(now):
+                pass
             self.starts.keep_seats()
             for seat in seats.review(now):
                 self._free_silent(seat, now)
@@ -357,16 +359,17 @@ class SessionManager:
         Then it takes that of phones which have been silent for longer than a seat is usually kept.
         """
         while not self._guard.has_room(session.id, session.head.request, now, new):
-            if new:
+            if new or not (self._turn_away_newcomer(now) or self._free_overstayed(session.head.phone, now)):
                 return False
-            if (seat := self.starts.last_newcomer()) is None:
-                if self._free_overstayed(session.head.phone, now):
-                    continue
-                return False
+        return True
+
+    def _turn_away_newcomer(self, now: float) -> bool:
+        """The latest that has a seat and is not yet admitted, if there is one."""
+        if (seat := self.starts.last_newcomer()) is not None:
             if seat.connection is not None:
                 self._refuse(seat.connection, seat.ticket, full(seat.phone, now), now)
             self._free(seat, now)
-        return True
+        return seat is not None
 
     def _overdrawn(self, connection: PhoneConnection, ticket: int, name: bytes, request: Request, now: float) -> bool:
         """True if the phone has not yet earned the prefill that this session needs. It has then been refused.
