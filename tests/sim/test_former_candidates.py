@@ -165,3 +165,26 @@ def test_a_server_that_has_left_the_fleet_file_is_not_awaited():
     former.reload(fleet)
     former.reload(replace(at_home(fleet, "s1"), servers=fleet.servers[1:]))
     assert former.of(0) == ()
+
+
+def test_a_drained_server_forgets_a_former_candidate_too():
+    sim = running(servers=9, retention_s=15)
+    sim.machines["s1"].node.drain()
+    sim.run_until(lambda: not sim.machines["s1"].node.copies[0].table, 60, "its copy to expire")
+    first, second, *rest, last = sim.fleet.servers
+    sim.reload(replace(sim.fleet, servers=(first, second, last, *rest)))
+    assert sim.machines["s1"].node.cells[0].context.former() == ("s7",)
+    sim.run_for(45)
+    sim.faults.inject("kill", sim.machines["s7"])
+    for start in [sim.faults.inject("kill", sim.machines[name]) for name in sim.record(0).holders]:
+        start()
+    sim.run_for(5)
+    assert flowing(sim)
+
+
+def test_a_damaged_list_of_candidates_is_logged_and_a_missing_one_is_not(tmp_path, caplog):
+    former_candidates(tmp_path)
+    assert not caplog.text
+    (tmp_path / FILE_NAME).write_bytes(b"\xff{")
+    former_candidates(tmp_path)
+    assert f"cannot read {tmp_path / FILE_NAME}" in caplog.text

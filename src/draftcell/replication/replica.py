@@ -81,8 +81,9 @@ class Replica:
             role.tick(now)
             return
         role.silence.tick(elapsed_s)
-        # A spare that is still being called needs an election too, which tells it when its copy has expired.
-        if not role.lost and now >= self._handover_until and not (self.spare and self.context.copy.table):
+        # A spare that is still being called needs an election too, which tells it when what it keeps has expired.
+        ageing = self.spare and (self.context.copy.table or self.context.former())
+        if not role.lost and now >= self._handover_until and not ageing:
             self.election = None
             if (record := self.context.copy.record) is not None and self.context.me.name in record.holders:
                 self.context.stored.watch(now, record)

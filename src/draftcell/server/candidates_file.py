@@ -25,5 +25,8 @@ def former_candidates(folder: Path) -> FormerCandidates:
 
     try:
         return FormerCandidates(msgspec.json.decode(path.read_bytes(), type=Candidates), keep)
-    except (OSError, ValueError, msgspec.DecodeError):
-        return FormerCandidates(keep=keep)
+    except FileNotFoundError:
+        pass
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        log.warning("cannot read %s (%s), so only the other servers remember former candidates", path, error)
+    return FormerCandidates(keep=keep)
