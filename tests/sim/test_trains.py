@@ -3,6 +3,8 @@
 import pytest
 from simulated import events, fleet
 
+from draftcell.engine.seating.account import SERVER_PART, STORED_BYTE_S
+
 SLOW = {"max_batch": 4, "fixed_ms": 100}  # 44 seats a cell, and 68 with riders who resume
 CACHE = {"prefill_token_ms": 0.1, "cache_tokens": 100_000}
 LONG = {"reply_tokens": 1000}
@@ -63,3 +65,15 @@ def test_a_rider_whose_text_the_old_cell_still_checks_owes_no_prefill():
     sim.run_for(1)
     assert any(row["phone"] == 0 for row in events(sim, "ack", 6.5))
     assert {link.account.prefill_paid_at for link in sim.primary(3).node.cells[3].connections["0"]} == {0}
+
+
+def test_a_move_is_charged_once_for_storing_its_session():
+    sim = fleet(SLOW, LONG | {"count": 1, "prompt_bytes": 100_000}, LONG | {"cell": 1, "count": 1}, servers=4)
+    sim.run_for(10)
+    moved_at = sim.world.now
+    sim.move(0, 1)
+    sim.run_for(1)
+    assert any(row["phone"] == 0 for row in events(sim, "ack", 10.5))
+    (paid_at,) = {link.account.paid_at for link in sim.primary(1).node.cells[1].connections["0"]}
+    once_s = 100_000 * STORED_BYTE_S / SERVER_PART
+    assert once_s < paid_at - moved_at < 1.5 * once_s

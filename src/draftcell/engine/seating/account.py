@@ -59,6 +59,7 @@ class Account:
         self._links_paid_at = self._prefilled_at = self._price_s = 0.0
         self._reply: Sized = ()  # that its seat last held
         self._charged = 0  # of that reply's tokens
+        self._moved_in: bytes | None = None  # a session whose storing is paid for, until its seat
 
     @property
     def clear_at(self) -> float:
@@ -97,13 +98,19 @@ class Account:
 
     def seated(self, session: Session, position: int, new: bool, now: float) -> None:
         """A resume writes its session whole, unless that has begun and has just had the seat."""
-        if not (new or (session.tokens and session.tokens is self._reply)):
+        if not (new or session.id == self._moved_in or (session.tokens and session.tokens is self._reply)):
             self.stores(session, now)
+        self._moved_in = None
         if self._price_s:
             self.prefill_paid_at, self._prefilled_at = max(self.prefill_paid_at, now) + self._price_s, now
         self.settle(now)
         self.charge((len(session.tokens) - position) * TOKEN_BYTES * READ_BYTE_S, now)
         self._reply, self._charged = session.tokens, len(session.tokens)
+
+    def moved_in(self, session: Session, now: float) -> None:
+        """A move pays for storing once, whether or not it gets a seat. Twice could hold the next one up for 5 s."""
+        self.stores(session, now)
+        self._moved_in = session.id
 
     def stores(self, session: Session, now: float) -> None:
         """Charge for all of it but the blocks that every rider shares."""

@@ -210,7 +210,7 @@ class SessionManager:
             self._scheduler.outbox.add_piece(piece)
             self.adopted([piece], now)
         if piece is not None and (session := self._table.get(resume.session)) is not None:
-            connection.account.stores(session, now)
+            connection.account.moved_in(session, now)
         self._resume(connection, resume, now, gone_there=answer.piece is None)
 
     def _inherit(self, now: float) -> None:
