@@ -43,6 +43,10 @@ It asks the whole fleet file, eight servers at a time, until one vouches for it.
 - If a server of 0.3.0 gives the same replies, the upgraded one checks its own text once, and settles.
 - While any server's replies differ and none has vouched, it makes no tokens, whatever text it has reproduced.
 
+At first the wait had no limit, so a server of 0.3.0 whose engine hung kept a cell of sound engines dark for a minute, as the tester of this fix found.
+One that lets two loans in a row lapse, which takes 4 s, now counts as down. It is still asked, and is waited for again once it answers.
+`test_an_upgrade_does_not_wait_for_a_server_of_the_last_release_whose_engine_hangs` shows that.
+
 To make no tokens while any server of 0.3.0 is about would need no question. But then every upgrade of an idle fleet would stop each cell whose own servers are all upgraded, though no engine had changed.
 
 ## The tests
@@ -64,6 +68,6 @@ If nothing can say which engine is right, one odd server stops all that are in d
 A changed engine with little or no text to check still makes tokens if no server of 0.3.0 can be asked, and one of those may later go on with its reply. These tests are expected to fail:
 
 - With `lend = false`, 0.3.0 refuses the loan: that case of `test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token`.
-- Every server of 0.3.0 is down: `test_odd_servers_make_no_token_while_the_only_server_of_the_last_release_is_down`. To wait for it would let one dead machine stop a fleet that has nothing wrong.
+- Every server of 0.3.0 is down, or its engine hangs: `test_odd_servers_make_no_token_while_the_only_server_of_the_last_release_is_down`. To wait for it would let one dead machine stop a fleet that has nothing wrong.
 - The changed servers all start together, and none has a link to one of 0.3.0 or to one in doubt: `test_odd_servers_that_start_together_far_from_the_last_release_make_no_token`.
   They look like a new fleet. To ask anyway would link every server of each idle fleet to all the others at every start.

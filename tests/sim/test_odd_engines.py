@@ -302,6 +302,34 @@ def test_an_upgrade_that_turns_lending_on_waits_for_no_server_that_still_refuses
     assert not node.status().problem
 
 
+def upgraded_beside_a_hung_engine(engines, seed, servers, join_s):
+    """The last server is still of 0.3.0. It answers on its links, but checks no loan until it is repaired."""
+    *upgraded, last = (f"s{n}" for n in range(servers))
+    engines.last_release = {*upgraded, last}
+    sim = running(LONG_REPLIES | {"join_s": join_s}, lend=True, servers=servers)
+    repair = sim.faults.hang_verifier(sim.machines[last])
+    engines.last_release, engines.seeds = {last}, dict.fromkeys(upgraded, seed)
+    for start in [sim.faults.kill(sim.machines[name]) for name in upgraded]:
+        start()
+    return sim, repair
+
+
+@pytest.mark.parametrize("servers", [2, 3])
+def test_an_upgrade_does_not_wait_for_a_server_of_the_last_release_whose_engine_hangs(engines, servers):
+    sim, _ = upgraded_beside_a_hung_engine(engines, MODEL_SEED, servers, join_s=15)
+    sim.run_for(17 - sim.now_s)
+    assert len(flowing(sim, 2)) == 6
+    sim.conclude(outsiders=True)
+
+
+def test_a_server_of_the_last_release_whose_engine_hung_is_still_asked(engines):
+    sim, repair = upgraded_beside_a_hung_engine(engines, ODD, 3, join_s=900)
+    sim.run_for(10)
+    repair()
+    sim.run_for(4)
+    assert barred(sim) == ["s0", "s1"]
+
+
 def upgraded_with_a_reply_that_both_engines_begin_alike(engines, monkeypatch, lend):
     """Its rider has left after a few tokens. The home server comes back odd."""
     engines.last_release = {"s0", "s1", "s2"}

@@ -20,6 +20,7 @@ from draftcell.sessions.table import TOKEN_TYPE
 NO_CELL = 2**31 - 1
 SERIALS = 2**32  # those of a cell's loans are higher, as they hold its epoch
 AT_ONCE = 8  # servers. The first that agrees is enough.
+MOST_LAPSES = 2  # of loans in a row, after which a server's engine has hung, and it counts as down
 NOTHING = Lent(NO_CELL, 0, [])  # every release ignores it, but for the echo
 
 
@@ -29,6 +30,7 @@ class Progress:
 
     matched: list[int]  # of each trial reply
     ask_at: float = 0.0
+    unanswered: int = 0  # loans, with the one that has not lapsed yet
 
 
 class Canvass:
@@ -41,18 +43,15 @@ class Canvass:
         self._greeted_at: dict[str, float] = {}
 
     def awaited(self) -> list[str]:
-        """Those that can be reached, and may yet show that this server's engine is not the fleet's."""
-        peers = self._peers
-        told = {name for name, link in peers.outbound.items() if link.settings}
-        refusing = {name for name in told if not peers.shares(name, "lend")}
-        return [name for name in self._unknown() if name not in peers.failures and name not in refusing]
+        """Those that answer, and may yet show that this server's engine is not the fleet's."""
+        return [name for name in self._reachable() if not self._hung(name)]
 
     def tick(self, now: float) -> None:
         peers, agreement = self._peers, self._peers.agreement
         agreement.review(peers.fleet.server)
         if not agreement.in_doubt or agreement.vouched:
             return
-        asked = self.awaited()[:AT_ONCE]
+        asked = [*self.awaited()[:AT_ONCE], *filter(self._hung, self._reachable())]
         # One that differs may be put right, and one that is down may return, with no other reason to call here.
         for name in (*asked, *agreement.disputed(), *filter(peers.failures.__contains__, self._unknown())):
             if name in asked and name in agreement.last_release:
@@ -64,7 +63,10 @@ class Canvass:
 
     def lent(self, name: str, lent: Lent, now: float) -> None:
         agreement, progress = self._peers.agreement, self._progress.get(name)
-        if progress is None or lent.serial != sum(progress.matched):
+        if progress is None:
+            return
+        progress.unanswered = 0
+        if lent.serial != sum(progress.matched):
             return
         loans = self._loans(progress)
         for number, verdict in zip(
@@ -80,6 +82,15 @@ class Canvass:
         if not self._loans(progress):
             agreement.compared(name, same=True)
 
+    def _hung(self, name: str) -> bool:
+        return name in self._progress and self._progress[name].unanswered > MOST_LAPSES
+
+    def _reachable(self) -> list[str]:
+        peers = self._peers
+        told = {name for name, link in peers.outbound.items() if link.settings}
+        refusing = {name for name in told if not peers.shares(name, "lend")}
+        return [name for name in self._unknown() if name not in peers.failures and name not in refusing]
+
     def _unknown(self) -> list[str]:
         """The nearest in the fleet file come first."""
         fleet, me = self._peers.fleet, self._peers.greeting.sender.name
@@ -91,6 +102,7 @@ class Canvass:
         progress = self._progress.setdefault(name, Progress([0] * len(self._peers.agreement.trials)))
         if now >= progress.ask_at:
             progress.ask_at = now + PROMISED_WAIT_S  # the last loan has lapsed by then, so no batch has a text twice
+            progress.unanswered += 1
             self._peers.send(name, Borrow(NO_CELL, sum(progress.matched), None, list(self._loans(progress).values())))
 
     def _loans(self, progress: Progress) -> dict[int, Loan]:
