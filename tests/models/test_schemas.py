@@ -55,6 +55,9 @@ def strings(schema, values):
         {"pattern": "^(a\x7f|b)$"},
         {"pattern": r"^a[\u{0}-\u{1}]$"},
         {"patternProperties": {r"^a\v$": {}}},
+        {"pattern": r"^a\U0000001fb$"},
+        {"pattern": r"^a\U{1f}b$"},
+        {"pattern": r"^a[^\u0008-\u{10ffff}]b$"},
     ],
     ids=str,
 )
@@ -65,6 +68,17 @@ def test_what_would_be_misread_is_refused_by_name_or_skipped_in_a_best_effort_to
     with pytest.raises(UserError, match=rf"^components\.id\.{keyword}: "):
         json_grammar({"$ref": "#/components/id", "components": {"id": field}})
     assert keyword not in tool_grammar([Tool("book", "", {"properties": {"id": field}})])
+
+
+@pytest.mark.parametrize("pattern", [r"[\x1f\u4e00]", "[\x1f一]", r"[\x1f\u{4e00}]", r"[^\u0008-\u00ff]"])
+def test_a_class_of_control_characters_and_wide_ones_is_kept(pattern):
+    assert strings({"pattern": f"^a{pattern}b$"}, ["ab", "a一b", "axb"]) == ["a一b"]
+
+
+def test_an_escape_beyond_unicode_is_the_callers_error():
+    from llguidance import LLMatcher
+
+    assert LLMatcher.validate_grammar(json_grammar({"type": "string", "pattern": r"^[\Uffffffff]$"}))
 
 
 def test_numbers_that_a_double_holds_are_kept():

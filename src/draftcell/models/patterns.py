@@ -1,6 +1,7 @@
 """A schema's patterns are JavaScript's, and llguidance reads Rust's. These are the differences."""
 
 import re
+import sys
 from contextlib import suppress
 
 # The patterns that both take: no look-around, boundary or back reference.
@@ -10,17 +11,18 @@ _REPEAT = r"(?:(?:[*+?]|\{\d{1,3}(?:,\d{0,3})?\})\??)?"
 _BODY = rf"(?:(?:{_ESCAPE}|{_CLASS}|[^\\\[(|^$*+?{{]){_REPEAT}|\((?:\?:)?+|\|)*+"
 PLAIN = re.compile(rf"\^?{_BODY}(?:\$?(?<=\$)\|\^{_BODY})*+\$?")
 
-_WHOLE_ESCAPE = r"\\(?:[pPux]\{[^}]*\}|[pP][A-Z]|x[0-9A-Fa-f]{2}|u[0-9A-Fa-f]{4}|.)"
+_WHOLE_ESCAPE = r"\\(?:[pPuUx]\{[^}]*\}|[pP][A-Z]|x[0-9A-Fa-f]{2}|u[0-9A-Fa-f]{4}|U[0-9A-Fa-f]{8}|.)"
 _ITEM = re.compile(rf"{_WHOLE_ESCAPE}|\[(?:\\.|[^\\\]])*+\]?|[.\x00]", re.DOTALL)  # an escape, a class, a dot or NUL
 _ESCAPED = re.compile(r"\\.", re.DOTALL)
 _SET_OPERATION = re.compile(r".\[|&&|--|~~|^\[\^?\]", re.DOTALL)
-_SET = re.compile(r"[\[\x00]|\\[DSWpPux]")  # any other item is no character, or one that is not NUL
+_SET = re.compile(r"[\[\x00]|\\[DSWpPuUx]")  # any other item is no character, or one that is not NUL
 _FREE_OF_NUL = re.compile(r"(?!\[\^)(?:\\[dswfnrtv]|\\[^\w\x00]|\\p\{[LNPSZM][a-z]?\}|[^\\\x00])*")
 _SPACES = r"\t-\r\x20\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000\ufeff"
 _MEANINGS = {".": r"[^\n\r\u2028\u2029]", r"\s": f"[{_SPACES}]", r"\S": f"[^{_SPACES}]"}
 
 UNSPELLED = re.compile(r"[\x00-\x07\v\x0e-\x1f\x7f]")  # a grammar allows no \u, and llguidance then leaves these out
-_BRACED = re.compile(r"\\[ux]\{0*([0-9A-Fa-f]{1,2})\}")
+_CHARACTER = re.compile(rf"{_WHOLE_ESCAPE}|[^\x00-\xfe]", re.DOTALL)
+_CODE = re.compile(r"\\[uUx]\{?([0-9A-Fa-f]+)\}?")
 _LATIN = "".join(map(chr, range(1, 256)))
 
 _YEAR = r"(?:[1-9]\d{3}|0[1-9]\d\d|00[1-9]\d|000[1-9])"
@@ -46,9 +48,19 @@ def needs_unspelled(pattern: str) -> bool:
 
 def _is_unspelled(item: str) -> bool:
     with suppress(re.error):  # as for \p, whose classes all have other characters
-        matched = re.findall(_BRACED.sub(lambda each: rf"\x{each[1]:0>2}", item), _LATIN)
+        matched = re.findall(_CHARACTER.sub(lambda each: _in_latin(each[0]), item), _LATIN)
         return any(matched) and all(map(UNSPELLED.match, matched))
     return False
+
+
+def _in_latin(character: str) -> str:
+    """Python takes milliseconds to compile a wide range. So 0xff stands for the last character, and 0xfe for others."""
+    if character == r"\N":
+        raise re.error("only Python names characters")
+    code = int(written[1], 16) if (written := _CODE.fullmatch(character)) else ord(character[-1])
+    if not written and code < 0xFF:
+        return character
+    return rf"\x{0xFF if code >= sys.maxunicode else min(code, 0xFE):02x}"
 
 
 def translated(pattern: str) -> str:
