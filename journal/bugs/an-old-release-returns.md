@@ -16,6 +16,12 @@ A copy of 0.3.0 lists no lines, and no line was ever moved past such a copy. The
 
 If such a copy's clock is ahead, it counts as having the lines that began by the last epoch in which it was in step, but never the one that is being served (`lines.followed_by`). The others move past it as usual.
 
+## What failed
+
+A copy that was emptied keeps its clock and forgets its epoch. So it seemed to lack a line that it had followed, and a recovery on a blank disk moved that line, as the tester of this fix found. All 1,700 fresh replies were lost.
+Such a copy now counts as having every line but the one that is being served (`test_an_emptied_copy_of_the_last_release_moves_no_line_that_it_followed`).
+If it really did run on, a line that is not being served stays where it is, and its sessions age by the gap.
+
 ## The test
 
 `test_a_line_moves_past_a_returning_copy_of_the_last_release` in `tests/sim/test_moves_in_mid_upgrade.py`. On real processes, none of the 399 was missing.

@@ -195,3 +195,30 @@ def test_a_reserve_that_ran_on_vouches_for_no_standby_that_the_next_primary_gave
         start()
     sim.run_for(5)
     assert resumable(sim)
+
+
+def test_an_emptied_copy_of_the_last_release_moves_no_line_that_it_followed(monkeypatch):
+    on_the_last_release(monkeypatch, "s2")
+    sim, start_newer = from_old_disks()
+    start_newer()
+    sim.run_for(40)
+    erase(sim)
+    sim.run_for(4)
+    ask_and_leave(sim)
+    meet, met, clock = Streams._meet, [], table_of(sim, "s1").clock
+
+    def emptied_first(streams, follower, theirs, now):
+        if follower.name == "s2":
+            met.append(streams._primary)
+            return meet(streams, follower, replace(theirs, whole=False, in_step_epoch=0), now)
+        return meet(streams, follower, theirs, now) if streams._primary in met else follower.restart(now)
+
+    monkeypatch.setattr(Streams, "_meet", emptied_first)
+    starts = [sim.faults.wipe(sim.machines["s0"]), *(sim.faults.kill(sim.machines[name]) for name in ("s1", "s2"))]
+    for name in ("s1", "s2"):
+        sim.faults.inject("cut_from_records", sim.machines[name])  # so that the blank disk leads
+    for start in starts:
+        start()
+    sim.run_for(8)
+    assert met and table_of(sim, "s0").clock < clock + 15
+    assert resumable(sim)

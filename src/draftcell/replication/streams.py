@@ -168,7 +168,9 @@ class Streams:
             follower.restart(now)
             return False
         if theirs.lines is None and theirs.clock > table.clock + lines.SLACK_S:
-            theirs = replace(theirs, lines=lines.followed_by(table.lines, theirs.in_step_epoch, self._complete))
+            # A copy that was emptied keeps its clock and forgets its epoch, so it may have followed any line.
+            epoch = theirs.in_step_epoch if theirs.whole or theirs.in_step_epoch else self._primary.epoch
+            theirs = replace(theirs, lines=lines.followed_by(table.lines, epoch, self._complete))
         late = lines.behind(table, theirs, serving)
         if late and any(self._merges_first(member) for member in self._listed if member.name != follower.name):
             follower.restart(now + HEARTBEAT_S)
