@@ -17,10 +17,15 @@ which dropped every connection, and all began again. A dial also ended with the 
 
 All who ask before a question is sent share it, so an anchor's queue holds two at most. A dial goes on for up to 8 s, and its connection is kept for the next try.
 
+## What failed
+
+At first every dial lasted that long. While etcd stalled, each server piled up about 400, and their TLS handshakes at its return held up running replies for 2 to 5 s, as the tester of this fix found with eight servers on four cores.
+Now four dials to each member may outlast their tries (`test_dials_to_a_silent_member_do_not_pile_up`).
+
 ## The test
 
 `test_a_distant_etcd_is_reached_by_many_cells_at_once` in `tests/storage/test_reaching_etcd.py`. The tester's fleet is now served at every distance that was tried, though [not always within 5 s](failover-among-far-stations.md).
 
 ## What it cost
 
-A member that is silent has more dials pending.
+A member that is silent has up to four more dials pending.

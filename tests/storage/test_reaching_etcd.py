@@ -172,3 +172,21 @@ async def test_a_reload_logs_in_again_if_the_token_that_it_kept_has_expired(tmp_
             expired.add(f"{second}-0")
             await store.reload(replace(settings, etcd=urls[1:]))
             assert list(await store.survey(patient=True)) == [urls[1]]
+
+
+@in_loop
+async def test_dials_to_a_silent_member_do_not_pile_up():
+    readers, writers = [], []
+
+    def accept(reader, writer):
+        readers.append(asyncio.create_task(reader.read()))  # which ends when the dial is given up
+        writers.append(writer)
+
+    async with await asyncio.start_server(accept, "127.0.0.1", 0) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with closing_store(RecordSettings(etcd=(url,))) as store:
+            await asyncio.gather(*map(store.look, range(40)), return_exceptions=True)
+            _, pending = await asyncio.wait(readers, timeout=2)
+        for writer in writers:
+            writer.close()
+    assert len(pending) < 10 < len(readers)

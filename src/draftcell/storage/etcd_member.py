@@ -14,6 +14,7 @@ from draftcell.storage.store import TRY_FOR_S, StoreError
 
 # With this, a member that has no leader refuses at once instead of holding the call through an election.
 HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+LASTING_DIALS = 4
 ANOTHER_ERA = "every connection to it was lost since this was decided"
 SILENT = "no answer in time"
 UNAVAILABLE = "HTTP 503"  # as in an election
@@ -139,7 +140,10 @@ class EtcdMember:
         return ""
 
     async def _dial(self) -> None:
-        """It outlasts a try that gives up, since a distant member would otherwise never be reached."""
+        """A few outlast a try that gives up, since a distant member would otherwise never be reached.
+
+        The rest end with their tries, or a stalled member's return would set off hundreds of handshakes at once.
+        """
 
         async def dial() -> None:
             credentials = self._credentials
@@ -155,6 +159,9 @@ class EtcdMember:
             with suppress(asyncio.CancelledError):
                 task.exception()  # which nobody may be waiting for
 
+        if len(self._dials) >= LASTING_DIALS:
+            await dial()
+            return
         self._dials.add(dialling := asyncio.create_task(dial()))
         dialling.add_done_callback(forget)
         await asyncio.shield(dialling)
