@@ -347,12 +347,13 @@ class RecoveryGuard:
         for row in np.flatnonzero(holdings.idle & holdings.rows(around.standbys) & ~holdings.leaving).tolist():
             copies.cover(rows == row, holdings.whole > 0, UNNOTICED, rank=Rank.SPARE)
         if holdings.staying[0] and (empty := self._full() - around.own.sessions) > 0:
-            away = np.flatnonzero(holdings.host > 0)
+            leaving = holdings.leaving[holdings.host]  # these must move anyway, so no other text is prefilled for this
+            away = np.flatnonzero(leaving if leaving.any() else holdings.host > 0)
             cheapest = away[np.argsort(holdings.planned[0, away] / (1 + holdings.to_come[away]))[:empty]]
             before = holdings.planned[holdings.staying].min(axis=0)
             copies.some(rows == 0, np.isin(np.arange(len(holdings.seats)), cheapest), inf)
             drawn = before - holdings.planned[holdings.staying].min(axis=0)
-            self._ahead += float(drawn[holdings.leaving[holdings.host]].sum())  # which counts towards a drain's pace
+            self._ahead += float(drawn[leaving].sum())  # which counts towards a drain's pace
 
     def _gained(self, holdings: Holdings) -> Floats:
         """By each reply, since the last review."""
