@@ -134,7 +134,8 @@ def test_a_further_property_cannot_pass_for_a_named_one():
     grammar = json_grammar({"properties": {"a": {"type": "integer"}, "\n": {"type": "integer"}}})
     assert takes(grammar, '{"a": 1, "b": "x\\n"}')
     assert not takes(grammar, r'{"a": 1, "\u0061": "x"}') and not takes(grammar, r'{"\u000a": "x"}')
-    assert not takes(json_grammar({"enum": ["\x1f", "a"]}), '"\x1f"')
+    with pytest.raises(UserError, match="control character"):
+        json_grammar({"enum": ["\x1f", "a"]})
 
 
 def test_a_least_count_that_a_repeated_key_could_meet_is_refused_by_name():
