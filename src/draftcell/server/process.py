@@ -45,6 +45,7 @@ from draftcell.storage.store import Store
 from draftcell.streams import finish_log
 
 CLOCK_SLOT_S = 0.00005
+COLLECT_EVERY_S = 300.0
 DIAL_WITHIN_S = 2.0
 PLACED_WITHIN_S = 3.0
 
@@ -192,6 +193,13 @@ def _tune_interpreter() -> None:
     sys.setswitchinterval(0.0005)  # the disk's thread is on every ack's path
     gc.freeze()
     gc.set_threshold(20_000, 50, 100)
+    asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
+
+
+def _collect() -> None:
+    """Each epoch's service is left as a cycle, with its text, and those thresholds would keep it for days."""
+    gc.collect()
+    asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
 
 
 async def _until_stopped(node: Node, reloader: Reloader, binding: Binding, missed: list[signal.Signals]) -> None:
