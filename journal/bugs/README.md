@@ -9,7 +9,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | --- | --- | --- |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | open | the review of 0.3.0 |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
-| [A cell of long replies outgrows its budget, and shuts the cell of its heir](full-cell-shuts-its-heir.md) | open | the tester of the budget |
+| [A cell of long replies outgrows its budget, and shuts the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |

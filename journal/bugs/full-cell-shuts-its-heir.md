@@ -1,8 +1,8 @@
 # A cell of long replies outgrew its budget, and shut the cell of its heir
 
-State: fixed
+State: partly fixed
 
-Found by: the tester of the budget
+Found by: the tester of the budget. What is left was found by the tester of that fix.
 
 ## How it showed
 
@@ -26,8 +26,8 @@ All of it is in `engine/recovery/`, and no message changed.
 
 1. Past four fifths of the bound, replies may grow at half of the heirs' rate of prefill. While they are ahead of that, they have only their due turns, with no drafts, and a tenth sooner than the longest wait.
 2. Each session counts as at least two cold tokens, so a cell stops admitting before the lag fills its bound.
-3. The estimate sets aside turns for an heir's own cell: a quarter as many as it would inherit. The heir may always use those.
-4. When no session could have been admitted for 10 s, for any reason in the budget, those that wait are refused.
+3. The estimate sets aside turns for an heir's own cell: a quarter as many as it would inherit. A neighbour's limit never takes those away.
+4. When the budget has had no time or no turn for one more session for 10 s, those that wait are refused.
 
 ## The tests
 
@@ -47,7 +47,19 @@ They were measured with a lag of three tokens, and before that tenth and the las
 | `assistant`, cut to 58 s | 3,618, unchanged | 797, unchanged | None | 1.1 s, unchanged |
 | `rush-hour`, which has no cache | 6,328, unchanged | All 600 phones | None | 0.8 s, unchanged |
 
-A refusal is counted at each try, which is about once a second for a rider who used to wait in silence. The fix has not been run on real processes.
+A refusal is counted at each try, which is about once a second for a rider who used to wait in silence. These costs have not been measured on real processes.
+
+## What is left
+
+The figures are from real processes. Each case has a test in `tests/sim/test_long_neighbours.py` that is expected to fail.
+
+- **With `standbys = 1` and no lending, replies are not slowed.** One crash gave resumes of up to 33.5 s.
+- **Long replies in crowded caches can resume late after one loss,** also with lending: 7.6 s after a crash, and 6.4 s after a pause. That fleet had 16 slots, 40 ms batches, caches of 40,000 tokens and 112 riders with replies of 800 to 1,000 tokens.
+  Its estimate rose to 6.5 s against a bound of 2.8 s. A full cache sends sessions to helpers, and the limit on growth counts only those at home. That may not be the whole cause.
+- **The riders of an heir can wait with neither admission nor refusal,** with no fault. A neighbour's long replies stay just past four fifths of their bound, so their copies go ahead of new prompts without end. The heir has turns for its riders
+  but never prefills their prompts, and the rule that refuses does not see that. They waited for the 60 s to the end of the run, with 70 ms batches and 5 ms for each prefilled token.
+- **After a failover, the heir's own cell can refuse everybody** while it leads a full cell of long replies: for all of the 50 s that were run. The fix above caused this, as that cell admitted 13 sessions before it. The two cells share one budget.
+  The inherited one is far over it until its copies are made again, and then stays at it because of their lag. No turns or time are set aside once the failover has happened.
 
 ## What failed or was guessed wrong
 

@@ -16,7 +16,7 @@ All with caches, and mostly with batches of 100 ms or more or with verifiers nea
 | A helper is lost 3 s after a failover, as in `helper-lost` with jitter | 2.8 s | Fixed while caches have room for second copies |
 | A helper with 300 ms batches is lost | 2.7 s | Fixed for sessions that it had by choice |
 | A planned move home with 300 ms batches | 2.0 to 2.6 s | [Partly fixed](planned-moves-over-budget.md) |
-| A cell of long replies loses its primary | 6.9 s, on real processes | [Fixed](full-cell-shuts-its-heir.md) |
+| A cell of long replies loses its primary | 6.9 s, on real processes | [Partly fixed](full-cell-shuts-its-heir.md) |
 | A verifier hangs just after a crowd has come to the only warm standby (seed 7107) | 7.8 s | Fixed |
 | A cell returns to a home that is measuring its verifier (seed 7132) | 2.36 s | Fixed |
 | A primary is lost while newcomers wait on its heir | 6.0 s | Fixed |
