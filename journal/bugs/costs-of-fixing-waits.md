@@ -36,3 +36,12 @@ At 7d3695e, by `benchmarks/goodput.py`, on a quiet machine of 32 cores. The two 
 | `helper-lost` | 2,659; 2,608; 2,671 | 2,445; 2,533; 2,507 | 1.6; 1.4 | 49.4; 71.2 |
 
 The last two columns are medians. In `helper-lost` the slower of the two resumes fell from 2.8 to 3.3 s, to 2.2 to 2.4 s.
+
+Again at aaf6ba7, in the same way. Each entry is the three runs' goodput, and then their longest wait outside failovers.
+
+| Scenario | b130ed3 | aaf6ba7 | The primary's CPU for each token |
+| --- | --- | --- | --- |
+| `rush-hour` | 6,262 to 6,266; 0.86 s | 6,250 to 6,255; 0.85 s | 18% more |
+| `assistant` | 3,690 to 3,691; 1.01 s | 3,686 to 3,691; 0.99 s | 16% more |
+| `fast-verifier` | 21,437 to 21,489; 0.83 s | 20,884 to 20,964; 0.90 s | 17% more |
+| `helper-lost` | 2,673 to 2,742; 2.12 s, which broke the 2 s in one run | 2,491 to 2,555; 1.97 s | 52% more |

@@ -33,6 +33,8 @@ The last four in `tests/sim/test_skip.py`.
 With `standbys = 1`, a cell that loses its primary and its reserve together now waits, where the standby took over if a fourth server confirmed the loss. No rule gives both.
 If the primary and the reserve may go on without the standby and the store, then the standby and the store cannot go on without those two, since a split looks the same to each side.
 
+The promise for a primary and a standby that are lost together "if there is a reserve" now says "one of its two standbys". A cell with one standby had no reserve before, and has never ridden that out.
+
 ## What no rule can do
 
 A fleet of two has no reserve, and a token must be on two disks. Its acks stop with its standby, whatever the store does.

@@ -35,6 +35,9 @@ A reply that crashes only the primary's engine ends. Its tokens stay saved, and 
 Nothing tells it from one that crashes every engine, and to try that one on a helper would stop the helper's own riders for two restarts.
 To hand the cell over instead would let any request that fails everywhere depose each primary in turn.
 
+With a cache, no lending and `standbys = 1`, a reply that was passed on also ends if that standby dies, although the reserve takes its place. The tester of that fix found this, and no fix has been tried.
+By reading, the reply is put back on the primary's engine in the moment when there is no standby. `test_a_reply_that_was_passed_on_outlives_the_only_standby` is expected to fail.
+
 ## The tests
 
 In `tests/sim/test_prefill.py`: `test_a_reply_that_its_helper_fails_on_goes_on_elsewhere`, `test_a_lender_that_fails_on_every_request_ends_no_reply`,

@@ -91,6 +91,18 @@ def test_a_station_is_added_although_a_far_server_is_dead():
     assert 1 not in sim.machines["s10"].node.cells
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that a cell was added is known only in memory")
+def test_a_station_is_added_although_a_far_server_is_dead_and_the_others_have_restarted():
+    sim = running(1, servers=12, for_s=1)
+    dead = sim.machines["s9"]
+    sim.faults.inject("kill", dead)
+    sim.reload(with_a_station(sim.fleet, 12))
+    for start in [sim.faults.inject("kill", machine) for machine in sim.machines.values() if machine is not dead]:
+        start()
+    sim.run_for(10)
+    assert sim.serving(1)
+
+
 def test_a_founding_leaves_no_link_to_a_far_server():
     sim = running(1, servers=12, for_s=3)
     assert not sim.machines["s9"].host.ends and not sim.machines["s9"].node.cells

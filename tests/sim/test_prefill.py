@@ -442,6 +442,19 @@ def test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_without_lending(
         assert session.tokens.tolist() == simulated.target(session.head.request)[: len(session.tokens)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes home before the reserve has become the standby")
+def test_a_reply_that_was_passed_on_outlives_the_only_standby():
+    sim = running(6, standbys=1, for_s=6, group={"reply_tokens": 3000})
+    seat, errors = next(iter(service(sim).scheduler.seats.by_number.values())), errors_of(sim)
+    fail_on(sim.primary(), seat.session.head.request)
+    sim.run_for(5)
+    if errors:
+        pytest.fail("it was never passed on")
+    sim.faults.kill(sim.members()[1])
+    sim.run_for(8)
+    assert errors == []
+
+
 @pytest.mark.parametrize("cache", [False, True])
 def test_a_reply_that_standbys_of_the_last_release_refuse_to_check_gets_its_error(cache, monkeypatch):
     sim, errors, request = with_one_sick_reply(cache, lend=False)
