@@ -19,8 +19,10 @@ If such a copy's clock is ahead, it counts as having the lines that began by the
 ## What failed
 
 A copy that was emptied keeps its clock and forgets its epoch. So it seemed to lack a line that it had followed, and a recovery on a blank disk moved that line, as the tester of this fix found. All 1,700 fresh replies were lost.
-Such a copy now counts as having every line but the one that is being served (`test_an_emptied_copy_of_the_last_release_moves_no_line_that_it_followed`).
-If it really did run on, a line that is not being served stays where it is, and its sessions age by the gap.
+The second attempt, a48846a, counted such a copy as having every line but the one that is being served. Its tester then emptied a copy that really had run on, and all 600 fresh replies of an earlier line expired.
+
+Nothing in that copy tells the two cases apart, but the other copies do. So it is merged last. If its clock is still ahead then, it ran on, and every line moves past it with all of its sessions.
+The two tests of emptied copies in `tests/sim/test_moves_in_mid_upgrade.py` show this, and both testers' scripts pass on real processes, in both of their forms.
 
 ## The test
 

@@ -222,3 +222,30 @@ def test_an_emptied_copy_of_the_last_release_moves_no_line_that_it_followed(monk
     sim.run_for(8)
     assert met and table_of(sim, "s0").clock < clock + 15
     assert resumable(sim)
+
+
+@pytest.mark.parametrize("returns_after_s", [0, 3])
+def test_an_emptied_copy_of_the_last_release_that_ran_on_ages_no_earlier_line(monkeypatch, returns_after_s):
+    on_the_last_release(monkeypatch, "s2")
+    sim, start_newer = from_old_disks()
+    ask_and_leave(sim)
+    sim.run_for(3)
+    meet = Streams._meet
+
+    def emptied(streams, follower, theirs, now):
+        forgot = follower.name == "s2" and theirs.clock >= RAN_ON_S > streams._table.clock
+        return meet(streams, follower, replace(theirs, whole=False, in_step_epoch=0) if forgot else theirs, now)
+
+    monkeypatch.setattr(Streams, "_meet", emptied)
+    starts = [sim.faults.kill(sim.machines[name]) for name in ("s0", "s1")]
+    sim.run_for(20)
+    for start in starts:
+        start()
+    if returns_after_s:
+        sim.run_for(1)
+        sim.faults.go_on_without("s2")
+        sim.run_for(returns_after_s)
+    start_newer()
+    sim.run_for(8)
+    assert table_of(sim, "s0").clock > RAN_ON_S
+    assert resumable(sim)

@@ -44,6 +44,7 @@ class Streams:
         self._took_over = not primary.membership.record.quorum
         self._syncs = 0
         self._moved_seq = 0  # the last write that moved a line
+        self._emptied: set[str] = set()  # servers of the last release, with a clock that was ahead and no copy
         self._disputes = Disputes(context.copy.progress, context.differed)
 
     @property
@@ -168,9 +169,10 @@ class Streams:
             follower.restart(now)
             return False
         if theirs.lines is None and theirs.clock > table.clock + lines.SLACK_S:
-            # A copy that was emptied keeps its clock and forgets its epoch, so it may have followed any line.
-            epoch = theirs.in_step_epoch if theirs.whole or theirs.in_step_epoch else self._primary.epoch
-            theirs = replace(theirs, lines=lines.followed_by(table.lines, epoch, self._complete))
+            if not (theirs.whole or theirs.in_step_epoch) and self._merges_last(follower.name):
+                follower.restart(now + HEARTBEAT_S)
+                return False
+            theirs = replace(theirs, lines=lines.followed_by(table.lines, theirs.in_step_epoch, self._complete))
         late = lines.behind(table, theirs, serving)
         if late and any(self._merges_first(member) for member in self._listed if member.name != follower.name):
             follower.restart(now + HEARTBEAT_S)
@@ -186,6 +188,11 @@ class Streams:
             follower.restart(now)
         lines.join(table, theirs.lines or {})
         return not waiting
+
+    def _merges_last(self, emptied: str) -> bool:
+        """Such a copy of the last release keeps its clock and forgets its epoch. Only the others show if it ran on."""
+        self._emptied.add(emptied)
+        return not self._serving and not self._emptied.issuperset(self._in_sync.to_merge)
 
     def _merges_first(self, listed: Member) -> bool:
         """After a move, merging that process would give it the clock, and it may run the last release."""
