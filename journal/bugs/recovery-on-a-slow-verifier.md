@@ -25,6 +25,6 @@ The first in `tests/sim/test_slow_from_the_start.py`, and `test_a_verifier_with_
 
 ## What it cost
 
-The move is unplanned, so with caches its sessions may wait for a prefill once more. It is made only where the 2 s would be broken in every round.
+The move is unplanned, so with caches its sessions may wait for a prefill once more. With lending it waits until a wait has passed 2 s, since [lenders may be giving the turns](hasty-move-in-a-full-pool.md).
 
 A second case in the same batch of seeds had [another cause](riders-who-hang-up-move-a-cell.md).

@@ -48,6 +48,12 @@ def test_a_verifier_with_too_few_turns(case, wait_s, batch_s, room, draining, co
     assert should_move(own, Condition(True, draining, 0, 100, room), False, cooling) == moves, case
 
 
+@pytest.mark.parametrize(("wait_s", "moves"), [(1.6, False), (2.1, True)])
+def test_a_crowd_that_lenders_serve_in_time_is_not_moved_in_haste(wait_s, moves):
+    own = Plight(900, wait_s, load=Load(64, 0.085, 900, 1800), pooled=True)
+    assert should_move(own, Condition(True, False, 0, 900, 900), False, False) == moves
+
+
 @pytest.mark.parametrize(
     ("reached", "cooling", "moves"), [(True, False, True), (False, False, False), (True, True, False)]
 )

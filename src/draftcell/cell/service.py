@@ -216,7 +216,8 @@ class Service:
         seated = (phone for phone, seat in self.scheduler.seats.by_phone.items() if seat.interrupted or seat.connection)
         phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
         unreached, stopping = self.reach.cut_off(now, seated, phones_there), self._resources.stopping
-        return Plight(self.scheduler.running, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping)
+        sessions, pooled = self.scheduler.running, self._resources.fleet.lend
+        return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled)
 
     def _drafting_s(self, phone: str) -> float | None:
         """How long a padded draft may keep it silent, if it is owed tokens."""

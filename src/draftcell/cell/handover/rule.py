@@ -48,6 +48,7 @@ class Plight(NamedTuple):
     unreached: bool = False  # most phones are silent, and cannot ask for a relay
     relays: Sequence[str] = ()  # a standby for each reply that goes through one
     stopping: bool = False  # a drain has had its last call
+    pooled: bool = False  # other verifiers may take its turns
 
 
 def failing(own: Plight) -> bool:
@@ -56,9 +57,13 @@ def failing(own: Plight) -> bool:
 
 
 def overfull(own: Plight) -> bool:
-    """The waits are long, and will stay so: one turn for each session takes more than is promised."""
+    """The waits are long, and will stay so: one turn for each session takes more than is promised.
+
+    A pool may give the turns that this verifier cannot, and then it would be the move that broke the promise.
+    """
     slots, batch_s, sessions, every = own.load
-    return sessions > 0 and own.wait_s > TOO_LONG_S and ceil(every / slots) * batch_s > PROMISED_WAIT_S
+    long_s = PROMISED_WAIT_S if own.pooled else TOO_LONG_S
+    return sessions > 0 and own.wait_s > long_s and ceil(every / slots) * batch_s > PROMISED_WAIT_S
 
 
 def better(own_lag_s: float, their_lag_s: float) -> bool:
