@@ -1,6 +1,6 @@
 # A server with a full disk could not start, and blocked every recovery
 
-State: fixed
+State: partly fixed
 
 Found by: the third tester of the operator's tools
 
@@ -33,3 +33,8 @@ On a full tmpfs the cell was served 2.0 to 2.2 s after the power cut, with the h
 
 Such a server restarts once more, which ends a drain, and checks its whole archive before it answers. Its expired text stays until there is room.
 It still refuses to start, and keeps its files, if they are corrupt, are of format 1, have lost their stamp or predate a switch of model. Each of those needs room for a copy.
+
+## What is left
+
+The tester of this fix found that such a server gives no copy to a primary of 0.3.0, whose call does not say that the copy is needed. If another disk is blank too, the cell waits until there is room. Nothing is lost.
+No fix has been tried, and no test shows it.
