@@ -29,9 +29,12 @@ All of it is in `engine/recovery/`, and no message changed.
 3. The estimate sets aside turns for an heir's own cell: a quarter as many as it would inherit. A neighbour's limit never takes those away.
 4. When the budget has had no time or no turn for one more session for 10 s, those that wait are refused.
 
+The limits on growth and on an heir's turns at first held only with two helpers, since a single standby cannot take over alone. With its reserve it can, so with `standbys = 1` and no lending one crash gave resumes of up to 33.5 s.
+The tester of the fix found that. They now hold whenever the cell has a reserve. In one run of that fleet on real processes, the longest wait became 2.9 s, and the tokens of the 30 s before the crash fell from 18,900 to 6,900.
+
 ## The tests
 
-`tests/sim/test_long_replies.py`.
+`tests/sim/test_long_replies.py`, and the first in `tests/sim/test_long_neighbours.py`.
 
 ## What it cost
 
@@ -53,7 +56,6 @@ A refusal is counted at each try, which is about once a second for a rider who u
 
 The figures are from real processes. Each case has a test in `tests/sim/test_long_neighbours.py` that is expected to fail.
 
-- **With `standbys = 1` and no lending, replies are not slowed.** One crash gave resumes of up to 33.5 s.
 - **Long replies in crowded caches can resume late after one loss,** also with lending: 7.6 s after a crash, and 6.4 s after a pause. That fleet had 16 slots, 40 ms batches, caches of 40,000 tokens and 112 riders with replies of 800 to 1,000 tokens.
   Its estimate rose to 6.5 s against a bound of 2.8 s. A full cache sends sessions to helpers, and the limit on growth counts only those at home. That may not be the whole cause.
 - **The riders of an heir can wait with neither admission nor refusal,** with no fault. A neighbour's long replies stay just past four fifths of their bound, so their copies go ahead of new prompts without end. The heir has turns for its riders
@@ -75,3 +77,9 @@ With a lag of three tokens, `slow-verifier` seated 85 phones, against 112 with t
 
 The next idea was to admit a session only if its growth up to `max_tokens` could be covered. It was not built. A cell with fewer sessions gives each more turns and longer drafts, so it grows about as fast.
 If whole replies had to fit in the bound, those cells would seat one or two phones.
+
+Three small changes were tried for what is left, each on its test, and dropped:
+
+- Counting the growth of hosted replies as well. A resume in the crowded caches was still late.
+- Leaving a home cell a tenth of the bound, whatever else its server leads. One of the heir's two riders was then admitted, and that tenth is the slack of the next failover.
+- Refusing newcomers once hurried copies had been queued at every review for 10 s. That passed the test, but refused nobody in the fleet that first showed the bug.

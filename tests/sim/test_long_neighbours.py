@@ -9,7 +9,6 @@ LONG = {"join_s": [0, 3], "draft_tokens_s": [5, 60], "prompt_bytes": [60, 100], 
 FEW = {"count": 2, "prompt_bytes": [100, 300], "reply_tokens": [10, 20]}
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="replies are not slowed with only one standby")
 def test_long_replies_resume_in_time_with_one_standby():
     verifier = {"max_batch": 16, "fixed_ms": 40, "prefill_token_ms": 3, "cache_tokens": 200_000}
     sim = fleet(verifier, LONG | {"count": 40}, standbys=1)

@@ -250,7 +250,8 @@ class Service:
         own.starting = self._resources.starting()
         most = capacity.sessions(self._resources.cost, after_loss=True)
         homes = [cell.home for cell in fleet.cells if cell.id != self._context.cell]
-        return Surroundings(standbys, lenders, homes, me == home, others_s, own, self.scheduler.running, most)
+        reserve = self.primary.membership.record.reserve is not None
+        return Surroundings(standbys, lenders, homes, me == home, others_s, own, self.scheduler.running, most, reserve)
 
     def _seats_elsewhere(self) -> int:
         return self._resources.sessions() - len(self.scheduler.seats)

@@ -55,6 +55,7 @@ class Surroundings:
     own: Stock  # this server's verifier
     running: int  # of the cell's sessions
     most_sessions: int  # that this server's verifier has turns for
+    reserve: bool  # the cell has one, so a single standby can take over
 
 
 class RecoveryGuard:
@@ -213,9 +214,11 @@ class RecoveryGuard:
         lacking = holdings.cold[holdings.host, columns] * holdings.admitted
         helpers.hurried = lacking[lacking > pace.top_up].sum() > pace.tokens(pace.chunk_s)
         self._assess(holdings, around, now)
-        self._limit_turns(holdings, around, now)
+        # With one helper and no reserve, the loss of this server would stop the cell however quick the prefill.
+        survivable = len(holdings.helpers) > 1 or around.reserve
+        self._limit_turns(holdings, around, survivable, now)
         gained = self._gained(holdings)
-        self._limit_growth(holdings, float(gained[holdings.host == 0].sum()), elapsed_s)
+        self._limit_growth(survivable, float(gained[holdings.host == 0].sum()), elapsed_s)
         copies = Copies(placement, holdings, self._life_s(holdings, gained, elapsed_s), now)
         staying, (_, exposed_s) = holdings.staying, hosting(pace.batch_s, pace.chunk_s)
         parts = np.zeros(len(staying))
@@ -276,11 +279,10 @@ class RecoveryGuard:
         if self._movers is None or (self._movers.seconds() < self._nearest[0] - MOVE_S and not self._outrun(now)):
             self._nearest = self._movers.seconds() if self._movers else inf, now
 
-    def _limit_turns(self, holdings: Holdings, around: Surroundings, now: float) -> None:
+    def _limit_turns(self, holdings: Holdings, around: Surroundings, survivable: bool, now: float) -> None:
         """A verifier's new sessions slow its prefill, so they wait if a recovery, under way or not, would be late."""
         spent = self.recovery_s * (1 - GROWTH) / max(self.most_s, MOVE_S)
-        # With one helper, the loss of this server would stop the cell however quick the prefill.
-        most = self._heirs.most_sessions(spent) if len(holdings.helpers) > 1 else {}
+        most = self._heirs.most_sessions(spent) if survivable else {}
         for row, helper in enumerate(holdings.helpers, start=1):
             helper.most_sessions = most.get(row)
         recovering = holdings.urgent[0] > MOVE_S * holdings.rates[0]
@@ -291,9 +293,9 @@ class RecoveryGuard:
         if (turns and self._heirs.seconds(0) + self._others_s <= self.most_s) or self._open_at == inf:
             self._open_at = now
 
-    def _limit_growth(self, holdings: Holdings, gained: float, elapsed_s: float) -> None:
+    def _limit_growth(self, survivable: bool, gained: float, elapsed_s: float) -> None:
         """A verifier can make tokens faster than its heirs can copy them, however few the sessions."""
-        pressed = len(holdings.helpers) > 1 and self._heirs.rows.any() and self.recovery_s > HURRY * self.most_s
+        pressed = survivable and self._heirs.rows.any() and self.recovery_s > HURRY * self.most_s
         tokens_s = OUTRUN * float(self._heirs.rates().sum())
         self._may_gain = max(min(self._may_gain + tokens_s * elapsed_s - gained, 0), -tokens_s * COPY_S) * pressed
         self.outgrown = self._may_gain < 0
