@@ -77,8 +77,10 @@ With a lag of three tokens, `slow-verifier` seated 85 phones, against 112 with t
 
 The next idea was to admit a session only if its growth up to `max_tokens` could be covered. It was not built. A cell with fewer sessions gives each more turns and longer drafts, so it grows about as fast.
 If whole replies had to fit in the bound, those cells would seat one or two phones.
+- **Without lending, a drain of long replies takes about twice as long as before the fix.** With 20 riders it was not done after 30 s, against 15.9 s. In the simulator it took 50 s against 25 s, and 11 s with lending.
+  The likely cause is that growth is limited only near a failover's bound, far above the 0.6 s that a move allows. So the drain waits for the replies to end, and those are now slower.
 
-Three small changes were tried for what is left, each on its test, and dropped:
+Three small changes were tried for the first three, each on its test, and dropped:
 
 - Counting the growth of hosted replies as well. A resume in the crowded caches was still late.
 - Leaving a home cell a tenth of the bound, whatever else its server leads. One of the heir's two riders was then admitted, and that tenth is the slack of the next failover.

@@ -1,7 +1,7 @@
 """Long replies with one standby or crowded caches, and what they leave for the riders of their heir."""
 
 import pytest
-from simulated import events, fleet
+from simulated import epochs, events, fleet
 
 from draftcell.lab.sim.world import ViolationError
 
@@ -45,3 +45,13 @@ def test_long_replies_in_crowded_caches_resume_in_time():
     sim.run_for(26)
     sim.faults.inject("kill")
     sim.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replies are slowed for a failover, but not for a move")
+def test_a_few_long_replies_are_handed_over_within_25_s_of_a_drain():
+    verifier = {"max_batch": 16, "fixed_ms": 40, "prefill_token_ms": 3, "cache_tokens": 200_000}
+    sim = fleet(verifier, LONG | {"count": 20})
+    sim.run_for(20)
+    sim.faults.inject("drain")
+    sim.run_for(25)
+    assert epochs(sim) > 1
