@@ -2,15 +2,228 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been four checks. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, and the fourth, after their fixes, found 19.
+There have been six checks. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13 and the sixth 11. Each came after fixes, and they did not all try the same cases.
+
+The sixth check ran at 71c26b6, and lasted about 20 minutes. In its runs under load no token was wrong or lost. One thing broke a promise about text, under rare faults: in mid-upgrade, [an emptied copy of 0.3.0 that returns late](#what-the-sixth-check-found) expired fresh replies.
+The other broken rows are known waits and stops. Of the fifth check's new bugs, none came back, though a recovery with a distant etcd still takes over 5 s.
+
+A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
+
+## Verdicts
+
+Three testers made the fifth check, and a row is broken if any of them found it so.
+
+| | Fifth check, at 6a8b7e4 | Sixth check, at 71c26b6 |
+| --- | --- | --- |
+| P1 | Held | Held, also in an upgrade that changes the engine |
+| P2 | Held | Held |
+| P3 | Held, also with a wavering engine | Held, also with a wavering engine |
+| P4 | Held. The record has no batches. | Held. The record has no batches. |
+| P5 | Held | Held |
+| P6 | Held | Held |
+| P7 | Held | Held. Grammars across a failover were left out. |
+| P8 | Held | Held |
+| P9 | Held | Held |
+| P10 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](#what-the-sixth-check-found): `unknown_session` for a true resume |
+| P11 | Held | Held |
+| P12 | Held | Held |
+| P13 | Held. An upgrade that changes the engine was left out. | Held. What is left of [the changed engine](bugs/upgrade-settles-on-a-changed-engine.md) was not tried. |
+| P14 | **Broken**: [a token with no piece](bugs/calls-into-a-plug-in.md) left a phone with a session that nothing ended. Held for a dead cell. | Held |
+| P15 | **Broken** by [control characters in a schema](bugs/control-characters-in-a-schema.md) | Held for schemas and strict calls. Typed markers were left out. |
+| P16 | Held | Held |
+| P17 | Held. A missing sync would not show. | Held. A missing sync would not show. |
+| P18 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](#what-the-sixth-check-found) |
+| P19 | Held | Held |
+| P20 | Held | Held |
+| P21 | **Broken** by [an election in etcd](bugs/election-passed-for-a-restore.md), [a distant etcd](bugs/distant-etcd-never-reached.md), [a full disk](bugs/full-disk-cannot-start.md) and [a drained server](bugs/drained-server-keeps-former-candidates.md). Nothing was lost. | **Broken**: [a full disk gave no copy to a primary of 0.3.0](bugs/full-disk-cannot-start.md), and the cell waited. Nothing was lost. |
+| P22 | Held. Clock jumps were left out. | Held, also for a clock that was wrong at boot |
+| P23 | Held | Held |
+| P24 | Held | Held |
+| P25 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](#what-the-sixth-check-found) |
+| P26 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](#what-the-sixth-check-found). Other upgrades, drains and reloads lost nothing. |
+| P27 | **Broken** by [an election in etcd](bugs/election-passed-for-a-restore.md), [a distant etcd](bugs/distant-etcd-never-reached.md) and [a new URL for etcd](bugs/reload-upset-etcd.md) | **Broken**: 8.4 s for [long replies in crowded caches](bugs/full-cell-shuts-its-heir.md). Held otherwise, also with one standby and with a hung verifier. |
+| P28 | Held | Held |
+| P29 | Held | Held. Resumes after a power cut are counted under P31. |
+| P30 | **Broken** by [one cut link](bugs/move-across-one-cut-link.md), [a token that could not be fetched](bugs/a-link-with-no-token.md) and [a move that was charged twice](bugs/a-move-charged-twice.md) | Held |
+| P31 | **Broken** by [a distant etcd](bugs/distant-etcd-never-reached.md), [a full disk](bugs/full-disk-cannot-start.md), [a drained server](bugs/drained-server-keeps-former-candidates.md) and [cold caches](bugs/cold-caches-after-a-power-cut.md) | **Broken**: 7.3 and 8.9 s with [a distant etcd](bugs/failover-among-far-stations.md), and up to 9.6 s with [a plug-in and cold caches](bugs/cold-caches-after-a-power-cut.md). Both shared their cores. |
+| P32 | **Broken** by [a drafter that gave NumPy ids](bugs/odd-ids-from-a-drafter.md) | Held. One run on shared cores waited 2.3 s with no fault, while the generator was up to 0.45 s late. |
+| P33 | Held | Held, also with one standby while the store was down |
+| P34 | Held | Held |
+| P35 | Held | Held |
+| P36 | Held | **Broken**: [SIGTERM to a primary of 0.3.0](bugs/upgrade-after-a-guess.md) that had recovered without a dead server stopped the cell. Held otherwise. |
+| P37 | **Broken** in [a gateway with a plug-in](bugs/calls-into-a-plug-in.md). Held on servers. | **Broken**: 5.2 s when [a request crashes an engine](bugs/calls-into-a-plug-in.md). Held for floods, garbage and the gateway. |
+| P38 | Held, though [a reload of 40 servers was refused](bugs/reload-upset-etcd.md) | Held |
+| P39 | Held | Held. Slow uploads were left out. |
+| P40 | Held | Held |
+| P41 | **Broken**: [a reading process that was killed twice](bugs/calls-into-a-plug-in.md) stopped its server | **Broken**: [a drain of long replies](bugs/full-cell-shuts-its-heir.md) was not done after 30 s. No server stopped by itself. |
+| P42 | Held | Held |
+| P43 | **Broken**: no share for 0.43 s in [a cell of 1,000](bugs/train-into-a-full-cell.md), and once for 0.67 s. Neither was traced. | Held |
+| P44 | Held | **Broken**: [the riders of an heir](bugs/full-cell-shuts-its-heir.md) were neither admitted nor refused. Of 1,100 phones, 1,000 were seated at most. |
+| P45 | Held behind `enforce`. The gain of a liar was not measured. | Held, also for a phone that repeats its resume, and behind `enforce` |
+| P46 | Held | Held |
+| P47 | Held | Held |
+| P48 | Held | Held |
+| P49 | Held | Held |
+| P50 | Held | Held |
+| P51 | Held | Held |
+| P52 | Held | Held on disks. The pool's memory was left out. |
+| P53 | Held for ack sizes and guesses | Held for ack sizes and guesses. The cache was left out. |
+| P54 | Held | Held |
+| P55 | Held | Held |
+| P56 | **Broken** by [a server that slept through a removal](bugs/copies-that-nobody-expired.md) | Held, also for servers that slept through a removal. [What is left of that bug](bugs/copies-that-nobody-expired.md) was tried once, and not met. |
+| P57 | Held | Held |
+| P58 | **Broken**: [`drain --erase` kept the text](bugs/drain-said-safe-too-early.md) | Held |
+| P59 | **Broken** by [false alarms of spares](bugs/spares-cried-outage.md), [a drain that was called safe too early](bugs/drain-said-safe-too-early.md) and [a reload that blamed the password](bugs/reload-upset-etcd.md) | Held |
+| P60 | Not checked | Held. `check` passes the same three unclear plants. |
+
+## What the sixth check found
+
+One bug is new, and it was not fixed at 71c26b6. It came with e60aadc, and needs a fleet in mid-upgrade, two blank disks and `recover --without`.
+
+1. Server a is upgraded, and b, c and d run 0.3.0. After a power cut, a recovers the cell. Later a rider is erased, d is emptied with `drain --erase`, and 250 replies are acknowledged.
+2. After a second power cut, a and c have blank disks, and the cell goes on without b and d.
+3. Server d returns, and the primary moves its clock by 49 s. Then b returns with every token.
+
+All 250 replies were gone 17 s after their acks, with a retention of 40 s, in two runs of two. None was lost if d had not been emptied, if b returned first, or on the commit before e60aadc.
+By reading, an emptied copy is merged last only while the cell is not yet served. Afterwards it is taken to have followed no line, so the primary moves a line that it did follow, and b's sessions age by that much.
+`recover` does warn that tokens which only b holds are lost, and the changelog makes fewer promises for a mixed fleet.
+
+The check also tried to break 6fa6006, 103b004 and 48748d8, and found nothing that they caused. It did not try a pool whose lenders cannot help, or a collection with a large store.
+
+## The sixth check's runs
+
+The runs under load use the driver of [the second check](#the-second-checks-runs-under-load), and "late" means the same. Each had four cores. Runs 802, 805 and 806 shared theirs with another case, and the machine's load average reached 60.
+
+| Run | Servers; phones | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- |
+| 801 | 4; 80 in two cells | 18 | Held | 508,654 | 350 / 186 / 109 |
+| 802 | 5; 50 in two cells, wavering | 10 | **Broken**: resumes up to 4.3 s late after the last power cut, with [cold caches](bugs/cold-caches-after-a-power-cut.md). One wait of 26.6 s spanned two outages. | 105,689 | 2005 / 177 / 382 |
+| 803 | 4; 170 in three cells, caches, lending | 10 | Held | 270,934 | 519 / 0 / 107 |
+| 805 | 4; 60, TLS, 30 s retention | 7 | Held, but for resumes up to 3.6 s late after every disk went back, with the generator late by more | 105,586 | 2586 / 118 / 308 |
+| 806 | 3; 120, a corpus | 2 | Held | 139,863 | 149 / 0 / 157 |
+| 808 | 4; 180 in two cells, slow verifiers | 5 | Held | 45,364 | 510 / 0 / 0 |
+| 809 | 3; 1,100 | 4 | Held | 235,091 | 600 / 0 / 166 |
+
+These are runs of `draftcell bench`, with its ports kept to one range. Most shared their four cores with one other case.
+
+| Fleet | Fix that it tries | Result | Phones late at p99 / at most, ms |
+| --- | --- | --- | --- |
+| One standby, long replies, a crash | 48748d8 | Held; the longest wait was 3.0 s | 8 / 52 |
+| The same with lending and a pause | 48748d8 | Held; 2.4 s | 4 / 16 |
+| One standby, long replies, and two riders at the heir | 48748d8 | **Broken**: [they were neither admitted nor refused](bugs/full-cell-shuts-its-heir.md) | 7 / 25 |
+| The same before e60aadc | 48748d8 | **Broken** in the same way, so the fix did not cause it | 5 / 50 |
+| 980 phones on a slow verifier for 312 s, with five pauses of the primary | 103b004 | Held across the collection at 300 s, with about 620 seats | 4 / 136 |
+| `full-heirs` at a quarter of its size, three seeds, each alone on its cores | 6fa6006 | Held; 3.7 s in the failover, and 1.7 s in the other cells | 36 / 157 |
+| The first of those seeds on shared cores | 6fa6006 | Not counted: 72 waits of up to 2.3 s, with the generator late by more than the excess at its worst | 134 / 451 |
+| That pool with a hung verifier | 6fa6006 | Held; 4.5 s in the failover | 53 / 119 |
+| That pool with two crashes and returns | 6fa6006 | Held; 3.6 s in the failovers | 46 / 142 |
+| Long replies in crowded caches, a crash | - | **Broken**: [15 late resumes](bugs/full-cell-shuts-its-heir.md), the worst after 8.4 s. Both riders of a third cell were refused throughout. | 10 / 54 |
+| A failover to an heir with riders of its own | - | Held, but [the heir refused all of its own riders](bugs/full-cell-shuts-its-heir.md) from then on | 15 / 118 |
+| SIGTERM with long replies and no lending | - | **Broken**: [not done after 30 s](bugs/full-cell-shuts-its-heir.md). A wait of 2.2 s followed the forced restart. | 10 / 69 |
+
+Up to seven single cases ran at once on four cores. Most do not measure their own lateness.
+
+| Case | Each run |
+| --- | --- |
+| An emptied copy of 0.3.0 returns after a recovery, and then the whole copy | **Broken** (2 runs). Held if it was not emptied, if the whole copy came first, and before e60aadc. |
+| An emptied copy of 0.3.0 takes part in the recovery | Held |
+| An emptied copy that ran on returns with a power cut, or after it | Held (both) |
+| It returns along with a whole copy that ran on | Held (3 runs): with the whole copy on either release, and with a standby dead or alive |
+| A standby of 0.3.0 is paused during a line's move | Held |
+| An upgrade that also changes the engine | Held |
+| Rolling upgrade, downgrade and upgrade; the last old primary crashes; a drain in a mixed fleet | Held (each) |
+| An upgrade after 0.3.0 recovered without a dead server | **Broken**. [The bug.](bugs/upgrade-after-a-guess.md) |
+| Random faults in a mixed fleet | Held |
+| A full disk after a power cut | Held. **Broken** under a primary of 0.3.0 with another disk blank. [The bug.](bugs/full-disk-cannot-start.md) |
+| etcd loses its quorum or its leader, or syncs slowly, as the primary crashes | Held |
+| A distant etcd | A rolling restart and a crash at 150 ms held. Power cuts at 120 and 200 ms were **broken**: served after 7.3 and 8.9 s. [The bug.](bugs/failover-among-far-stations.md) |
+| One cut link between two primaries | Held |
+| A new URL for etcd, then a crash | Held |
+| `/health` while etcd is down | Held |
+| `drain --erase` of a primary | Held |
+| A drained server and former candidates | Held |
+| The only standby crashes while the store is down | Held |
+| A server sleeps through its cell's removal | Held (2 scripts) |
+| `erase` with old disks; for a rider who moves; `switch-model` | Held (each) |
+| Wiped and old disks: a short copy, shown text, the reserve's last copy, a restored etcd, a missing log | Held (each) |
+| Tokens, ports and rotations | Held on the second run. In the first, on overloaded cores, reloads were refused because etcd answered too late. |
+| Access and expiry; protocol errors; another phone's session; relays; a wrong model | Held (each) |
+| A silent phone's seat; reports and marked prompts; SIGTERM to all; a wrong clock at boot | Held (each) |
+| Greedy phones; `enforce` | Held (both) |
+| Phones that lie about their wait | Held on the second run. In the first, on overloaded cores, no phone got a token for 17 s. That was not traced; these phones dial one server and follow no failover. |
+| A train moves into a full cell, and its old station restarts | Held |
+| A token function that fails; a long prompt at a border; NumPy ids | Held (each) |
+| A plug-in's reader is killed twice | Held. Two earlier runs failed in the script. |
+| A plug-in's `count` hangs, or a token has no piece, in a gateway | Held (both). Their first runs, and the only one with a slow `count`, failed in the script. |
+| A request crashes the engine | **Broken**: others waited 5.2 s. [The bug.](bugs/calls-into-a-plug-in.md) |
+| Engines that differ on every server | Held: each server logged it, and none made a token (2 runs). The script expects another refusal, and gave no verdict. |
+| Control characters in a schema | Held |
+| Many schemas through the gateway | Seven held. A run of all of them was cut off after 230 s, with no invalid reply until then. |
+| Python and JavaScript phones under cuts, kills, pauses and SIGTERM | Held, for 328 replies. An earlier run set too small a cache, and gave no verdict. |
+| How streams end | Held |
+| Held handshakes; a flood of dials | The first held. The second gave no verdict, as the machine dialled too slowly. |
+| `bench` and `check` on planted violations | Held. The script fails on the three unclear plants. |
+| A primary and a standby sleep through their cell's removal | Held |
+| Four reloads of 40 servers with a login to etcd | Held |
+| SIGTERM and a return home, for phones with no spare link | Held |
+| An earlier reproducer of a full disk in a recovery | Held |
+
+## The fifth check's runs
+
+The runs under load had four cores each. Single cases on cores of their own ran up to 70 ms late, and those on shared cores up to 730 ms.
+
+| Run | Servers; phones | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- |
+| 701 | 4; 80 in two cells | 18 | Held | 512,360 | 351 / 0 / 113 |
+| 702 | 5; 50 in two cells, wavering | 11 | **Broken**: resumes up to 12.9 s late after power cuts, with [cold caches](bugs/cold-caches-after-a-power-cut.md). The servers took 8 s to start. | 132,794 | 1050 / 411 / 520 |
+| 703 | 4; 170 in three cells, caches, lending | 8 | Held | 331,008 | 437 / 0 / 102 |
+| 704 | 4; 60, TLS, 30 s retention | - | No verdict: it named a fault that the driver lacks | - | - |
+| 705 | The same | 10 | Held | 162,509 | 557 / 0 / 170 |
+| 706 | 3; 120, a corpus | 5 | Held | 170,947 | 228 / 0 / 102 |
+| 708 | 4; 180 in two cells, slow verifiers | 6 | **Broken**: one phone had no share for 0.67 s | 62,471 | 339 / 0 / 0 |
+| 709 | 3; 1,100 | 5 | **Broken**: three phones had no share for up to 0.43 s. Resumes were 0.6 s late after the power cut, with the generator late by more. | 236,910 | 723 / 0 / 258 |
+
+| Case | Each run |
+| --- | --- |
+| etcd's leader or members are paused, killed or slow as the primary crashes | Twelve runs of several tries each: seven **broken**, four held, one of them on 0.3.0, and one gave no verdict. [The bug.](bugs/election-passed-for-a-restore.md) |
+| The same faults of etcd with no crash | Three runs were too noisy to judge |
+| A station with etcd's leader is lost | Held (3 runs) |
+| A slow etcd | Three held, and one gave no verdict |
+| A distant etcd with open connections | Held (2 runs, one on 0.3.0) |
+| A distant etcd after a power cut, its restart or a rolling restart | **Broken** (4 runs). Held after a reload, and on 0.3.0. [The bug.](bugs/distant-etcd-never-reached.md) |
+| One cut link between two primaries | **Broken** (2 runs); the control held. [The bug.](bugs/move-across-one-cut-link.md) |
+| Random fleets and faults; lasting faults | Held (5 and 2 runs) |
+| Fifteen reproducers of earlier bugs | Fourteen held, two of them after a run that failed in the script. The one with a token that has no piece gave no verdict. |
+| A server sleeps through its cell's removal | **Broken**. [The bug.](bugs/copies-that-nobody-expired.md) |
+| `erase` with old disks | Held. An earlier run on overloaded cores searched the files too soon. |
+| Access; credentials; protocol errors; seats; reports; SIGTERM to all; an upgrade; `switch-model`; a wrong model | Held (each) |
+| Many schemas | No verdict: it ran none |
+| A drain of a primary | **Broken** (3 runs); two held. [The bug.](bugs/drain-said-safe-too-early.md) |
+| The manual's procedures under load | Four runs held. Three had waits of over 2 s, one of them with 420 moving phones that were late before any fault. |
+| Random procedures and fleet edits | Two held. One was **broken** by [that drain](bugs/drain-said-safe-too-early.md). |
+| Reloads with a login to etcd | **Broken** (4 runs); held with no login. [The bug.](bugs/reload-upset-etcd.md) |
+| A new URL for etcd, then a crash | **Broken** (3 runs); three controls held. [The bug.](bugs/reload-upset-etcd.md) |
+| Full disks | **Broken** (4 runs); the control held. Three later runs at 56e0068 held. [The bug.](bugs/full-disk-cannot-start.md) |
+| `/health` while etcd is down | **Broken**, also on 0.3.0. [The bug.](bugs/spares-cried-outage.md) |
+| A drained server and former candidates | **Broken** (4 runs); seven others held, as did one at 56e0068. [The bug.](bugs/drained-server-keeps-former-candidates.md) |
+| `enforce` | Held |
+| A long prompt at a border | **Broken** (2 runs); two controls held, as did one at 2f1556b. [The bug.](bugs/a-move-charged-twice.md) |
+| A token function that fails | **Broken** (3 runs); two controls held, as did one at 2f1556b. [The bug.](bugs/a-link-with-no-token.md) |
+| A drafter's odd ids | **Broken** (2 runs), also on 0.3.0; the control held, as did one at 2f1556b. [The bug.](bugs/odd-ids-from-a-drafter.md) |
+| Control characters in a schema | **Broken**. [The bug.](bugs/control-characters-in-a-schema.md) |
+| A plug-in's reader is killed twice; its `count` hangs; a token has no piece | **Broken** (2 runs each), the last also on 0.3.0. Each control held, as did a slow `count`. [The bug.](bugs/calls-into-a-plug-in.md) |
+| Python and JavaScript phones under faults | Two runs had no wrong token in 1,337 replies. One counted a single late wait. |
+| A plug-in and a real model under faults; `chat`; how streams end; random bodies at the gateway | Held (each) |
+| Random messages | Five held, and one gave no verdict. One had a wait of 12 s on overloaded cores, which was not traced. |
+| Access through a relay | No verdict; held |
+
+## The third and fourth checks
 
 The fourth check ran at 69080a6. Three small changes to the product followed, up to 1d35d10, and only run 511 and three single cases were made after them. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [an upgrade that also changes the engine](bugs/upgrade-settles-on-a-changed-engine.md) gave wrong tokens, [a paused standby of 0.3.0](bugs/half-a-move-on-an-old-standby.md) expired fresh replies, and [a server that slept through a cell's removal](bugs/copies-that-nobody-expired.md) brought a deleted reply back.
 In the first of these, the changed engine continued a moved reply after the upgrade had ended, and its text then barred two servers whose engines were right.
 
-A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
-
-## Verdicts
+## Verdicts of the third and fourth checks
 
 | | Third check, at e9e9f17 | Fourth check, at 69080a6 |
 | --- | --- | --- |
@@ -224,7 +437,7 @@ These came between the third and fourth checks. Each is `draftcell bench` on six
 
 | Case | Each run |
 | --- | --- |
-| SIGTERM or a drain, and a return home, for phones with no spare link | Held three times, with waits of up to 0.41 s. With a server of 0.3.0 at one end, two runs waited 2.4 and 2.5 s, and with 0.3.0 alone 2.4 s. Two returns home took 45 and 55 s, which was not traced. |
+| SIGTERM or a drain, and a return home, for phones with no spare link | Held three times, with waits of up to 0.41 s. With a server of 0.3.0 at one end, two runs waited 2.4 and 2.5 s, and with 0.3.0 alone 2.4 s. Two returns home took 45 and 55 s, which has since been traced to [the oldest seats](bugs/oldest-seats-hold-a-move.md). |
 | An empty cell whose home returns with slow batches | Five runs of a first form passed, since each new link reopened the cell. The final form was [**broken**](bugs/empty-cell-stays-closed.md) five times and held twice; with 0.3.0 it was broken once and held twice. |
 
 ## The third check's runs under load
