@@ -165,7 +165,7 @@ Up to seven single cases ran at once on four cores. Most do not measure their ow
 | `bench` and `check` on planted violations | Held. The script fails on the three unclear plants. |
 | A primary and a standby sleep through their cell's removal | Held |
 | Four reloads of 40 servers with a login to etcd | Held |
-| SIGTERM and a return home, for phones with no spare link | Held |
+| SIGTERM and a return home, for phones with no spare link | Held, with waits of up to 0.4 s. One of two returns home took 40 s, as with [the oldest seats](bugs/oldest-seats-hold-a-move.md). |
 | An earlier reproducer of a full disk in a recovery | Held |
 
 ## The fifth check's runs
