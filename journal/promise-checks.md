@@ -4,7 +4,7 @@ Each check is made by a model that wrote none of the code, against [the list of 
 
 There have been six checks. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13 and the sixth 11. Each came after fixes, and they did not all try the same cases.
 
-The sixth check ran at 71c26b6, and lasted about 20 minutes. In its runs under load no token was wrong or lost. One thing broke a promise about text, under rare faults: in mid-upgrade, [an emptied copy of 0.3.0 that returns late](#what-the-sixth-check-found) expired fresh replies.
+The sixth check ran at 71c26b6, and lasted about 20 minutes. In its runs under load no token was wrong or lost. One thing broke a promise about text, under rare faults: in mid-upgrade, [an emptied copy of 0.3.0 that returns late](bugs/an-old-release-returns.md) expired fresh replies.
 The other broken rows are known waits and stops. Of the fifth check's new bugs, none came back, though a recovery with a distant etcd still takes over 5 s.
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
@@ -24,7 +24,7 @@ Three testers made the fifth check, and a row is broken if any of them found it 
 | P7 | Held | Held. Grammars across a failover were left out. |
 | P8 | Held | Held |
 | P9 | Held | Held |
-| P10 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](#what-the-sixth-check-found): `unknown_session` for a true resume |
+| P10 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](bugs/an-old-release-returns.md): `unknown_session` for a true resume |
 | P11 | Held | Held |
 | P12 | Held | Held |
 | P13 | Held. An upgrade that changes the engine was left out. | Held. What is left of [the changed engine](bugs/upgrade-settles-on-a-changed-engine.md) was not tried. |
@@ -32,15 +32,15 @@ Three testers made the fifth check, and a row is broken if any of them found it 
 | P15 | **Broken** by [control characters in a schema](bugs/control-characters-in-a-schema.md) | Held for schemas and strict calls. Typed markers were left out. |
 | P16 | Held | Held |
 | P17 | Held. A missing sync would not show. | Held. A missing sync would not show. |
-| P18 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](#what-the-sixth-check-found) |
+| P18 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](bugs/an-old-release-returns.md) |
 | P19 | Held | Held |
 | P20 | Held | Held |
 | P21 | **Broken** by [an election in etcd](bugs/election-passed-for-a-restore.md), [a distant etcd](bugs/distant-etcd-never-reached.md), [a full disk](bugs/full-disk-cannot-start.md) and [a drained server](bugs/drained-server-keeps-former-candidates.md). Nothing was lost. | **Broken**: [a full disk gave no copy to a primary of 0.3.0](bugs/full-disk-cannot-start.md), and the cell waited. Nothing was lost. |
 | P22 | Held. Clock jumps were left out. | Held, also for a clock that was wrong at boot |
 | P23 | Held | Held |
 | P24 | Held | Held |
-| P25 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](#what-the-sixth-check-found) |
-| P26 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](#what-the-sixth-check-found). Other upgrades, drains and reloads lost nothing. |
+| P25 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](bugs/an-old-release-returns.md) |
+| P26 | Held | **Broken** by [an emptied copy of 0.3.0 that returns late](bugs/an-old-release-returns.md). Other upgrades, drains and reloads lost nothing. |
 | P27 | **Broken** by [an election in etcd](bugs/election-passed-for-a-restore.md), [a distant etcd](bugs/distant-etcd-never-reached.md) and [a new URL for etcd](bugs/reload-upset-etcd.md) | **Broken**: 8.4 s for [long replies in crowded caches](bugs/full-cell-shuts-its-heir.md). Held otherwise, also with one standby and with a hung verifier. |
 | P28 | Held | Held |
 | P29 | Held | Held. Resumes after a power cut are counted under P31. |

@@ -7,26 +7,27 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A cell that is added can wait for a dead server that is none of its candidates](added-cell-waits-for-a-far-server.md) | open | the tester of the fix of [founded-again-at-a-far-home](founded-again-at-a-far-home.md), which caused it |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | open | the review of 0.3.0 |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
-| [A cell of long replies outgrows its budget, and shuts the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
+| [A few phones with no spare link can hold up a planned move](oldest-seats-hold-a-move.md) | open | [the check of the promises](../promise-checks.md), in which two returns home took 45 and 55 s |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
+| [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | open | `chaos`, seed 3000060 at e9e9f17 |
+| [A returning server of 0.3.0 expired every fresh reply](an-old-release-returns.md) | partly fixed | reading the code, in the fix of [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md) |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
 | [A failover during an upgrade waits for the standby's check of saved text](checks-slow-a-failover-in-an-upgrade.md) | partly fixed | the tester of the engines' fixes |
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |
 | [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | partly fixed | the review of 0.3.0, and for the second case the simulator's random faults |
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
-| [An erasure in a cell that was out of the fleet file was not recorded](erasure-in-a-removed-cell.md) | partly fixed | the tester of operations |
 | [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | partly fixed | the tester of expiry |
 | [Files that were overwritten in place killed a server before it had saved its memory](files-overwritten-in-place.md) | partly fixed | the tester of the operator's procedures |
-| [A cell whose home moved far was founded again, and lost every reply](founded-again-at-a-far-home.md) | partly fixed | the second testers of the core and of the operator's tools, each alone |
+| [A cell of long replies outgrew its budget, and shut the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget. What is left was found by the tester of that fix. |
+| [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | partly fixed | the third tester of the operator's tools |
 | [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | partly fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | partly fixed | the review of 0.3.0 |
-| [A phone that lied about its wait got four times the tokens](lie-about-a-wait.md) | partly fixed | the tester of the core's promises |
-| [Two tests of drains had their limits loosened](loosened-drain-limits.md) | partly fixed | the review of 0.3.0 |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
@@ -37,6 +38,8 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [An upgrade stopped a cell that 0.3.0 had recovered without a dead server](upgrade-after-a-guess.md) | partly fixed | the second tester of the operator's tools |
 | [An upgrade that also changes the engine on its first two servers settled on the wrong hash](upgrade-settles-on-a-changed-engine.md) | partly fixed | the tester of the lines |
 | [A client waited for ever, or gave up on one server's word](a-client-waits-or-gives-up-wrongly.md) | fixed | the review of 0.3.0 |
+| [A phone whose token function failed for a moment waited 10 s](a-link-with-no-token.md) | fixed | the third tester of the clients |
+| [A rider with a very long prompt waited 5.6 s for each move](a-move-charged-twice.md) | fixed | the third tester of the clients |
 | [A file named `corrupt-*` stopped the sweep, and so every erasure](a-stray-file-stops-the-sweep.md) | fixed | the tester of the operator's procedures |
 | [Admitted phones lost their place to newcomers](admitted-phones-lose-their-place.md) | fixed | the review of 0.3.0 |
 | [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | fixed | [the last check of the promises](../promise-checks.md) |
@@ -54,11 +57,17 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [The checker could not see a second commit, or some missing shares](checker-could-not-see-once.md) | fixed | the review of 0.3.0 |
 | [Settings of a checkpoint that change its tokens were ignored](checkpoint-settings-ignored.md) | fixed | the review of 0.3.0 |
 | [A returning copy expired fresh replies, and a stale one revived expired ones](clocks-that-meet.md) | fixed | the review of 0.3.0 |
+| [A control character in a schema was left out of the reply](control-characters-in-a-schema.md) | fixed | the third tester of the clients |
 | [Cutting only the index of SQLite's log set sound files aside](cut-index-sets-sound-files-aside.md) | fixed | the tester of the data folder |
 | [Damage during a write went unnoticed](damage-during-a-write.md) | fixed | the tester of the operator's procedures |
 | [Damage to a running server's index hid a session](damaged-index-hides-a-session.md) | fixed | the tester of the operator's procedures |
 | [A damaged cache of compiled kernels stopped every start](damaged-kernel-cache.md) | fixed | the review of 0.3.0 |
 | [A dial that was given up kept its socket, and a late one ended twice](dials-that-were-given-up.md) | fixed | an hour's soak on too few cores, and for the socket a search for its siblings |
+| [Servers never got through again to an etcd that was 100 ms away](distant-etcd-never-reached.md) | fixed | the third tester of the core |
+| [A drain's successor filled its batches from verifiers that were staying](drain-fills-from-the-wrong-verifier.md) | fixed | CI |
+| [`drain` said "safe to stop" too early, and `drain --erase` failed](drain-said-safe-too-early.md) | fixed | the third tester of the operator's tools |
+| [A drained server never forgot a cell's former candidates](drained-server-keeps-former-candidates.md) | fixed | the third tester of the operator's tools |
+| [An election in etcd passed for a restore](election-passed-for-a-restore.md) | fixed | the third tester of the core |
 | [A server emptied by `drain --erase` was sent every prompt again](emptied-server-is-filled-again.md) | fixed | the second tester of the operator's tools |
 | [An empty cell refused every newcomer, for a move home that never came](empty-cell-stays-closed.md) | fixed | the tester of the budget |
 | [An end token that is not marked special showed as text](end-token-shown-as-text.md) | fixed | the review of 0.3.0 |
@@ -66,12 +75,15 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Engines that differed between servers passed every trial](engines-differ-between-servers.md) | fixed | the review of 0.3.0 |
 | [`erase` exited with 0, and the text was still there](erase-left-text.md) | fixed | the review of 0.3.0 |
 | [Erasing one rider expired the others' replies in a cell that was out of the fleet file](erasure-ages-a-removed-cell.md) | fixed | the tester of expiry, in the fix of [erasure-in-a-removed-cell](erasure-in-a-removed-cell.md) |
+| [An erasure in a cell that was out of the fleet file was not recorded](erasure-in-a-removed-cell.md) | fixed | the tester of operations |
 | [An error overtook the acks that came before it](error-overtakes-an-ack.md) | fixed | the review of 0.3.0 |
 | [One chat message hung the gateway](escaping-never-ends.md) | fixed | the tester of the late fixes |
 | [Sessions expired under a primary that served nobody](expiry-under-a-primary-that-does-not-serve.md) | fixed | the stricter `chaos` |
 | [Six alarms in which no promise was broken](false-alarms-of-the-checks.md) | fixed | `chaos`, and [the last check of the promises](../promise-checks.md) |
 | [A server went on confirming writes into files that had been deleted](files-deleted-under-a-server.md) | fixed | the review of 0.3.0 |
 | [One caller could confirm a guess at another's system prompt](first-block-shows-by-timing.md) | fixed | the review of 0.3.0 |
+| [A sound verifier was taken to have become slow](fixed-cost-falls-to-nothing.md) | fixed | `chaos`, seed 7200004 |
+| [A cell whose home moved far was founded again, and lost every reply](founded-again-at-a-far-home.md) | fixed | the second testers of the core and of the operator's tools, each alone |
 | [Servers opened their phone ports 0.2 s later](front-imported-aiohttp.md) | fixed | the full CI |
 | [A server with a full disk took its cell back every second](full-disk-takes-the-cell-back.md) | fixed | `chaos`, seeds 5001586 and 5001771 at 81bb549 |
 | [A grammar's debt refused a resume](grammar-debt-refused-a-resume.md) | fixed | a reading of the accounts |
@@ -79,29 +91,40 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A phone could tell which grammar another had sent](grammar-shows-by-timing.md) | fixed | the review of 0.3.0 |
 | [A test of a plug-in's corpus failed on a busy machine](guess-gauge-test-failed-now-and-then.md) | fixed | a run of the tests at a load average of 40 |
 | [A sound primary handed its cell over as soon as it could serve again](handover-after-a-stop.md) | fixed | the tester of the core |
+| [A hasty move broke the 2 s in a pool that was keeping them](hasty-move-in-a-full-pool.md) | fixed | runs of the scenario with four full heirs on real processes, on a quiet machine |
 | [Phones with heavy trees lost their seats when a crowd came](heavy-tree-loses-its-seat.md) | fixed | the review of 0.3.0 |
+| [A cell stayed away from a home that had become quick](home-too-slow-for-the-move.md) | fixed | `chaos`, seeds 5000542, 5001009, 5001436 and 5001927 at 81bb549 |
 | [A move's resume that arrived late replaced a reply that had been shown](late-move-replaces-a-text.md) | fixed | the second tester of the core |
+| [A phone that lied about its wait got four times the tokens](lie-about-a-wait.md) | fixed | the tester of the core's promises |
 | [The live page showed figures that were not the cell's](live-page-shows-old-figures.md) | fixed | the review of 0.3.0 |
 | [With a long retention, a replaced disk never caught up](long-retention-stalls-catch-up.md) | fixed | the review of 0.3.0 |
+| [Two tests of drains had their limits loosened](loosened-drain-limits.md) | fixed | the review of 0.3.0 |
+| [A lost record was rebuilt by whichever server heard first](lost-record-rebuilt-away-from-home.md) | fixed | the test of `recover`, once a starting server took longer to answer |
 | [A lost stamp erased every session of a fleet that had switched its model](lost-stamp-erased-sessions.md) | fixed | the review of 0.3.0 |
 | [A start did not notice that its log or its database was missing](missing-log-at-a-start.md) | fixed | the review of 0.3.0 |
 | [A test of real models timed out on a busy machine](models-test-times-out.md) | fixed | the review of 0.3.0 |
+| [One cut link between two primaries stopped every move between their cells](move-across-one-cut-link.md) | fixed | the third tester of the core |
 | [Riders could not leave a cell whose home had been edited](move-after-an-edit-of-the-home.md) | fixed | the tester of the operator's procedures |
+| [A slow primary handed over at the worst moment](move-at-the-end-of-a-long-batch.md) | fixed | `chaos`, seed 5001622 at 81bb549 |
 | [A move from a cell that the fleet file lacked lost its reply](move-from-a-removed-cell.md) | fixed | `chaos`, once it removed cells and put them back |
 | [A rider's move was served from a copy that was not final](move-from-a-stale-copy.md) | fixed | the review of 0.3.0 |
 | [A rider at the border of two cells was refused a resume](moves-charged-for-no-prefill.md) | fixed | the second tester of the core |
+| [A primary could not leave, although its reserve could have served](no-standby-can-serve.md) | fixed | `chaos`, seed 5000951 at 81bb549 |
 | [After a restore, the servers that could recover a cell took themselves for spares](nobody-ran-the-election.md) | fixed | `chaos`, seeds 3000904 and 3100088 at e081892 |
+| [A drafter's NumPy ids stalled its reply, and the cell got the blame](odd-ids-from-a-drafter.md) | fixed | the third tester of the clients |
 | [With SQLite, an old server's write made every cell doubt the store](old-servers-write-breaks-every-cell.md) | fixed | the second tester of the operator's tools |
 | [One dead name, silent address or wrong address kept servers apart](one-name-stops-all-dials.md) | fixed | the review of 0.3.0 |
 | [One request froze the gateway](one-request-freezes-the-gateway.md) | fixed | the review of 0.3.0 |
 | [One revoked token made the gateway fail every request](one-revoked-token-stops-the-gateway.md) | fixed | the tester of the clients |
 | [A sound plug-in engine gave wrong final tokens after a rider moved](one-session-twice-in-a-batch.md) | fixed | the review of 0.3.0 |
 | [Prefill, guests and a helper's own riders starved each other](one-slot-starves-guests.md) | fixed | the review of 0.3.0 |
+| [Acks stopped when a cell's only standby was lost while the record store was down](only-standby-lost-without-the-store.md) | fixed | the second tester of the core, and the checks of the promises |
 | [Some of the operator's steps shut a server, or the operator, out](operator-steps-shut-servers-out.md) | fixed | the review of 0.3.0 |
 | [Hiding markers from a vocabulary changed ordinary prompts, and stopped some models](ordinary-prompts-split-by-aliases.md) | fixed | the tester of the engines' fixes |
 | [Some tokenizers garbled replies, or let a typed marker through](other-kinds-of-tokenizer.md) | fixed | the tester of the clients |
 | [A well-signed value could stop a server](outside-values-raise-in-the-core.md) | fixed | the review of 0.3.0 |
 | [Packets passed the enforcer's classes by, or were all dropped](packets-pass-the-enforcer-by.md) | fixed | the tester of the clients |
+| [Past epochs stayed in a server's memory](past-epochs-stayed-in-memory.md) | fixed | an hour's soak near 1,000 seats |
 | [A phone that asked for no relay got nothing while it was cut from the primary](phone-that-asks-for-no-relay.md) | fixed | the review of 0.3.0 |
 | [A poll made a lender forget the turns that it was about to check](poll-forgets-a-queued-loan.md) | fixed | the review of 0.3.0 |
 | [A JavaScript phone got the reply to a text with a mark that it had not sent](prefix-with-a-byte-order-mark.md) | fixed | the tester of the clients |
@@ -112,6 +135,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Each recovery took a second from every session's retention](recoveries-age-sessions.md) | fixed | `chaos`, seed 3200080 at af5352b |
 | [A server that could not serve blocked those that could](recovery-led-by-a-server-that-cannot-serve.md) | fixed | the review of 0.3.0; the last case by the stricter `chaos` |
 | [A cell that recovers on a slow verifier stayed there](recovery-on-a-slow-verifier.md) | fixed | `chaos`, seed 700015 at 906c325 |
+| [A reload overloaded etcd with logins, and a new URL counted as a break](reload-upset-etcd.md) | fixed | the third tester of the operator's tools |
 | [A reserve deleted the last copy](reserve-deleted-the-last-copy.md) | fixed | the review of 0.3.0 |
 | [After the SQLite store's folder was restored, restarted servers were refused](restored-folder-of-the-records.md) | fixed | the second tester of the operator's tools |
 | [A resume that an ask followed at once did not renew its session](resume-did-not-renew.md) | fixed | the review of 0.3.0 |
@@ -119,10 +143,12 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A cell went home to a verifier that had no room for it](return-to-a-slow-home.md) | fixed | `chaos`, once it drew slow verifiers that outlast a storm |
 | [Riders who hung up moved a cell to a server that was not ready](riders-who-hang-up-move-a-cell.md) | fixed | `chaos`, seed 100071 at 0b0a28a, and the tester of the core |
 | [Riders who had left kept an empty cell full](riders-who-left-keep-a-cell-full.md) | fixed | the tester of the seats |
+| [A command run as root could lock the servers out of a SQLite record store](root-owns-the-notes-of-a-sqlite-store.md) | fixed | the third tester of the operator's tools |
 | [A server that had saved its memory after damage could not start again](saved-memory-could-not-be-read.md) | fixed | the tester of the core |
 | [A saved session was called missing](saved-session-called-missing.md) | fixed | the review of 0.3.0 |
 | [A reply did not meet its schema](schema-not-met.md) | fixed | the review of 0.3.0, and the tester of the clients |
 | [Two kinds of schema let invalid values through](schema-parts-not-translated.md) | fixed | the tester of the clients |
+| [A server said that it served before phones could connect](serving-before-the-phone-port.md) | fixed | tests that dialled a server as soon as it said `serving`, and were refused now and then |
 | [A cell served from a copy that it knew might be short](serving-from-a-short-copy.md) | fixed | the review of 0.3.0 |
 | [The shaper refused shares after the store and the disks had gone back](shaper-remembers-a-later-epoch.md) | fixed | `chaos`, seed 2000102 at 5d965e2 |
 | [A dead or drained reserve kept acks from skipping a standby](silent-reserve-stops-skips.md) | fixed | the second tester of the core |
@@ -130,6 +156,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A slow helper starved its sessions](slow-helper-starves-its-sessions.md) | fixed | the review of 0.3.0 |
 | [A verifier that had been slow was taken to be slow for minutes](slow-spell-was-remembered.md) | fixed | `chaos`, once it drew slow verifiers that outlast a storm |
 | [Without lending, admission counted on a spare server that could not take the cell](spare-server-that-is-no-standby.md) | fixed | `benchmarks/random_fleets.py` |
+| [While etcd was down, every server said that phones were not served](spares-cried-outage.md) | fixed | the third tester of the operator's tools |
 | [A model with sparse attention was served as if it were dense](sparse-attention-served-as-dense.md) | fixed | the tester of the clients |
 | [After a move and a power cut, a stale standby's text replaced the one that was shown](stale-text-wins-within-an-epoch.md) | fixed | the second tester of the core |
 | [A standby kept an expired session, and served it after a handover](standby-kept-an-expired-session.md) | fixed | `chaos`, seed 700092 at 906c325 |
@@ -149,6 +176,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [In a mixed fleet, one crash stopped a cell](unsure-for-good-in-a-mixed-fleet.md) | fixed | the tester of the operator's tools |
 | [A log that nobody read stopped a server](waiting-for-the-log.md) | fixed | the review of 0.3.0 |
 | [A warm copy kept a rider who had moved from its turns](warm-copy-kept-a-rider-from-its-turns.md) | fixed | random trains in the simulator |
+| [The simulator's watch judged acks by a record that nothing remembered](watch-keeps-a-forgotten-record.md) | fixed | `chaos`, seed 5001153 at 81bb549 |
 | [New weights written over the old file changed a running model](weights-written-over.md) | fixed | the review of 0.3.0 |
 | [A grammar's time and a quoted prompt were charged to nobody](work-charged-to-nobody.md) | fixed | the review of 0.3.0 |
 | [A reply that was rightly gone got the wrong answer](wrong-answer-to-a-resume-that-cannot-go-on.md) | fixed | `chaos`, seeds 2000344 at 5d965e2 and 3000253 at f9d096f |

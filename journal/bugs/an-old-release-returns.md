@@ -1,6 +1,6 @@
 # A returning server of 0.3.0 expired every fresh reply
 
-State: fixed
+State: partly fixed
 
 Found by: reading the code, in the fix of [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md)
 
@@ -31,3 +31,11 @@ The two tests of emptied copies in `tests/sim/test_moves_in_mid_upgrade.py` show
 ## What it cost
 
 Nothing beyond the move.
+
+## What is left
+
+The sixth check of the promises found the case that merging last does not cover. The cell is recovered on blank disks, with `recover --without` for its only whole copy. An emptied server of 0.3.0 then returns, and the primary moves a line
+that it did follow. When the whole copy returns after that, its replies expire early: 250 of 250 with a retention of 40 s.
+
+e60aadc caused this, and stays. Before it, replies were lost that the cell had acknowledged after its recovery. These are replies that the operator had given up, though they should still come back.
+One fix is left to try: a serving primary could leave such a server out until it is upgraded or wiped, and so never guess. `test_an_emptied_copy_of_the_last_release_that_returns_late_moves_no_line_that_it_followed` is expected to fail.

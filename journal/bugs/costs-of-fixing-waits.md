@@ -45,3 +45,18 @@ Again at aaf6ba7, in the same way. Each entry is the three runs' goodput, and th
 | `assistant` | 3,690 to 3,691; 1.01 s | 3,686 to 3,691; 0.99 s | 16% more |
 | `fast-verifier` | 21,437 to 21,489; 0.83 s | 20,884 to 20,964; 0.90 s | 17% more |
 | `helper-lost` | 2,673 to 2,742; 2.12 s, which broke the 2 s in one run | 2,491 to 2,555; 1.97 s | 52% more |
+
+## The hard scenarios on real processes
+
+Six scenarios near the limits, on a quiet machine of 32 cores, with a fresh seed for each run. Each entry is the longest wait outside failovers in three runs, in seconds, and then the median goodput.
+
+| Scenario | b130ed3, beside 077bdb7 | 077bdb7 | b130ed3, beside 71c26b6 | 71c26b6 |
+| --- | --- | --- | --- | --- |
+| Four full heirs | 1.54, 1.58, 1.58; 9,439 | 1.82, 1.62, **2.09**; 9,528 | 1.61, 1.64, 1.63; 9,479 | 1.61, 1.61, 1.77; 9,367 |
+| A slow verifier | 1.27, 1.48, 1.39; 142 | 1.28, 1.26, 1.51; 142 | 1.36, 1.43, 1.30; 144 | 1.32, 1.27, 1.34; 138 |
+| A helper is lost | 1.53, 1.51, 1.68; 2,626 | 1.59, 1.59, 1.52; 2,450 | **2.08**, **2.01**, **2.32**; 2,732 | 1.50, 1.71, 1.59; 2,397 |
+| Trains move riders | 1.24, 1.23, 1.20; 4,142 | 1.30, 1.29, 1.30; 3,635 | 1.23, 1.22, 1.21; 4,159 | 1.31, 1.31, 1.31; 3,557 |
+| A train arrives | 1.39, 1.37, 1.39; 1,857 | 1.35, 1.38, 1.34; 1,886 | 1.36, 1.38, 1.33; 1,848 | 1.43, 1.34, 1.37; 1,837 |
+| A crowd asks | 1.32, 1.34, 1.32; 988 | 1.32, 1.31, 1.33; 931 | 1.34, 1.31, 1.32; 959 | 1.32, 1.33, 1.31; 909 |
+
+The runs in bold broke the 2 s, and all the others kept every promise. The one at 077bdb7 led to [a fix](hasty-move-in-a-full-pool.md).

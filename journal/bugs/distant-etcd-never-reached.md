@@ -15,7 +15,7 @@ which dropped every connection, and all began again. A dial also ended with the 
 
 ## The fix
 
-All who ask before a question is sent share it, so an anchor's queue holds two at most. A dial goes on for up to 8 s, and its connection is kept for the next try.
+All who ask before a question is sent share it, so an anchor's queue holds two at most. Up to four dials to a member go on for 8 s, and their connections are kept for the next try.
 
 ## What failed
 

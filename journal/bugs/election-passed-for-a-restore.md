@@ -27,4 +27,4 @@ A first form kept one deadline for the election, and cleared it when any member 
 
 ## What it cost
 
-If one old member runs on, cut off, through a restore of the others, the break is noticed after up to 4 s, where it took 1.2 s. No call is sent meanwhile.
+If one old member runs on, cut off, through a restore of the others, or the anchors fall silent just after they answered, the break is noticed after up to 4 s, where it took 1.2 s. No call is sent meanwhile.

@@ -85,6 +85,8 @@ Busy fleets with slow verifiers seat fewer phones, and fill more slowly.
 
 ## What is left
 
+- **Two of 300 fresh random fleets,** from seed 8200 at 71c26b6. Each had one late wait: 2.05 s after a drain in seed 8286, and 2.02 s with a paused standby in seed 8443. Both have four slots, caches and lending.
+  Neither has been traced. They are in `tests/sim/late_fleets/`, and are expected to fail.
 - **A second loss before the copies are made.** A failover or a drain must put sessions on helpers, whatever the budget says. With batches of over about 100 ms, the loss of such a helper can take over 2 s however warm the text:
   at 300 ms the turn has waited up to 1.4 s there, noticing takes 0.4 s, and the next verifier needs 1.1 s. In a narrow pool whose caches have no room for second copies, new sessions are not refused on that account.
   With four full servers and 300 ms batches, a second loss 3 or 5 s after the first broke a time on six seeds of six: waits of up to 2.9 s, and resumes of up to 7.1 s. `tests/sim/test_open_waits.py` has one, which is expected to fail.

@@ -25,4 +25,4 @@ A server collects every five minutes.
 
 ## What it cost
 
-A pause of 0.05 to 0.2 s on a full primary, and under 0.1 s on a standby. Breaking every cycle by hand would need no pause, but one missed reference would bring the leak back unseen.
+A pause of up to 0.21 s on a full primary, and up to 0.13 s on the other servers. Breaking every cycle by hand would need no pause, but one missed reference would bring the leak back unseen.

@@ -6,6 +6,7 @@ Found by: `chaos`
 
 At 5d965e2, 8 of 1,019 fresh seeds failed. While those were being fixed, 6 of 1,080 seeds from 3000000 failed, on twelve commits from e9e9f17 to d1e6fcb. So did 1 of 150 `first` fleets from 3200000, and seed 3100088.
 At 81bb549, 9 of 2,046 seeds from 5000000 failed. That batch was stopped short of 5,000.
+At 7641a6c, none of 688 seeds from 8100000 failed. That batch was stopped early too.
 A seed's run shifts with every change to the core, so none of these is a test.
 
 ## Open

@@ -6,6 +6,7 @@ from sim.test_expiry_by_line import SHORT, ask_and_leave, backups, erase, from_o
 from sim.test_unnamed_lines import unnamed, unnamed_records
 
 from draftcell.cell.node import Node
+from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import peer
 from draftcell.protocol.phone import session_id
 from draftcell.replication.marks import Marks
@@ -249,3 +250,34 @@ def test_an_emptied_copy_of_the_last_release_that_ran_on_ages_no_earlier_line(mo
     sim.run_for(8)
     assert table_of(sim, "s0").clock > RAN_ON_S
     assert resumable(sim)
+
+
+CLOCK_JUMPED = pytest.RaisesExc(ViolationError, match="the clock of cell 0")
+
+
+@pytest.mark.xfail(strict=True, raises=CLOCK_JUMPED, reason="once the cell is served, no copy shows what it followed")
+def test_an_emptied_copy_of_the_last_release_that_returns_late_moves_no_line_that_it_followed(monkeypatch):
+    on_the_last_release(monkeypatch, "s2")
+    sim, start_newer = from_old_disks(servers=4)
+    start_newer()
+    sim.run_for(40)
+    erase(sim)
+    sim.run_for(40)
+    meet, clock = Streams._meet, table_of(sim, "s0").clock
+
+    def emptied(streams, follower, theirs, now):
+        forgot = follower.name == "s2"
+        return meet(streams, follower, replace(theirs, whole=False, in_step_epoch=0) if forgot else theirs, now)
+
+    monkeypatch.setattr(Streams, "_meet", emptied)
+    sim.faults.kill(sim.machines["s1"])
+    start_emptied = sim.faults.kill(sim.machines["s2"])
+    for start in [sim.faults.wipe(sim.machines[name]) for name in ("s0", "s3")]:
+        start()
+    sim.run_for(20)
+    sim.watch.give_up()  # the operator gives up the only copy
+    sim.faults.go_on_without("s1", "s2")
+    sim.run_until(sim.serving, 5, "the blank disks to serve")
+    start_emptied()
+    sim.run_for(3)
+    assert table_of(sim, "s0").clock < clock + 15

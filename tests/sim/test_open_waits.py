@@ -1,9 +1,14 @@
 """Waits that are still too long. Each has its file in journal/bugs, and its mark goes when it is mended."""
 
+from pathlib import Path
+
 import pytest
 from simulated import fleet
 
+from draftcell.lab.scenario.spec import load_scenario
+from draftcell.lab.sim.run import simulate
 from draftcell.lab.sim.world import ViolationError
+from draftcell.settings import ControlSettings
 
 CACHED = {"max_batch": 8, "fixed_ms": 40, "prefill_token_ms": 1, "cache_tokens": 100_000}
 
@@ -43,3 +48,10 @@ def test_turns_go_on_when_a_slow_helper_is_lost_just_after_a_failover():
     sim.run_for(5)
     sim.faults.inject("pause", cell=3)
     sim.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one wait passes the 2 s by under 0.05 s")
+@pytest.mark.parametrize("name", ["drain", "paused-standby"])
+def test_a_random_fleet_of_four_slots_keeps_the_2_s(name, tmp_path):
+    scenario = load_scenario(Path(__file__).with_name("late_fleets") / f"{name}.toml")
+    assert simulate(scenario, ControlSettings(), tmp_path).held
