@@ -27,4 +27,4 @@ A link whose token cannot be fetched is closed. With no primary, its server is d
 
 While a Python phone has neither a primary nor a token, it calls the function about once in 1.2 s for each server. A server that denies the phone may get one more handshake in each failover.
 
-A function that hangs, and does not raise, still keeps its link for up to 12 s. The other servers are dialled meanwhile, each with a call of its own.
+A function that hangs, and does not raise, has [a page of its own](token-function-hangs.md).

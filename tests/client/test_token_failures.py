@@ -1,5 +1,6 @@
-"""An app's token function that fails for a while."""
+"""An app's token function that fails or hangs for a while."""
 
+import pytest
 from client.scripted import SERVERS, World
 from client.test_links import REQUEST, A, B, ack, status
 
@@ -64,3 +65,52 @@ def test_a_failure_for_a_link_that_is_gone_leaves_its_successor_open():
     assert world.links[A].open
     failures[1]("no backend")
     assert not world.links[A].open
+
+
+def hanging(servers):
+    """A rider who has moved, and the calls of a function that has answered none since."""
+    world, backend = flowing(servers)
+    calls = []
+    backend.fetch = lambda done, failed: calls.append((done, failed))
+    world.move(servers, 1)
+    return world, backend, calls
+
+
+def test_a_rider_greets_a_server_soon_after_the_function_has_stopped_hanging():
+    world, backend, _ = hanging(SERVERS)
+    world.wait(6000)
+    del backend.fetch
+    assert greeted_within(world, 1300)
+    world.check_outcome("running")
+
+
+def test_a_spare_whose_call_hangs_gets_another_only_once_the_primary_is_lost():
+    world, backend = flowing([A, B])
+    backend.fetch = lambda done, failed: None
+    world.wait(2000)
+    del backend.fetch
+    assert world.dialled == [A, B]
+    assert not greeted_within(world, 2000)
+    status(world, A, servers=[B, A])
+    assert greeted_within(world, 1300) == {B}
+
+
+@pytest.mark.parametrize("winner", [0, 1])
+def test_only_the_first_token_to_come_counts_for_a_link(winner):
+    world, _, calls = hanging([A])
+    world.wait(4000)
+    world.sent.clear()
+    calls[2][1]("too many calls")
+    calls[winner][0]("ada")
+    calls[1 - winner][1]("timed out")
+    calls[3][0]("bob")
+    world.wait(3000)
+    assert [message["credential"] for message in world.sent] == ["ada"]
+    assert world.links[A].open and len(calls) == 4
+
+
+def test_no_call_is_repeated_for_a_link_that_is_gone():
+    world, _, calls = hanging([A])
+    world.phone.close()
+    world.wait(5000)
+    assert len(calls) == 1

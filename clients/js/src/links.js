@@ -132,6 +132,7 @@ export class Links {
     const due = (url) => !this.#links.has(url) && now >= (this.#redialAt.get(url) ?? 0);
     const opening = [...this.#links.values()].some((link) => this.#hasUplink(link, now));
     if (!this.primary) {
+      if (this.#options.begun()) this.#fetchAgain(now);
       const url = this.#candidates(now, opening).find(due);
       if (url) this.#open(url);
     } else if (this.#links.size === 1 && now - this.primary.heardAt >= LIVE_MS) {
@@ -256,15 +257,29 @@ export class Links {
       return;
     }
     const opened = new Promise((resolve) => (socket.onopen = resolve));
-    try {
+    const waits = () => link.fetch && this.#links.get(url) === link;
+    link.fetch = async () => {
+      link.fetchedAt = this.#now();
       const token = checkToken(await hello.credential());
+      if (!waits()) return;
+      link.fetch = null;
       await opened;
       if (this.#links.get(url) === link) send(token);
+    };
+    try {
+      await link.fetch();
     } catch (error) {
-      if (this.#links.get(url) !== link) return;
+      if (!waits()) return;
       this.#drop(link, REDIAL_MS.other);
       this.#note(url, `denied: the token could not be fetched: ${error?.message ?? error}`);
       this.#deny(url, this.#reasons.get(url), !this.#options.begun());
+    }
+  }
+
+  /** A call may hang, or only be slow. So it is not given up, and those that are made beside it cannot fail the link. */
+  #fetchAgain(now) {
+    for (const link of this.#links.values()) {
+      if (link.fetch && now - link.fetchedAt >= REDIAL_MS.other) link.fetch().catch(() => {});
     }
   }
 

@@ -53,8 +53,14 @@ export class Phone {
   ask(request) {
     if (this.#running) throw new PhoneError("busy", "a phone has one reply at a time, so cancel the last one first");
     this.#session = new Session(checkRequest(request), ++this.#tickets, this.#drafting, this.#quoter);
-    this.#session.enter(this.#hello.cell, this.#links);
-    this.#tick();
+    try {
+      this.#session.enter(this.#hello.cell, this.#links);
+      this.#tick();
+    } catch (error) {
+      // The app gets no reply, so it could never end this session.
+      this.#session.end({ error });
+      throw error;
+    }
     return new Reply(this.#session);
   }
 

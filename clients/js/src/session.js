@@ -95,7 +95,7 @@ export class Session extends EventTarget {
     else if (!fromPrimary) return;
     else if (message.type === "Refuse") this.#refuse(message);
     else if (message.code === "missing_text") this.#askWithMore();
-    else if (message.type === "Error") this.#end({ error: new PhoneError(message.code, message.message) });
+    else if (message.type === "Error") this.end({ error: new PhoneError(message.code, message.message) });
   }
 
   /** Takes a plain drafter's token, or a ranked one's guesses. */
@@ -113,7 +113,7 @@ export class Session extends EventTarget {
   abandon(error) {
     if (!this.running) return;
     this.leave();
-    this.#end(error ? { error } : { finish: "cancelled" });
+    this.end(error ? { error } : { finish: "cancelled" });
   }
 
   #firstAsk() {
@@ -175,7 +175,7 @@ export class Session extends EventTarget {
     if (!this.chain.commit(fresh)) this.#drafting.restart(this);
     if (ack.finish !== 0) {
       this.leave();
-      this.#end({ finish: FINISHES[ack.finish] ?? "end" });
+      this.end({ finish: FINISHES[ack.finish] ?? "end" });
       return;
     }
     if (fromPrimary && answered) {
@@ -212,7 +212,7 @@ export class Session extends EventTarget {
     return this.#links.send(message, bytes);
   }
 
-  #end({ finish = null, error = null }) {
+  end({ finish = null, error = null }) {
     this.finish = finish;
     this.error = error;
     this.refusal = null;

@@ -343,6 +343,46 @@ test("a reply that has begun waits for a renewed token", async (t) => {
 test("a token that cannot be fetched fails a reply that has not begun", (t) =>
   new Script(t, undefined, () => Promise.reject(new Error("offline"))).run(ASK, outcome("denied")));
 
+for (const winner of [0, 1]) {
+  test(`a token function that hangs is called again, and only call ${winner}, which answers first, counts`, async (t) => {
+    let token = () => "ada";
+    const calls = [];
+    const script = new Script(t, undefined, () => token());
+    await script.run(ASK, status(A), admit(A), ack(A, 0, [10]));
+    token = () => new Promise((resolve, reject) => calls.push({ resolve, reject }));
+    script.phone.move({ servers: [B], cell: 1 });
+    await script.run(wait(4000));
+    assert.equal(calls.length, 4);
+    for (const answer of [
+      () => calls[2].reject(new Error("too many calls")),
+      () => calls[winner].resolve("new"),
+      () => calls[1 - winner].reject(new Error("timed out")),
+      () => calls[3].resolve("newer"),
+    ]) {
+      answer();
+      await settle();
+    }
+    await script.run(
+      wait(3000),
+      status(B),
+      sent({ type: "Ask" }, { type: "Leave" }, { url: B, type: "Resume" }),
+      outcome("running"),
+    );
+    assert.equal(script.sockets.get(B).hello.credential, "new");
+    assert.equal(calls.length, 4);
+  });
+}
+
+test("a phone can ask again after an ask that threw", async (t) => {
+  const script = new Script(t);
+  await script.run(...admitted(), { do: "cancel" }, sent({ type: "Leave" }));
+  const socket = script.sockets.get(A);
+  socket.send = () => assert.fail("broken");
+  assert.throws(() => script.phone.ask({ prompt: "Hi" }), /broken/);
+  delete socket.send;
+  await script.run(wait(5000), sent(), ASK, sent({ type: "Ask" }));
+});
+
 test("a denial during a failover does not end a reply that has a spare", (t) =>
   new Script(t).run(
     ...withSpare,

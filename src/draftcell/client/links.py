@@ -52,7 +52,7 @@ class Owner(Protocol):
 
     def offered(self, prefixes: Prefixes) -> None: ...
 
-    def greet(self, send: Callable[[bytes], object], give_up: Callable[[str], object]) -> None:
+    def greet(self, line: "Line", give_up: Callable[[str], object]) -> None:
         """Send the hello for a new link, now or once there is a token. If none can be had, give the link up."""
 
     def denied(self, reason: str, by_primary: bool) -> None:
@@ -136,6 +136,9 @@ class Links:
     def all_deny(self) -> bool:
         """Any number of servers may have a wrong date or an old secret, so one that is silent may yet serve."""
         return {*self._members, *self._seeds} <= self._denied_by
+
+    def holds(self, line: Line) -> bool:
+        return not self._stopped and self._lines.get(line.url) is line
 
     def follow_move(self, last: "Links") -> None:
         self.newcomer, self._guess_s = True, last._guess_s
@@ -338,7 +341,7 @@ class Links:
 
     def _lacks_token(self, line: Line, why: str) -> None:
         """The server would wait 10 s for the hello, and could not be dialled again meanwhile."""
-        if self._stopped or self._lines.get(line.url) is not line:
+        if not self.holds(line):
             return
         line.link.close()
         if self.primary is None:
@@ -416,13 +419,13 @@ class Links:
             within_s = (REACH_WINNER_S if winner else REACH_WITHIN_S) * 2 ** self._unreached[url]
             if within_s < self._handshake_s:
                 self._clock.call_at(now + within_s, partial(self._pass_over, line))
-            self._owner.greet(line.link.send, partial(self._lacks_token, line))
+            self._owner.greet(line, partial(self._lacks_token, line))
         elif due[url] < self._tick_at:
             self._dial_timer = self._clock.call_at(due[url], self._dial_next)
 
     def _pass_over(self, line: Line) -> None:
         """A dial to a machine that is off or cut off uses no uplink, so the next server need not wait for it."""
-        if self._stopped or line.status or line.link.reached or self._lines.get(line.url) is not line:
+        if line.status or line.link.reached or not self.holds(line):
             return
         self._unreached[line.url] += 1
         line.link.close()

@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 from draftcell.client.credential import Renewable, check_credential
 from draftcell.client.drafting import LARGEST_COUNT, Pace
 from draftcell.client.errors import DeniedError
-from draftcell.client.links import Links
+from draftcell.client.links import REDIAL_S, Line, Links
 from draftcell.client.quoting import Quoter
 from draftcell.client.session import Listener, Session, check_request
 from draftcell.models.base import Drafter, RankedDrafter
@@ -91,9 +91,13 @@ class Phone:
             self._clock, self.links, self._drafter, self._pace, self.quoter, self._ticket, request, listener
         )
         self._latest = session
-        self.links.need(True)
-        if self.links.primary is not None:
-            session.switched()
+        try:
+            self.links.need(True)
+            if self.links.primary is not None:
+                session.switched()
+        except BaseException:  # the app gets no session, so it could never end this one
+            session.stop()
+            raise
         return session
 
     def cancel(self) -> None:
@@ -124,21 +128,35 @@ class Phone:
         self.links.vanish()
         self.cancel()
 
-    def greet(self, send: Callable[[bytes], object], give_up: Callable[[str], object]) -> None:
-        cell = self.cell
+    def greet(self, line: Line, give_up: Callable[[str], object]) -> None:
+        """A call of the app's function may hang, or only be slow. So it is not given up, but a reply that waits for it
+        makes further calls beside it. The first token to come is sent, and only the first call can fail the link.
+        """
+        cell, credential, greeted = self.cell, self._credential, False
 
         def greet_with(token: str) -> None:
-            send(encode(Hello(VERSION, cell, token, self._drafter.tokenizer, self.quoter.prefixes.version, True)))
+            nonlocal greeted
+            if not greeted:
+                greeted, version = True, self.quoter.prefixes.version
+                line.link.send(encode(Hello(VERSION, cell, token, self._drafter.tokenizer, version, True)))
 
         def lacks_token(reason: str) -> None:
-            if self.links.primary is None:
-                self._deny(reason, not self._begun)
-            give_up(reason)
+            if not greeted:
+                if self.links.primary is None:
+                    self._deny(reason, not self._begun)
+                give_up(reason)
 
-        if isinstance(self._credential, str):
-            greet_with(self._credential)
+        def fetch_again(source: Renewable) -> None:
+            if not greeted and self.links.holds(line):
+                self._clock.call_at(self._clock.time() + REDIAL_S, partial(fetch_again, source))
+                if self._begun and self.links.primary is None:
+                    source.fetch(greet_with, lambda _: None)
+
+        if isinstance(credential, str):
+            greet_with(credential)
         else:
-            self._credential.fetch(greet_with, lacks_token)
+            self._clock.call_at(self._clock.time() + REDIAL_S, partial(fetch_again, credential))
+            credential.fetch(greet_with, lacks_token)
 
     def offered(self, prefixes: Prefixes) -> None:
         self.quoter.prefixes = prefixes
