@@ -26,6 +26,8 @@ from draftcell.protocol import phone as wire
 from draftcell.server.front import MODULE
 from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
 
+OPEN = "listening for phones"  # the last line of a start
+
 
 def until(probe, within_s=30):
     deadline = time.monotonic() + within_s
@@ -39,7 +41,7 @@ class RealFleet:
     def __init__(self, folder, children, ports):
         self.folder, self.children, self.ports = folder, children, ports
         self.file = folder / "fleet.toml"
-        self.servers = {}
+        self.servers, self._earlier_starts = {}, {}
 
     def new_server(self, name):
         ports = self.ports
@@ -52,7 +54,13 @@ class RealFleet:
 
     def start(self, name):
         options = "--fleet", self.file, "--name", name, "--data", self.folder / name
+        self._earlier_starts[name] = self.log(name).count(OPEN) if name in self._earlier_starts else 0
         self.servers[name] = self.children.start(name, *DRAFTCELL, "serve", *options)
+
+    def opened(self):
+        """Waits for the ports of every server that is starting. It may be a standby before they are open."""
+        starts = self._earlier_starts.items()
+        until(lambda: all(self.log(name).count(OPEN) > n or not self.servers[name].running for name, n in starts))
 
     def kill(self, name):
         self.servers[name].process.kill()
@@ -89,6 +97,7 @@ class RealFleet:
         return next((status for status in cells if status["cell"] == cell), {})
 
     def settled(self, name, cell=0):
+        self.opened()
         wanted = min(self.settings.standbys, len(self.settings.servers) - 1)
         until(lambda: (seen := self.cell(name, cell)).get("serving") and len(seen["standbys"]) == wanted)
 
@@ -109,7 +118,6 @@ def real_fleet(folder, names="abc", secure=False, **changes):
         for name in names:
             fleet.start(name)
         fleet.settled(names[0])
-        until(lambda: all("listening for phones" in fleet.log(name) for name in names))
         yield fleet
 
 
@@ -137,6 +145,16 @@ def riders(fleet, names):
         finally:
             stop.set()
         riding.result()
+
+
+async def first_tokens(fleet, request):
+    """Twenty or more, of a reply that "rider" then leaves."""
+    async with fleet.client("rider") as client:
+        reply = client.ask(request)
+        async for _ in reply:
+            if len(reply.tokens) >= 20:
+                break
+        return reply.tokens
 
 
 def contents(folder):

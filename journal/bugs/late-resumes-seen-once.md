@@ -13,6 +13,12 @@ These were known from [the independent check](../independent-check.md) and from 
 | A newcomer waits out a drain | The test of a drain among crowded caches, on five more seeds | Met once: no seat in 25 s while the drained server stayed away, though the phone got signs of progress. The heir could not have kept its text recoverable, and new sessions have no promise of time. Not changed. |
 | `faults` takes 7.1 s to resume after a power cut | `faults` three times on real processes, with servers, shaper and 800 phones on four cores of a busy machine | Met: 4.1, 5.8 and 8.8 s. In the slowest the servers took 3.6 s to start. Nothing more was traced. |
 
+## Why no test shows the 8.8 s
+
+The slow start alone does not explain it. In the simulator, 800 phones with the channels and the verifier of `faults` had all resumed 4.5 s after the repair when the servers took 3.6 s to start, and 1.4 s after it when they took 0.6 s.
+The other 4 s may have gone to [the shaper's queue](#what-caused-it), which has been mended since, or to a lack of processor time. Neither was traced in that run.
+A test would have to starve real processes and assert a time, so it would not fail every time, or for one reason.
+
 ## Resumes of 9 to 13 s after every link was cut
 
 In one of those three runs, 338 of the 800 phones took 9 to 13 s to resume after their links had been cut for 1 s. It came again with that scenario's phones and three faults: a partition of the primary

@@ -33,7 +33,7 @@ A request was vetted in the blocks that the server chose, but an engine with no 
 
 ## The tests
 
-`test_the_loop_does_not_wait_for_a_long_prompt_to_be_counted` and the four tests after it in `tests/plugin/test_failures.py`, and `tests/sim/test_slow_count.py`.
+`test_the_loop_does_not_wait_for_a_long_prompt_to_be_counted` and the tests after it in `tests/plugin/test_failures.py`, and `tests/sim/test_slow_count.py`.
 The last replaces that test's case "at a takeover", which asked the verifier for a size that nothing had yet counted, and so could never pass.
 
 ## What it cost
@@ -42,6 +42,7 @@ A text of over 4,096 characters may be warmed a poll later. A server has one mor
 Every server that holds a cell now runs a plug-in's `parts` once for each of its requests, and a resume's count may wait 0.1 s and one count behind that.
 A standby that has only just caught up, or whose tokenizer cannot keep up with all its cells, still has prompts to count at a takeover. Long ones are then counted one at a time,
 so their own phones resume that much later, and short ones are counted on the loop.
+`test_a_saved_prompt_is_not_counted_behind_a_slow_one` and `test_the_loop_does_not_count_one_short_prompt_after_another` in `tests/plugin/test_failures.py` are expected to fail, and show each.
 
 The tester of the counting ahead then found that 4,800 short requests pushed a running reply's count out of a standby's memory, and a takeover took 10 s again. A standby now renews those counts.
 `test_requests_that_come_and_go_do_not_push_out_the_count_of_a_running_reply` shows it.

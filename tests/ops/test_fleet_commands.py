@@ -76,7 +76,8 @@ def test_a_lost_record_is_recovered_with_its_sessions(tmp_path):
             path.unlink()
         for name in "ab":
             fleet.start(name)
-        until(lambda: fleet.cell("a") and fleet.http("a", "/health", audience=None)[0] == 503)
+        fleet.opened()
+        until(lambda: fleet.http("a", "/health", audience=None)[0] == 503)
         waiting = fleet.run("status")
         assert waiting.returncode == 1
         assert "the cell record is missing" in waiting.stdout

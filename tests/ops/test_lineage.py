@@ -30,11 +30,9 @@ async def tokens_until_killed(fleet, count=20):
 
 
 def restart(fleet):
-    starts = fleet.log("a").count("listening for phones")
     for name in "abc":
         fleet.start(name)
     fleet.settled("a")
-    until(lambda: fleet.log("a").count("listening for phones") > starts)  # the phone port opens last
 
 
 def test_no_reply_mixes_two_models_even_through_an_old_disk(tmp_path):

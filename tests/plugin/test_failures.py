@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
+from threading import get_ident
 from types import SimpleNamespace
 
 import psutil
@@ -264,6 +265,36 @@ def test_the_loop_does_not_wait_for_one_brief_count_after_another():
         waited_for = [request for request in requests if splits.at_hand(request, reader, thread)]
     assert len(waited_for) < 50
     assert all(splits.at_hand(request, reader, thread) for request in requests)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a short prompt that was not read ahead is counted there")
+def test_the_loop_does_not_count_one_short_prompt_after_another():
+    """As at a takeover by a standby that has only just caught up."""
+    counters = []
+    reader = SimpleNamespace(call=lambda *_: counters.append(get_ident()) or time.sleep(0.01) or (Part(b"", 1),))
+    splits = Splits(reader)
+    with ThreadPoolExecutor(1) as thread:
+        for request in (Request("short", seed, 9) for seed in range(100)):
+            if splits.at_hand(request, reader, thread):
+                splits.parts(b"session", request)
+    assert counters.count(get_ident()) < 50
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="saved prompts are counted one at a time")
+def test_a_saved_prompt_is_not_counted_behind_a_slow_one(engine, monkeypatch):
+    monkeypatch.setattr("draftcell.models.plugin.reader.QUICK_S", 600)
+
+    async def script(verifier):
+        engine.order("parts waits")
+        assert not verifier.at_hand(SLOW_TO_READ)
+        try:
+            async with asyncio.timeout(2):
+                while not verifier.at_hand(Request("a rider's prompt " * 300, 0, 9)):
+                    await asyncio.sleep(0.01)
+        finally:
+            engine.order("")
+
+    engine.run(script)
 
 
 def test_prompts_that_are_read_ahead_need_no_count_later_though_one_before_them_fails(engine):

@@ -28,17 +28,21 @@ def test_replies_that_have_grown_since_admission_resume_in_time(lend):
     sim.conclude()
 
 
+def lose_a_primary_and_then_a_helper(sim, at_s):
+    sim.run_for(at_s)
+    sim.faults.inject("kill")
+    sim.run_for(3)
+    sim.faults.inject("pause", cell=3)
+    sim.conclude()
+
+
 def test_turns_go_on_when_a_helper_is_lost_3_s_after_a_failover():
     verifier = {"max_batch": 16, "fixed_ms": 20, "per_token_ms": 0.4, "prefill_token_ms": 0.4, "cache_tokens": 62_500}
     replies = [[0, 16], [50, 129], [90, 424], [100, 1000]]
     riders = {"prompt_bytes": [100, 900], "join_s": [0, 8], "reply_tokens": replies}
     groups = [riders | {"cell": cell, "count": count} for cell, count in enumerate((200, 37, 37, 75))]
     sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=2)
-    sim.run_for(22)
-    sim.faults.inject("kill")
-    sim.run_for(3)
-    sim.faults.inject("pause", cell=3)
-    sim.conclude()
+    lose_a_primary_and_then_a_helper(sim, at_s=22)
 
 
 def test_replies_resume_just_after_crowds_have_come_to_the_heirs():
@@ -56,11 +60,7 @@ def test_turns_go_on_when_a_small_helper_is_lost_just_after_a_failover(seed):
     riders = {"prompt_bytes": [100, 900], "join_s": [0, 8]}
     groups = [riders | {"cell": cell, "count": count} for cell, count in enumerate((100, 19, 19, 37))]
     sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=seed)
-    sim.run_for(20)
-    sim.faults.inject("kill")
-    sim.run_for(3)
-    sim.faults.inject("pause", cell=3)
-    sim.conclude()
+    lose_a_primary_and_then_a_helper(sim, at_s=20)
 
 
 def test_a_slow_helper_is_given_no_session_whose_turn_its_loss_would_make_late():

@@ -109,7 +109,11 @@ def test_an_erasure_is_done_only_once_a_removed_cells_record_has_it(monkeypatch,
     sim = running(QUIET, QUIET, retention_s=15)
     fleet, before = sim.fleet, sim.store.values[0]
     restart_from(sim, backups(sim))
+    ask_and_leave(sim, request := replace(PRIVATE, max_tokens=3))
     sim.run_for(2)
+    sim.watch.excuse(wire.session_id("probe", request))
+    old = backups(sim)
+    assert len(holders(sim)) == 3
     sim.reload(replace(fleet, cells=fleet.cells[1:]))
     sim.run_for(20 if dropped else 1)
     recover = sim.faults.inject("lose_record", sim.machines["s0"]) if record == "missing" else bool
@@ -123,6 +127,9 @@ def test_an_erasure_is_done_only_once_a_removed_cells_record_has_it(monkeypatch,
     recover()
     sim.run_until(sim.whole, 10, "the cell to be served")
     assert done(finished(sim))
+    restart_from(sim, old)
+    sim.run_for(3)
+    assert holders(sim) == []
 
 
 @pytest.mark.parametrize("newest_line", ["held", "wiped"])

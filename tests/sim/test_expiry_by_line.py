@@ -65,20 +65,11 @@ def from_old_disks(servers=3):
     sim = running(QUIET, servers=servers, retention_s=RETENTION_S)
     ask_and_leave(sim, name="long ago")
     sim.run_for(3)
-    *old, newer = sim.machines.values()
-    backups = [machine.folder.copy() for machine in old]
+    old = backups(sim)[:-1]
     sim.run_for(190)
     ask_and_leave(sim, name="lately")
     sim.run_for(10)
-    start_newer = sim.faults.kill(newer)
-    for machine, backup in zip(old, backups, strict=True):
-        sim.faults.restore(machine, backup)()
-    sim.run_for(1)
-    sim.watch.give_up()
-    sim.faults.go_on_without(newer.name)
-    sim.run_until(sim.serving, 5, "the old disks to serve")
-    sim.run_for(6)
-    return sim, start_newer
+    return sim, without_the_last(sim, old, within_s=5, for_s=6)
 
 
 @pytest.mark.parametrize("restarted", ["", "s0", "s0 s1"])
@@ -198,7 +189,7 @@ def erase(sim, name="probe"):
     sim.run_for(4)
 
 
-def without_the_last(sim, folders):
+def without_the_last(sim, folders, within_s=8, for_s=4):
     """The others go on from these folders. Returns what starts the last server again."""
     *others, last = sim.machines.values()
     start = sim.faults.kill(last)
@@ -207,8 +198,8 @@ def without_the_last(sim, folders):
     sim.run_for(1)
     sim.watch.give_up()
     sim.faults.go_on_without(last.name)
-    sim.run_until(sim.serving, 8, "the others to serve")
-    sim.run_for(4)
+    sim.run_until(sim.serving, within_s, "the others to serve")
+    sim.run_for(for_s)
     return start
 
 

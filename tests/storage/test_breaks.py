@@ -84,16 +84,22 @@ def test_an_etcd_that_is_put_back_begins_an_era(kind, tmp_path):
     uvloop.run(run())
 
 
+async def anchored(client):
+    """Writes a record, and returns its first reading once a connection is held to each of three members."""
+    await client.swap(0, None, b"first")
+    before = await client.look(0)
+    async with asyncio.timeout(30):
+        while len(client.records._store._connections._anchors) < 3:
+            await look(client)
+    return before
+
+
 @pytest.mark.cluster
 def test_the_loss_of_etcds_leader_is_no_break(tmp_path):
     async def run():
         async with store("etcd", tmp_path, members=3) as (connect, etcd):
             client = connect()
-            await client.swap(0, None, b"first")
-            before = await client.look(0)
-            async with asyncio.timeout(30):
-                while len(client.records._store._connections._anchors) < 3:
-                    await look(client)
+            before = await anchored(client)
             etcd.kill(await etcd.leader())
             await etcd.ready()
             assert await look(client) == before
@@ -107,11 +113,7 @@ def test_calls_that_pile_up_while_etcd_has_no_leader_are_no_break(paused, tmp_pa
     async def run():
         async with store("etcd", tmp_path, members=3) as (connect, etcd):
             client = connect()
-            await client.swap(0, None, b"first")
-            before = await client.look(0)
-            async with asyncio.timeout(30):
-                while len(client.records._store._connections._anchors) < 3:
-                    await look(client)
+            before = await anchored(client)
             leader = await etcd.leader()
             members = [etcd.processes[(leader + each) % 3] for each in range(paused)]
             for member in members:

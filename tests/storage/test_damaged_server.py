@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 from folders import opened, piece, synced, take
-from real_fleet import real_fleet, resumed, riders, until
+from real_fleet import first_tokens, real_fleet, resumed, riders, until
 
 from draftcell.client import Request
 from draftcell.lab.check.target import target_reply
@@ -44,16 +44,8 @@ def test_a_reply_outlasts_the_same_accident_to_every_folder_and_then_a_power_cut
             return "listening for phones" in fleet.log(name).partition("starting afresh")[2]
         return "written again" in fleet.http(name, "/status")[1]
 
-    async def first_tokens():
-        async with fleet.client("rider") as client:
-            reply = client.ask(request)
-            async for _ in reply:
-                if len(reply.tokens) >= 20:
-                    break
-            return reply.tokens[:]
-
     with real_fleet(tmp_path) as fleet:
-        seen = asyncio.run(first_tokens())
+        seen = asyncio.run(first_tokens(fleet, request))
         for name in "abc":
             if accident == "deleted":
                 shutil.rmtree(tmp_path / name, ignore_errors=True)  # the server may refill it before it is gone
