@@ -10,6 +10,7 @@ from client.stub_cell import in_loop
 from gateway.test_gateway import CHAT, asked, raw, serving
 
 from draftcell.client import CallReader, Decoding, Reply, ToolCall
+from draftcell.models.patterns import translated
 from draftcell.models.standin.words import Words
 from draftcell.models.tools import call_text
 from draftcell.protocol import phone as wire
@@ -211,3 +212,39 @@ async def test_a_call_or_json_that_the_models_own_stop_string_cuts_does_not_look
     monkeypatch.setattr(Reply, "finish", wire.Finish.STOP_STRING)
     async with reciting(text) as (_, sdk):
         assert (await sdk.chat.completions.create(**CHAT, **fields)).choices[0].finish_reason == reason
+
+
+@pytest.mark.parametrize("tools", [[], TOOLS], ids=["alone", "beside tools"])
+@pytest.mark.parametrize(
+    ("text", "end", "reason"), [('{"to": "St."}', 0, "stop"), ('{"to": "St.', 0, "length"), ("12", 1, "length")]
+)
+@in_loop
+async def test_json_is_whole_although_a_stop_string_of_the_model_spells_its_end_token(
+    text, end, reason, tools, monkeypatch
+):
+    monkeypatch.setattr(Reply, "finish", wire.Finish.STOP_STRING)
+    monkeypatch.setattr(Words, "controls", {"<end>": end})
+    async with reciting(text) as (_, sdk):
+        answer = await sdk.chat.completions.create(**CHAT, tools=tools, response_format={"type": "json_object"})
+    assert (answer.choices[0].message.content, answer.choices[0].finish_reason) == (text, reason)
+
+
+@pytest.mark.parametrize("field", ["response_format", "tools"])
+@in_loop
+async def test_schemas_that_no_request_could_hold_are_refused_before_their_patterns_are_read(field, monkeypatch):
+    monkeypatch.delattr("draftcell.models.patterns.needs_unspelled")
+    schema = {"properties": {"id": {"pattern": "[ab]" * (40_000 if field == "response_format" else 20_000)}}}
+    fields = {
+        "response_format": {"type": "json_schema", "json_schema": {"name": "id", "schema": schema}},
+        "tools": [{"type": "function", "function": {"name": name, "parameters": schema}} for name in "ab"],
+    }
+    async with reciting("") as (_, sdk):
+        with pytest.raises(openai.BadRequestError, match="too large") as refused:
+            await sdk.chat.completions.create(**CHAT, **{field: fields[field]})
+    assert refused.value.param == field
+
+
+@pytest.mark.timeout(60)
+def test_a_pattern_is_not_read_to_its_end_for_each_open_brace():
+    """That would take a quarter of an hour, with no other thread running."""
+    assert translated("\\p{" * 300_000).count("{") == 300_000

@@ -9,6 +9,7 @@ from collections import Counter
 import numpy as np
 import pytest
 from model_tools import Bench, Session, save_tiny_model
+from msgspec.structs import replace
 
 from draftcell.client import (
     CallReader,
@@ -136,6 +137,9 @@ def test_a_grammar_that_outgrows_its_limits_cuts_the_reply_at_the_same_place_aft
     assert whole.finish == Finish.LENGTH and len(whole.tokens) < 400
     (resumed,) = smol.finish([Session(request, whole.tokens[:-3])])
     assert (resumed.tokens, resumed.finish) == (whole.tokens, whole.finish)
+    last = tuple(spelling for spelling, token in smol.text.controls.items() if token == whole.tokens[-1])
+    (stopped,) = smol.finish([Session(replace(request, stop=last), whole.tokens[:-3])])
+    assert last and (stopped.tokens, stopped.finish) == (whole.tokens, Finish.LENGTH)
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,9 @@
 
 import secrets
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Container
+
+import msgspec
 
 from draftcell.client import Reply
 from draftcell.gateway.bodies import Body, ChatBody, StreamOptions
@@ -15,8 +17,10 @@ Json = dict[str, object]
 class Answer:
     """Reads one reply, and shapes it as the OpenAI API would."""
 
-    def __init__(self, reply: Reply, body: Body, model: str, prompt_tokens: int) -> None:
+    def __init__(self, reply: Reply, body: Body, model: str, prompt_tokens: int, controls: Container[int]) -> None:
         self._reply = reply
+        self._controls = controls
+        self._text: list[str] = []
         self._calls = body.call_reader()
         self._structured = body.structured()
         self._prompt_tokens = prompt_tokens
@@ -56,6 +60,7 @@ class Answer:
 
     async def _pieces(self) -> AsyncIterator[Delta]:
         async for text in self._reply.text():
+            self._text.append(text)
             for piece in [Delta(text)] if self._calls is None else self._calls.feed(text):
                 yield piece
             if self._calls is not None and self._calls.stopped:
@@ -81,10 +86,18 @@ class Answer:
         if calls is not None and calls.stopped:
             return "stop"
         # The model's own stop strings end any reply, even inside a call or a JSON value.
-        cut = finish == Finish.STOP_STRING and self._structured and not (calls and calls.at_rest)
+        cut = finish == Finish.STOP_STRING and self._structured and not ((calls and calls.at_rest) or self._ended())
         if cut or finish == Finish.LENGTH:
             return "length"
         return "tool_calls" if calls is not None and calls.whole else "stop"
+
+    def _ended(self) -> bool:
+        """Whether a JSON value is whole, and its stop string only spelled the end token that followed it."""
+        try:
+            msgspec.json.decode("".join(self._text), type=msgspec.Raw)
+        except (msgspec.DecodeError, RecursionError):
+            return False
+        return self._reply.tokens[-1] in self._controls
 
     def _usage(self) -> Json:
         prompt, completion = self._prompt_tokens, len(self._reply.tokens)

@@ -185,7 +185,7 @@ class Gateway:
                 await reply.admission()
             except RequestError as error:
                 raise from_client(error, body.grammar_field()) from None
-            answer = Answer(reply, body, self._name, prompt_tokens)
+            answer = Answer(reply, body, self._name, prompt_tokens, self._text.controls.values())
             if body.stream:
                 return await _stream(http, answer.chunks(body.stream_options))
             return web.json_response(await answer.whole())

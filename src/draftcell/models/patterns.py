@@ -11,7 +11,7 @@ _REPEAT = r"(?:(?:[*+?]|\{\d{1,3}(?:,\d{0,3})?\})\??)?"
 _BODY = rf"(?:(?:{_ESCAPE}|{_CLASS}|[^\\\[(|^$*+?{{]){_REPEAT}|\((?:\?:)?+|\|)*+"
 PLAIN = re.compile(rf"\^?{_BODY}(?:\$?(?<=\$)\|\^{_BODY})*+\$?")
 
-_WHOLE_ESCAPE = r"\\(?:[pPuUx]\{[^}]*\}|[pP][A-Z]|x[0-9A-Fa-f]{2}|u[0-9A-Fa-f]{4}|U[0-9A-Fa-f]{8}|.)"
+_WHOLE_ESCAPE = r"\\(?:[pPuUx]\{[^{}]*+\}|[pP][A-Z]|x[0-9A-Fa-f]{2}|u[0-9A-Fa-f]{4}|U[0-9A-Fa-f]{8}|.)"
 _ITEM = re.compile(rf"{_WHOLE_ESCAPE}|\[(?:\\.|[^\\\]])*+\]?|[.\x00]", re.DOTALL)  # an escape, a class, a dot or NUL
 _ESCAPED = re.compile(r"\\.", re.DOTALL)
 _SET_OPERATION = re.compile(r".\[|&&|--|~~|^\[\^?\]", re.DOTALL)

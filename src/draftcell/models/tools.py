@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from draftcell.errors import UserError
 from draftcell.models.schemas import enforceable, misread
 from draftcell.models.text import ChatMessage, Tool, ToolCall
+from draftcell.protocol.limits import MAX_PROMPT_BYTES
 
 OPEN = "<tool_call>"
 CLOSE = "}\n</tool_call>"
@@ -77,6 +78,7 @@ def spelled_out(messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> list[
 
 def json_grammar(schema: dict[str, Any]) -> str:
     """A grammar for one JSON value that matches the schema."""
+    _check_size([("", schema)])
     return f"start: {_json_rule(schema, strict=True)}\n"
 
 
@@ -84,6 +86,7 @@ def tool_grammar(
     tools: Sequence[Tool], *, required: bool = False, parallel: bool = True, answer: dict[str, Any] | None = None
 ) -> str:
     """A grammar for calls of these tools. Unless one is `required`, the reply may be text, or the JSON `answer`."""
+    _check_size([("", answer), *((tool.name, tool.parameters) for tool in tools)])
     if required:
         rules = [f'start: "{OPEN}" calls']
     elif answer is not None:
@@ -207,6 +210,14 @@ def _arguments(tool: Tool) -> dict[str, Any]:
     named, required = tool.parameters.get("properties", {}), tool.parameters.get("required", [])
     closable = isinstance(named, dict) and isinstance(required, list) and set(map(str, required)) <= named.keys()
     return schema | {"additionalProperties": False} if closable and not _OPEN_ENDED & schema.keys() else schema
+
+
+def _check_size(schemas: list[tuple[str, object]]) -> None:
+    """Reading patterns takes time, which is not spent on more than a prompt and its grammar could hold."""
+    size = 0
+    for tool, schema in schemas:
+        if (size := size + len(_json(schema))) > MAX_PROMPT_BYTES:
+            raise SchemaError(tool, f"it is too large: a request's schemas may have {MAX_PROMPT_BYTES} bytes in all")
 
 
 def _json_rule(schema: dict[str, Any], strict: bool, tool: str = "") -> str:

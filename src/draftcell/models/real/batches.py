@@ -88,7 +88,7 @@ def _usable_nodes(job: Job, vocabulary: int, deepest: int) -> dict[tuple[int, in
 def _judge(
     model: Model, cache: KvCache, chooser: Chooser, job: Job, check: _Check, logits: Floats, until: float
 ) -> Verdict:
-    reply, path, finish = list(job.tokens), [0], Finish.NOT_YET
+    reply, path, finish, outgrown = list(job.tokens), [0], Finish.NOT_YET, False
     ends = () if job.request.decoding and job.request.decoding.ignore_eos else model.text.end_tokens
     while True:
         try:
@@ -97,9 +97,7 @@ def _judge(
             path.pop()  # as if the draft had ended before this row
             break
         if token is None:
-            # The grammar has outgrown its limits, so the reply is cut short, with a token that shows nothing.
-            reply.append(min(model.text.end_tokens, default=0))
-            finish = Finish.LENGTH
+            outgrown = True
             break
         reply.append(token)
         if token in ends:
@@ -112,6 +110,9 @@ def _judge(
     verdict = Verdict(reply[job.position :], finish)
     if job.request.stop or model.text.stop_strings:
         verdict = stops_of(model.text, job.request.stop).cut(job, verdict)
+    if outgrown and not verdict.finish:
+        # The grammar has outgrown its limits, so the reply is cut short, with a token that shows nothing.
+        verdict = Verdict([*verdict.tokens, min(model.text.end_tokens, default=0)], Finish.LENGTH)
     if match := chooser.matches.get(job.session):
         verdict.spent_s = match.bill()
     if verdict.finish:
