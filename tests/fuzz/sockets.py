@@ -1,6 +1,7 @@
 """A WebSocket client that does only what it is told, so that it can break any rule."""
 
 import socket
+import time
 from contextlib import suppress
 
 from draftcell.protocol.phone import VERSION, Hello, Status, encode, to_phone
@@ -96,7 +97,8 @@ class RawLink:
 
     def answer(self):
         """The next thing that is not a heartbeat."""
-        for _ in range(WITHIN_S):
+        deadline = time.monotonic() + WITHIN_S  # some may have been waiting since before the question
+        while time.monotonic() < deadline:
             if not isinstance(message := self.read(), Status):
                 return message
         raise TimeoutError("the server sent only heartbeats")
