@@ -3,7 +3,9 @@
 import json
 import re
 import secrets
+import unicodedata
 from bisect import bisect_left, bisect_right
+from collections import Counter
 from collections.abc import Container, Sequence
 from functools import cached_property
 from operator import itemgetter
@@ -43,6 +45,8 @@ class Markers:
         }
         # Ordinary text gives the unknown token too, for any character that the vocabulary lacks.
         self._only_by_spelling = set(self._listed.values()) - {_unknown(tokenizer)} if self._listed else set()
+        firsts = (_folded(token.content.lstrip()[:1]) for token in self._markers.values())
+        self._signs = {first for first in firsts if re.fullmatch(r"\W", first)}  # with which markers begin
         self._nonce = secrets.token_hex(16)
         # It has the added tokens and no vocabulary, so it only searches.
         self._finder = Tokenizer(WordLevel({self._nonce: 0}, self._nonce))
@@ -68,6 +72,18 @@ class Markers:
                 ESCAPE + text[start:end] for start, end in zip(starts, ends, strict=True)
             )
         raise UserError("a message spells one of the model's markers in a way that cannot be kept as text")
+
+    def defused(self, escaped: str) -> str:
+        """With the markers that it kept, and no other sign with which a marker could begin."""
+        table = {ord(each): "?" for each in set(escaped) if _folded(each) in self._signs}
+        parts, done = [], 0
+        for _, start, end in self._find(escaped) if table else ():
+            parts += [escaped[done:start].translate(table), escaped[start:end]]
+            done = end
+        return "".join(parts) + escaped[done:].translate(table)
+
+    def count(self, prompt: str) -> Counter[int]:
+        return Counter(number for number, _, _ in self._find(prompt))
 
     def encode(self, prompt: str, places: Sequence[int] = ()) -> tuple[list[int], list[int]]:
         """The tokens, and how many of them end before each of the places in the prompt.
@@ -125,6 +141,10 @@ class Markers:
             true_ids[token["content"]] = token["id"]
         tokenizer = Tokenizer.from_str(json.dumps(definition))
         return tokenizer, {new: true_ids[token.content] for new, token in tokenizer.get_added_tokens_decoder().items()}
+
+
+def _folded(character: str) -> str:
+    return unicodedata.normalize("NFKC", character)[:1]
 
 
 def _split(tokenizer: Tokenizer, text: str, places: Sequence[int]) -> tuple[list[int], list[int]]:

@@ -1,8 +1,8 @@
 """A Hugging Face tokenizer, its chat template, and what its model's files say ends a reply."""
 
 import json
-from collections.abc import Mapping, Sequence
-from functools import cached_property
+from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property, partial
 from hashlib import sha256
 from itertools import accumulate
 from pathlib import Path
@@ -135,11 +135,18 @@ class RealText:
         return all(part in prompt for part in ("the description", call_text(call), "the result"))
 
     def _render(self, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> str:
+        """A template may delete or join text, and so make a marker of its parts. Of defused text it can make none."""
+        markers = self._markers
+        apply = partial(self._library.apply_chat_template, tokenize=False, add_generation_prompt=True)
         try:
-            turns, offered = list(map(self._turn, messages)), self._escaped(list(map(described, tools))) or None
-            return str(self._library.apply_chat_template(turns, offered, tokenize=False, add_generation_prompt=True))
+            offered = _changed(list(map(described, tools)), markers.escape)
+            chat: list[Any] = [list(map(self._turn, messages)), offered or None]
+            prompt, defused = str(apply(*chat)), _changed(chat, markers.defused)
+            if defused != chat and markers.count(prompt) - markers.count(str(apply(*defused))):
+                raise ValueError("it would make one of the model's markers of their text")
         except (TemplateError, ValueError, TypeError) as error:
             raise UserError(f"the chat template of {self._name} refuses these messages: {error}") from error
+        return prompt
 
     def _turn(self, message: ChatMessage) -> dict[str, Any]:
         """As chat templates take one."""
@@ -147,18 +154,20 @@ class RealText:
         calls = [{"type": "function", "function": function} for function in functions]
         given = {"role": message.role, "name": message.name, "tool_calls": calls}
         content = self._markers.escape(message.content, by_model=message.role == "assistant")
-        return {key: self._escaped(value) for key, value in given.items() if value} | {"content": content}
-
-    def _escaped(self, value: Any) -> Any:
-        """A JSON value in none of whose strings a marker counts."""
-        if isinstance(value, dict):
-            return {self._escaped(key): self._escaped(each) for key, each in value.items()}
-        if isinstance(value, list):
-            return list(map(self._escaped, value))
-        return self._markers.escape(value) if isinstance(value, str) else value
+        escaped = {key: _changed(value, self._markers.escape) for key, value in given.items() if value}
+        return escaped | {"content": content}
 
     def _opens(self, tokens: list[int]) -> bool:
         return tokens[: len(self._opening)] == self._opening
+
+
+def _changed(value: Any, change: Callable[[str], str]) -> Any:
+    """A JSON value with each of its strings changed."""
+    if isinstance(value, dict):
+        return {_changed(key, change): _changed(each, change) for key, each in value.items()}
+    if isinstance(value, list):
+        return [_changed(each, change) for each in value]
+    return change(value) if isinstance(value, str) else value
 
 
 def _read(path: Path) -> Any:
