@@ -21,8 +21,18 @@ If such a copy's clock is ahead, it counts as having the lines that began by the
 A copy that was emptied keeps its clock and forgets its epoch. So it seemed to lack a line that it had followed, and a recovery on a blank disk moved that line, as the tester of this fix found. All 1,700 fresh replies were lost.
 The second attempt, a48846a, counted such a copy as having every line but the one that is being served. Its tester then emptied a copy that really had run on, and all 600 fresh replies of an earlier line expired.
 
-Nothing in that copy tells the two cases apart, but the other copies do. So it is merged last. If its clock is still ahead then, it ran on, and every line moves past it with all of its sessions.
-The two tests of emptied copies in `tests/sim/test_moves_in_mid_upgrade.py` show this, and both testers' scripts pass on real processes, in both of their forms.
+Nothing in that copy tells the two cases apart, but the other copies may. So the third attempt, e60aadc, merged it last, and moved every line past it if its clock was still ahead.
+The sixth check of the promises then gave up the only whole copy with `recover --without`, and let it return after the emptied one. A line that the emptied one had followed was moved, and 250 of 250 replies expired early.
+
+All three attempts guessed which lines that copy had followed. Leaving it out until it is upgraded or wiped was designed next, and not built: it hears the primary's epoch meanwhile,
+so after its upgrade it would pass for a follower of the line that is being served.
+
+## The fix for an emptied copy
+
+It is still merged last, but nothing is guessed. Every line moves by the same, smallest amount: until the one that is being served is past that copy's clock, or until the clocks are even if none is.
+So each session that the primary holds keeps its age, and the clock ends where it would if that copy had followed every earlier line. The erasures of earlier lines stay where they are, and that copy's take nothing that they served.
+
+The tests with `emptied` in their names, in `tests/sim/test_moves_in_mid_upgrade.py`, show each case. All three testers' scripts pass on real processes: none of 250, 699 and 1,700 replies was missing.
 
 ## The test
 
@@ -30,12 +40,12 @@ The two tests of emptied copies in `tests/sim/test_moves_in_mid_upgrade.py` show
 
 ## What it cost
 
-Nothing beyond the move.
+A line that was moved for an emptied copy can be moved again for a whole one. The clock then runs ahead of the time served, which ages only sessions that no line served.
 
 ## What is left
 
-The sixth check of the promises found the case that merging last does not cover. The cell is recovered on blank disks, with `recover --without` for its only whole copy. An emptied server of 0.3.0 then returns, and the primary moves a line
-that it did follow. When the whole copy returns after that, its replies expire early: 250 of 250 with a retention of 40 s.
+This fix leaves an erasure behind. A cell is recovered on old disks, a rider is erased, and the cell is recovered again. If an emptied server of 0.3.0 that had run on returns, and then a whole one, that rider's text comes back.
+Moving the erasure would delete the rider's later replies in the other history, where the emptied copy had followed the line. Lost replies are worse, and `erase` can be run again.
+`test_an_erasure_reaches_a_copy_that_ran_on_after_an_emptied_one_has_returned` is expected to fail.
 
-e60aadc caused this, and stays. Before it, replies were lost that the cell had acknowledged after its recovery. These are replies that the operator had given up, though they should still come back.
-One fix is left to try: a serving primary could leave such a server out until it is upgraded or wiped, and so never guess. `test_an_emptied_copy_of_the_last_release_that_returns_late_moves_no_line_that_it_followed` is expected to fail.
+A copy that still runs 0.3.0 moves no session. If it alone holds a line that had to move while it was away, its replies expire early by as much as the clock moved.

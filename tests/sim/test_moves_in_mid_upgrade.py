@@ -2,11 +2,11 @@
 
 import pytest
 from msgspec.structs import astuple, replace
-from sim.test_expiry_by_line import SHORT, ask_and_leave, backups, erase, from_old_disks, resumable
+from sim.test_expiry_by_line import QUIET, RETENTION_S, SHORT, ask_and_leave, backups, erase, from_old_disks, resumable
 from sim.test_unnamed_lines import unnamed, unnamed_records
+from simulated import running
 
 from draftcell.cell.node import Node
-from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import peer
 from draftcell.protocol.phone import session_id
 from draftcell.replication.marks import Marks
@@ -23,24 +23,24 @@ class Nameless(Table):
     lines = property(lambda table: {}, lambda table, lines: None)
 
 
-def on_the_last_release(monkeypatch, old):
-    """That server neither keeps nor tells any line, and follows every primary."""
+def on_the_last_release(monkeypatch, *old):
+    """Those servers neither keep nor tell any line, and follow every primary."""
     send, hold, receive, apply = Node._send, Node._hold, Standby.receive, Marks.apply
 
     def nameless(node, settings):
-        if node.me.name == old:
+        if node.me.name in old:
             node.copies[settings.id].table.__class__ = Nameless
         return hold(node, settings)
 
     def stripped(node, name, message):
-        if old in (node.me.name, name) and hasattr(message, "lines"):
+        if (node.me.name in old or name in old) and hasattr(message, "lines"):
             message = replace(message, lines=None)
-        elif old == node.me.name and isinstance(message, peer.Join):
+        elif node.me.name in old and isinstance(message, peer.Join):
             message = peer.Join(*astuple(message)[:5])
         send(node, name, message)
 
     def trusting(standby, sender, message):
-        if standby._context.me.name == old and isinstance(message, peer.Compare):
+        if standby._context.me.name in old and isinstance(message, peer.Compare):
             standby._copy.table.clock = max(standby._copy.table.clock, message.clock)
             message = replace(message, lines={}, serving=False)
         receive(standby, sender, message)
@@ -53,6 +53,19 @@ def on_the_last_release(monkeypatch, old):
     monkeypatch.setattr(Node, "_send", stripped)
     monkeypatch.setattr(Standby, "receive", trusting)
     monkeypatch.setattr(lines, "begin", lambda *args, begin=lines.begin: begin(*args[:3], mixed=True))
+
+
+def empty_and_stop(sim, name):
+    """The last server that runs. Returns what starts it again."""
+    copy = sim.machines[name].node.copies[0]
+    erasures = copy.table.erasures
+    copy.discard()
+    copy.erase(erasures)  # as the first step of a catch-up does
+    copy.save([])
+    sim.run_for(0.2)
+    start = sim.faults.kill(sim.machines[name])
+    sim.run_for(RAN_ON_S)  # a line that is moved twice takes the clock past the time served, though not past this
+    return start
 
 
 def table_of(sim, name):
@@ -252,32 +265,82 @@ def test_an_emptied_copy_of_the_last_release_that_ran_on_ages_no_earlier_line(mo
     assert resumable(sim)
 
 
-CLOCK_JUMPED = pytest.RaisesExc(ViolationError, match="the clock of cell 0")
-
-
-@pytest.mark.xfail(strict=True, raises=CLOCK_JUMPED, reason="once the cell is served, no copy shows what it followed")
-def test_an_emptied_copy_of_the_last_release_that_returns_late_moves_no_line_that_it_followed(monkeypatch):
-    on_the_last_release(monkeypatch, "s2")
+@pytest.mark.parametrize("in_the_census", [False, True])
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_an_emptied_copy_of_the_last_release_ages_no_reply_of_a_copy_that_was_given_up(
+    monkeypatch, in_the_census, upgraded
+):
+    """s1 has the only copy of a line. s2 followed that line, and no longer says so."""
+    on_the_last_release(monkeypatch, "s2", *([] if upgraded else ["s1"]))
     sim, start_newer = from_old_disks(servers=4)
     start_newer()
-    sim.run_for(40)
+    sim.run_for(100)
     erase(sim)
+    sim.run_for(4)
+    ask_and_leave(sim)
     sim.run_for(40)
-    meet, clock = Streams._meet, table_of(sim, "s0").clock
-
-    def emptied(streams, follower, theirs, now):
-        forgot = follower.name == "s2"
-        return meet(streams, follower, replace(theirs, whole=False, in_step_epoch=0) if forgot else theirs, now)
-
-    monkeypatch.setattr(Streams, "_meet", emptied)
-    sim.faults.kill(sim.machines["s1"])
-    start_emptied = sim.faults.kill(sim.machines["s2"])
-    for start in [sim.faults.wipe(sim.machines[name]) for name in ("s0", "s3")]:
+    start_whole = sim.faults.kill(sim.machines["s1"])
+    starts = [sim.faults.wipe(sim.machines[name]) for name in ("s0", "s3")]
+    start_emptied = empty_and_stop(sim, "s2")
+    for start in starts:
         start()
+    if in_the_census:
+        start_emptied()
     sim.run_for(20)
     sim.watch.give_up()  # the operator gives up the only copy
-    sim.faults.go_on_without("s1", "s2")
+    sim.faults.go_on_without("s1", *([] if in_the_census else ["s2"]))
     sim.run_until(sim.serving, 5, "the blank disks to serve")
+    ask_and_leave(sim, name="since")
+    for start in [start_whole] if in_the_census else [start_emptied, start_whole]:
+        start()
+        sim.run_for(3)
+    assert resumable(sim)
+    assert resumable(sim, name="since")
+
+
+def after_an_emptied_copy_ran_on(monkeypatch, erased_by):
+    """s2 and s3 ran on, and s2 was emptied. s0 and s1 serve two lines from old disks. Returns what starts s3."""
+    on_the_last_release(monkeypatch, "s2")
+    sim = running(QUIET, servers=4, retention_s=RETENTION_S)
+    folders = backups(sim)[:2]
+    sim.run_for(RAN_ON_S)
+    ask_and_leave(sim, name="erased")
+    records = dict(sim.store.values)
+    if erased_by == "the copies that ran on":
+        erase(sim)
+        sim.store.restore(records)
+    start_whole = sim.faults.kill(sim.machines["s3"])
+    starts = [sim.faults.restore(sim.machines[name], each) for name, each in zip(("s0", "s1"), folders, strict=True)]
+    start_emptied = empty_and_stop(sim, "s2")
+    for line in range(2):
+        for start in starts:
+            start()
+        sim.run_for(1)
+        sim.watch.give_up()
+        sim.faults.go_on_without("s2", "s3")
+        sim.run_until(sim.serving, 10, "the old disks to serve")
+        if not line:
+            if erased_by == "the first line":
+                erase(sim, "erased")
+            ask_and_leave(sim)
+            sim.run_for(30)
+            starts = [sim.faults.kill(sim.machines[name]) for name in ("s0", "s1")]
     start_emptied()
+    sim.run_until(lambda: table_of(sim, "s0").clock > RAN_ON_S, 5, "the move")
     sim.run_for(3)
-    assert table_of(sim, "s0").clock < clock + 15
+    return sim, start_whole
+
+
+def test_the_erasures_of_an_emptied_copy_of_the_last_release_take_no_later_reply(monkeypatch):
+    sim, _ = after_an_emptied_copy_ran_on(monkeypatch, erased_by="the copies that ran on")
+    assert resumable(sim)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="where the order of lines is unknown, erasures stay")
+def test_an_erasure_reaches_a_copy_that_ran_on_after_an_emptied_one_has_returned(monkeypatch):
+    sim, start_whole = after_an_emptied_copy_ran_on(monkeypatch, erased_by="the first line")
+    start_whole()
+    sim.run_for(8)
+    if not resumable(sim):
+        pytest.fail("a reply was lost")
+    assert not resumable(sim, name="erased")

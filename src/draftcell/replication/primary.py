@@ -233,7 +233,7 @@ class Primary:
         self.write(pieces)
         self._occupant.adopted(pieces, self._context.clock.time())
 
-    def carry(self, theirs: peer.Holdings, serving: lines.Copy | None) -> None:
+    def carry(self, theirs: peer.Holdings, serving: lines.Copy | None, forgot: bool) -> None:
         """The new clock and lines, and the erasures that move, go in one write. A standby then moves its sessions.
 
         One of the last release gets their new seconds in that write too, or a takeover by it would expire them.
@@ -241,7 +241,7 @@ class Primary:
         self._occupant.flush()
         table = self.table
         clock, erasures, was = table.clock, table.erasures, table.lines
-        pieces = lines.carry(table, theirs, self._copy.erase, serving)
+        pieces = lines.carry(table, theirs, self._copy.erase, serving, forgot)
         self._streams.erasures = {name: before for name, before in table.erasures.items() if before != erasures[name]}
         self._streams.moved_since = min((since for _, since in table.lines.items() - was.items()), default=None)
         self.write(pieces)

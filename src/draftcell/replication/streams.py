@@ -168,12 +168,14 @@ class Streams:
         if lines.far_behind(theirs, table, serving):  # this clock jumped after the Compare
             follower.restart(now)
             return False
+        forgot = False
         if theirs.lines is None and theirs.clock > table.clock + lines.SLACK_S:
-            if not (theirs.whole or theirs.in_step_epoch) and self._merges_last(follower.name):
+            forgot = not (theirs.whole or theirs.in_step_epoch)
+            if forgot and self._merges_last(follower.name):
                 follower.restart(now + HEARTBEAT_S)
                 return False
             theirs = replace(theirs, lines=lines.followed_by(table.lines, theirs.in_step_epoch, self._complete))
-        late = lines.behind(table, theirs, serving)
+        late = lines.behind(table, theirs, serving, forgot)
         if late and any(self._merges_first(member) for member in self._listed if member.name != follower.name):
             follower.restart(now + HEARTBEAT_S)
             return False
@@ -181,7 +183,7 @@ class Streams:
             if late and each.catch_up is not None and each.stage != Stage.IN_STEP:
                 each.restart(now)
         if late or lines.forked(table.lines, theirs.lines or {}):
-            self._primary.carry(theirs, serving)
+            self._primary.carry(theirs, serving, forgot)
         if late:
             return False
         if waiting := self._serving and lines.crossed(table.lines, theirs.lines):  # it has taken nothing yet

@@ -15,6 +15,7 @@ erasure crosses over.
 
 The last release names no lines, so its copies get an entry for all that they may have followed. Epochs and seconds can
 both come twice, so that entry stands only for lines that began beside such a server. With others, the order is unknown.
+So it is if such a copy was emptied and `forgot` its epoch, except that a line which is being served is the later.
 """
 
 from collections.abc import Callable
@@ -114,7 +115,7 @@ def forked(ours: Lines, theirs: Lines) -> bool:
     return crossed(ours, theirs) or bool(_within_unnamed(_lacking(_named(ours), theirs), theirs))
 
 
-def behind(ours: Copy, theirs: Copy, serving: Copy | None = None) -> Shift | None:
+def behind(ours: Copy, theirs: Copy, serving: Copy | None = None, forgot: bool = False) -> Shift | None:
     """What our copy must carry next, before it takes the other's clock, lines or erasures. Either may be `serving`."""
     if ours.lines is None or theirs.lines is None:
         return None
@@ -129,14 +130,15 @@ def behind(ours: Copy, theirs: Copy, serving: Copy | None = None) -> Shift | Non
     ordered = serving is not None and crossed(ours.lines, known)
     if not own or (ordered and serving is theirs):
         return None
-    since = min(own.values())
-    if (forked(ours.lines, known) and not ordered) or any(named[line] > since for line in named if line in known):
+    since = max(own.values()) if forgot else min(own.values())
+    unordered = serving is not ours if forgot else forked(ours.lines, known) and not ordered
+    if unordered or any(named[line] > since for line in named if line in known):
         return Shift(own, gap, evens=True) if (gap := theirs.clock - ours.clock) > SLACK_S else None
     news = (before for name, before in theirs.erasures.items() if before > ours.erasures.get(name, 0))
     reach = max([theirs.clock - 1, *news])
     if (reach <= since and theirs.clock < max(since, 1)) or reach + AHEAD_S <= ours.mark:  # or it has all expired
         return None
-    return Shift(own, reach + AHEAD_S - since, _made_since(ours, since))
+    return Shift(own, reach + AHEAD_S - since, _made_since(ours, since), evens=forgot)
 
 
 def far_behind(ours: Copy, theirs: Copy, serving: Copy | None) -> bool:
@@ -144,17 +146,21 @@ def far_behind(ours: Copy, theirs: Copy, serving: Copy | None) -> bool:
     return (shift := behind(ours, theirs, serving)) is not None and shift.seconds > SLACK_S
 
 
-def carry(table: Table, theirs: Copy, erase: Callable[[Erasures], object], serving: Copy | None = None) -> list[Piece]:
+def carry(
+    table: Table, theirs: Copy, erase: Callable[[Erasures], object], serving: Copy | None = None, forgot: bool = False
+) -> list[Piece]:
     """Move all that is behind. `erase` applies the erasures that move.
 
     Each copy moves its own sessions. The pieces that are returned are of the few others that must be touched.
     """
-    while shift := behind(table, theirs, serving):
+    while shift := behind(table, theirs, serving, forgot):
         table.move(min(shift.lines.values()), shift.seconds)
         moved = {line: second + shift.seconds for line, second in shift.lines.items()}
         table.lines = table.lines | moved | {line + EVENED: moved[line] for line in moved if shift.evens}
         erase({name: table.erasures[name] + shift.seconds for name in sorted(shift.erasures)})
-    return [] if serving is theirs and crossed(table.lines, theirs.lines) else _spare(table, theirs)
+    if theirs.lines is None or (serving is theirs and crossed(table.lines, theirs.lines)):
+        return []
+    return _spare(table, theirs.lines, theirs.erasures) if forgot or forked(table.lines, theirs.lines) else []
 
 
 def moved_pieces(table: Table, since: int, erased: Erasures) -> list[Piece]:
@@ -166,12 +172,10 @@ def moved_pieces(table: Table, since: int, erased: Erasures) -> list[Piece]:
     return [each.piece(0 if owner(each.head.phone) in erased else len(each.tokens)) for each in moved]
 
 
-def _spare(table: Table, theirs: Copy) -> list[Piece]:
+def _spare(table: Table, theirs: Lines, erasures: Erasures) -> list[Piece]:
     """Where the order of two lines is unknown, the erasures of one take nothing that the other served."""
-    if theirs.lines is None or not forked(table.lines, theirs.lines):
-        return []
-    since, pieces = min(_lacking(_named(table.lines), theirs.lines).values()), []
-    for session in table.owned_by(new := table.new_erasures(theirs.erasures)):
+    since, pieces = min(_lacking(_named(table.lines), theirs).values()), []
+    for session in table.owned_by(new := table.new_erasures(erasures)):
         if since <= session.touched < (before := new[owner(session.head.phone)]):
             table.hold(session.id)
             session.touched, table.clock = before, max(table.clock, before)
