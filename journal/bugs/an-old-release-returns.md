@@ -14,7 +14,8 @@ A copy of 0.3.0 lists no lines, and no line was ever moved past such a copy. The
 
 ## The fix
 
-If such a copy's clock is ahead, it counts as having the lines that began by the last epoch in which it was in step, but never the one that is being served (`lines.followed_by`). The others move past it as usual.
+If such a copy's clock is ahead, it counts as having the lines that began by the last epoch in which it was in step (`lines.followed_by`). The others move past it as usual.
+If epochs have come twice, so that none seems left to move, a serving primary [catches up with its clock](half-a-move-on-an-old-standby.md#a-line-that-only-030-has-held).
 
 ## What failed
 

@@ -38,7 +38,17 @@ Such a server moves no session itself. In a catch-up it takes the new clock at o
 - Putting off the move until no server of 0.3.0 is in the cell. The returning server could not become a standby meanwhile, so a dead standby of 0.3.0 could never be replaced.
 - Sending the sessions before the clock. A server of 0.3.0 sets its clock by any session that a catch-up brings.
 
+## A line that only 0.3.0 has held
+
+A folder of 0.3.0 does not say at which second a line began. So if 0.3.0 made the recovery, the line could not move, and a returning copy aged its sessions by the gap between the clocks. That was first taken to have no fix:
+moving the whole folder past that copy would move the erasures that it inherited, and those would delete later replies on the returning copy. It would also age that copy's own sessions by up to the whole retention.
+
+But a primary that is serving cannot be behind another copy unless its line is the later one. If it has no line to move, it now names one that stands for all that it holds (`lines.name_vaguely`).
+Such a line only catches up with the other's clock. Every session keeps its age, and no erasure moves. The cost is that sessions which the old disks brought back last out their retention, as they would have if that copy had stayed away.
+
+`test_a_line_that_the_last_release_began_catches_up_with_a_copy_that_ran_on` shows it. On real processes, against 0.3.0 itself, 400 of 400 fresh replies were lost without the fix and none with it. Its case with a returning server of 0.3.0 found a sibling: the newest named line was taken for the one being served, and was moved from its first second. That guess is gone.
+
 ## What is left
 
-A folder of 0.3.0 does not say at which second a line began. If 0.3.0 made the recovery, or no other folder of the line is left, the line cannot move. A returning copy then ages its sessions by the gap between the clocks. A test that is expected to fail shows that.
-Moving the whole folder would also move the erasures that it inherited, and those would delete later replies on the returning copy.
+If that copy returns while the cell is stopped, or the upgraded servers have recovered the cell since, the sessions of 0.3.0's line still age by the gap. A test that is expected to fail shows the first.
+A copy that is behind then looks like any server that was down for a while, whose sessions must expire. Epochs do not tell them apart: a copy that was catching up has a late clock and an early epoch.

@@ -168,6 +168,29 @@ def test_a_line_moves_past_a_returning_copy_of_the_last_release(monkeypatch, sto
     assert [resumable(sim, name=name) for name in ("probe", "lately", "long ago")] == [True, True, False]
 
 
+@pytest.mark.parametrize("failover", [False, True])
+@pytest.mark.parametrize("old", [[], ["s1"], ["s2"]])
+def test_a_line_that_the_last_release_began_catches_up_with_a_copy_that_ran_on(monkeypatch, old, failover):
+    """The recovery names no line, as if that release had made it."""
+    on_the_last_release(monkeypatch, *old)
+    begin = lines.begin
+    monkeypatch.setattr(lines, "begin", lambda table, *args: None if table.clock else begin(table, *args))
+    sim, start_newer = from_old_disks()
+    for name in ("kept", "left to expire"):
+        ask_and_leave(sim, name=name)
+    sim.run_for(60)
+    start_newer()
+    sim.run_until(lambda: table_of(sim, "s1").clock >= RAN_ON_S, 5, "it to take the clock", step_s=0.0002)
+    if failover:
+        sim.faults.inject("kill", sim.machines["s0"])
+    sim.run_for(8)
+    assert [resumable(sim, name=name) for name in ("kept", "lately")] == [True, True]
+    sim.run_for(35)
+    assert not resumable(sim, name="left to expire")
+    sim.run_for(RETENTION_S + 10)
+    assert not resumable(sim, name="long ago")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no folder of the last release says where a line began")
 def test_a_line_that_only_the_last_release_has_held_moves_past_a_copy_that_ran_on():
     sim, start_newer = from_old_disks()

@@ -174,8 +174,12 @@ class Streams:
             if forgot and self._merges_last(follower.name):
                 follower.restart(now + HEARTBEAT_S)
                 return False
-            theirs = replace(theirs, lines=lines.followed_by(table.lines, theirs.in_step_epoch, self._complete))
+            theirs = replace(theirs, lines=lines.followed_by(table.lines, theirs.in_step_epoch))
         late = lines.behind(table, theirs, serving, forgot)
+        if not late and self._complete and theirs.clock > table.clock + lines.SLACK_S:  # so this is a later line
+            lines.name_vaguely(table, self._primary.epoch, self._context.me.start)
+            self._primary.write([])  # a standby moves only a line that it knows
+            late = lines.behind(table, theirs, serving, forgot)
         if late and any(self._merges_first(member) for member in self._listed if member.name != follower.name):
             follower.restart(now + HEARTBEAT_S)
             return False

@@ -32,6 +32,7 @@ MOST_LINES = 256
 UNNAMED = f".{NO_PROCESS}"
 EVENED = "="  # after a line's name, makes an entry which says that it has moved without its erasures
 MIXED = "+"  # ends the name of a line that began beside a server of the last release
+VAGUE = "~"  # ends the name of a line whose first second is unknown, and so stands for all that was held
 SLACK_S = PROMISED_RESUME_S  # that a clock may run on while two copies are being compared
 
 
@@ -59,6 +60,11 @@ def begin(table: Table, epoch: int, start: int, mixed: bool = False) -> None:
     join(table, {f"{epoch}.{start}{MIXED * mixed}": table.clock})
 
 
+def name_vaguely(table: Table, epoch: int, start: int) -> None:
+    """For a line that the last release began. Such a line only catches up with another's clock."""
+    join(table, {f"{epoch}.{start}.{table.clock}{VAGUE}": table.mark})
+
+
 def second_s(table: Table) -> int:
     """How long the clock's present second lasts. It pays back the seconds that lines took to begin in."""
     firsts = set(_named(table.lines).values())
@@ -75,14 +81,9 @@ def followed_unnamed(table: Table, epoch: int) -> None:
     join(table, {f"{epoch}{UNNAMED}": table.clock})
 
 
-def followed_by(ours: Lines, epoch: int, serving: bool) -> Lines:
-    """Our lines that a copy of the last release has, which ran on further than we did and was in step in that epoch.
-
-    It cannot have run on in the line that we are `serving`, whatever its epoch.
-    """
-    named = _named(ours)
-    newest = max(named.values(), default=0)
-    return {line: since for line, since in named.items() if _epoch(line) <= epoch and not (serving and since == newest)}
+def followed_by(ours: Lines, epoch: int) -> Lines:
+    """Our lines that a copy of the last release has, which ran on further than we did and was in step in that epoch."""
+    return {line: since for line, since in _named(ours).items() if _epoch(line) <= epoch}
 
 
 def join(table: Table, theirs: Lines) -> None:
@@ -112,7 +113,8 @@ def crossed(ours: Lines, theirs: Lines | None) -> bool:
 
 def forked(ours: Lines, theirs: Lines) -> bool:
     """We have a line that the other lacks, and nothing shows that it is the later."""
-    return crossed(ours, theirs) or bool(_within_unnamed(_lacking(_named(ours), theirs), theirs))
+    own = _lacking(_named(ours), theirs)
+    return crossed(ours, theirs) or _vague(own) or bool(_within_unnamed(own, theirs))
 
 
 def behind(ours: Copy, theirs: Copy, serving: Copy | None = None, forgot: bool = False) -> Shift | None:
@@ -132,7 +134,7 @@ def behind(ours: Copy, theirs: Copy, serving: Copy | None = None, forgot: bool =
         return None
     since = max(own.values()) if forgot else min(own.values())
     unordered = serving is not ours if forgot else forked(ours.lines, known) and not ordered
-    if unordered or any(named[line] > since for line in named if line in known):
+    if unordered or _vague(own) or any(named[line] > since for line in named if line in known):
         return Shift(own, gap, evens=True) if (gap := theirs.clock - ours.clock) > SLACK_S else None
     news = (before for name, before in theirs.erasures.items() if before > ours.erasures.get(name, 0))
     reach = max([theirs.clock - 1, *news])
@@ -185,6 +187,10 @@ def _spare(table: Table, theirs: Lines, erasures: Erasures) -> list[Piece]:
 
 def _named(lines: Lines) -> Lines:
     return {line: since for line, since in lines.items() if not line.endswith((UNNAMED, EVENED))}
+
+
+def _vague(lines: Lines) -> bool:
+    return any(line.endswith(VAGUE) for line in lines)
 
 
 def _lacking(ours: Lines, theirs: Lines) -> Lines:
