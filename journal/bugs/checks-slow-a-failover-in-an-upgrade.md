@@ -21,15 +21,16 @@ With lending, a server of 0.3.0 now [vouches for the engine](upgrade-settles-on-
 ## What is left
 
 Each check prefills its prompt under a key of its own, and drops it. So a failover still waits if every standby is in its one check.
-With `lend = false` nobody vouches. Until 192 tokens have been reproduced, a long prompt may then be prefilled for the standby's check, for the takeover's, and for its rider, and checks of short replies go on during a recovery.
+With `lend = false` nobody vouches. Until 192 tokens have been reproduced, the standbys make no tokens while the dead server is still of 0.3.0, and a long prompt is prefilled for the check and again for its rider.
+If the cell has saved fewer, it waits until that server is back or has left the fleet file, as in the first row.
 
 These are the longest waits in the simulator, with prompts of 13,000 bytes. The two standbys restart, and then the primary is killed, at the given intervals:
 
 | Riders | Prefill of a token | Lending, 4 s | Lending, 2 s | No lending, 2 s | The same with no upgrade |
 | --- | --- | --- | --- | --- | --- |
-| 1 | 1 ms | 2.4 s | 6.2 s | 9.8 s | 3.0 s |
+| 1 | 1 ms | 2.4 s | 6.2 s | Until then | 3.0 s |
 | 2 | 0.5 ms | 2.4 s | 6.3 s | 10.2 s | 2.8 s |
-| 3, beside 60 short replies | 0.3 ms | 0.5 s | 1.8 s | 6.9 s | 2.3 s |
+| 3, beside 60 short replies | 0.3 ms | 0.5 s | 1.8 s | 6.0 s | 2.3 s |
 
 The one check could be skipped. But the server that vouches may have been given the changed engine too, and a wait is better than a wrong answer.
 

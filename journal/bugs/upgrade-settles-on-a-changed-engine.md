@@ -1,6 +1,6 @@
 # An upgrade that also changes the engine on its first two servers settled on the wrong hash
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the lines
 
@@ -27,7 +27,7 @@ Before it makes a token, it gives its engine saved replies as drafts (`cell/audi
 - If one differs, it makes no tokens, and still holds its copies. That ends when the session expires, which it does not while its rider waits.
   So if every engine has changed, one waiting rider keeps the cell stopped until the operator puts the engine back or changes its fingerprint, as the tester of this fix found.
   That is meant: the only other ways are to drop a saved reply, or to go on with it wrongly.
-- With less text than that, it works, and checks two more replies each second, and two whenever it takes a cell over.
+- With less text than that, it works if it has heard every other server (see below), and checks two more replies each second, and two whenever it takes a cell over.
 
 The first version checked replies until they added up to 192 tokens, all in one go. After a quiet upgrade, the first crowd's replies had one token each, so 60 riders waited 7 s, as the tester of this fix found.
 `test_the_first_crowd_after_a_quiet_upgrade_waits_for_no_long_check` shows that.
@@ -43,17 +43,33 @@ It asks the whole fleet file, eight servers at a time, until one vouches for it.
 - If a server of 0.3.0 gives the same replies, the upgraded one checks its own text once, and settles.
 - While any server's replies differ and none has vouched, it makes no tokens, whatever text it has reproduced.
 
-At first the wait had no limit, so a server of 0.3.0 whose engine hung kept a cell of sound engines dark for a minute, as the tester of this fix found.
-One that lets two loans in a row lapse, which takes 4 s, now counts as down. It is still asked, and is waited for again once it answers.
-`test_an_upgrade_does_not_wait_for_a_server_of_the_last_release_whose_engine_hangs` shows that.
+## When no server of 0.3.0 can be asked
 
-To make no tokens while any server of 0.3.0 is about would need no question. But then every upgrade of an idle fleet would stop each cell whose own servers are all upgraded, though no engine had changed.
+At first a server went on without an answer, so that a sound fleet would never wait. A changed engine then still made tokens in three cases, and 0.3.0 could go on with its replies:
+
+- With `lend = false`, 0.3.0 refuses the loan.
+- Every server of 0.3.0 was down, or its engine hung.
+- The changed servers all started together, far from any of 0.3.0, and took themselves for a new fleet.
+
+In each, a changed and an unchanged engine get the same messages. And 0.3.0 goes on with any text that it holds or fetches, whoever made it. So both engines must wait, or the text must be kept from 0.3.0.
+The second was not built: the first upgraded server would have no standby, and no census could finish.
+
+So a server that nobody has vouched for, and that has not reproduced 192 tokens, now waits until it has heard the hash of every server of the fleet file. `status` names the first that is missing.
+A fleet's first hash is chosen under the same rule. A server with a new disk takes the hash from any that has it, and one that had the hash of an earlier engine has heard them all before. Neither waits for a dead server.
+
+That wait first made a failover without lending take over 20 s, since the standbys went through 200 replies of one token. A server that may make no tokens now takes no rest between checks, and picks the replies that show the most in a second.
+It also greets eight servers that it already knows, or one with no copy would never hear that another had settled.
+
+The old test of the third case failed only on a wait: a new fleet's founder asks every server anyway. It now starts from a fleet that 0.3.0 has founded.
 
 ## The tests
 
 In `tests/sim/test_odd_engines.py`: `test_an_upgrade_whose_first_two_servers_come_back_odd_keeps_the_engine_that_made_the_text` and the tests that follow it.
 Those of the last two cases are `test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token` and `test_an_odd_engine_that_gives_the_little_saved_text_does_not_go_on_with_it`.
 Both cases were also run on real processes, against 0.3.0 itself.
+The first of those also covers `lend = false`. The other two cases have `test_odd_servers_make_no_token_while_the_only_server_of_the_last_release_is_down` and `test_odd_servers_that_start_together_far_from_the_last_release_make_no_token`.
+
+Three tests had required a server to go on without an answer, which no safe rule allows. They now require that it names the server that it waits for, and serves once that one answers.
 
 ## What it cost
 
@@ -63,11 +79,15 @@ The greeting has one more field. A server of 0.3.0 checks eight short sequences 
 If nothing can say which engine is right, one odd server stops all that are in doubt and have heard it. That lasts until it is put right or leaves the fleet file
 (`test_engines_that_differ_with_nothing_to_judge_them_by_wait_for_the_operator`).
 
-## What is left
+An upgrade with unchanged engines can now wait too, if no upgraded server holds 192 tokens:
 
-A changed engine with little or no text to check still makes tokens if no server of 0.3.0 can be asked, and one of those may later go on with its reply. These tests are expected to fail:
+| Case | Upgraded servers make no tokens until |
+| --- | --- |
+| `lend = false` | The last server is upgraded, or 0.3.0 has made 192 tokens in a cell that one of them holds. Meanwhile a cell is served only by a server of 0.3.0. |
+| `lend = false` and a dead server | It is back and upgraded, or has left the fleet file |
+| With lending, all of 0.3.0 died or hung before one was asked | One answers, or each is upgraded or has left the fleet file |
 
-- With `lend = false`, 0.3.0 refuses the loan: that case of `test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token`.
-- Every server of 0.3.0 is down, or its engine hangs: `test_odd_servers_make_no_token_while_the_only_server_of_the_last_release_is_down`. To wait for it would let one dead machine stop a fleet that has nothing wrong.
-- The changed servers all start together, and none has a link to one of 0.3.0 or to one in doubt: `test_odd_servers_that_start_together_far_from_the_last_release_make_no_token`.
-  They look like a new fleet. To ask anyway would link every server of each idle fleet to all the others at every start.
+On real processes, the last server of an idle upgrade without lending took 25 s to stop, since no other could take its cell. With six riders, the longest wait was 0.36 s.
+Until a server has a hash, it dials every other at each start, and each second it greets those that it waits for. Built-in models have no hash, and do none of this.
+
+One server's word stands for all of 0.3.0, whose engines were never compared with each other. And a server that has settled asks no other. So a server of 0.3.0 that is put into the fleet file later is not compared until it is upgraded.

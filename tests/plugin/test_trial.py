@@ -134,3 +134,18 @@ def test_a_damaged_hash_of_the_fleet_counts_as_missing_and_never_as_another(serv
     path.write_bytes(path.read_bytes().replace(b"1234567", b"1234566"))
     assert asyncio.run(start()).replies.fleet == 0
     assert "engine-replies is damaged" in caplog.text
+
+
+@pytest.mark.parametrize("had_hash", [False, True])
+def test_a_folder_that_had_the_hash_of_another_engine_waits_for_no_silent_server(server, had_hash):
+    async def start():
+        (await (trial := TrialRecord(server.folder)).load_verifier(server.settings, RealClock(), "a")).close()
+        trial.save()
+        return trial.agreement
+
+    first = asyncio.run(start())
+    if had_hash:
+        first.heard("b", Replies(1234567, 1234567))
+    agreement = asyncio.run(start())
+    agreement.awaited = lambda: ["c"]
+    assert (agreement.replies.fleet, not agreement.objection) == (0, had_hash)

@@ -11,7 +11,6 @@ from simulated import fleet as fleet_on
 from draftcell.cell.agreement import Agreement
 from draftcell.cell.node import Node
 from draftcell.lab.check.target import target_reply
-from draftcell.lab.sim.world import ViolationError
 from draftcell.models.plugin.rehearsal import REQUESTS
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol.peer import Replies
@@ -53,6 +52,11 @@ def engines(monkeypatch):
 def barred(sim):
     alive = [machine for machine in sim.machines.values() if machine.process.alive]
     return [machine.name for machine in alive if "other trial replies" in machine.node.status().problem]
+
+
+def waiting_for(sim, name):
+    alive = [machine for machine in sim.machines.values() if machine.process.alive]
+    return [each.name for each in alive if f"compared with that of {name}" in each.node.status().problem]
 
 
 @pytest.mark.parametrize("odd", ["s0", "s1", "s2"])
@@ -199,8 +203,13 @@ def one_token_replies(count):
     return {"count": count, "reply_tokens": 1, "think_s": 500, "join_s": [0, 10]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each check prefills the prompt again, and drops it")
-@pytest.mark.parametrize(("riders", "token_ms"), [(1, 1), (2, 0.5)])
+TOO_LITTLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="little text, so the dead one is awaited")
+AGAIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each check prefills the prompt, and drops it")
+
+
+@pytest.mark.parametrize(
+    ("riders", "token_ms"), [pytest.param(1, 1, marks=TOO_LITTLE), pytest.param(2, 0.5, marks=AGAIN)]
+)
 def test_a_failover_in_an_upgrade_prefills_a_long_prompt_once_for_its_check_and_its_rider(engines, riders, token_ms):
     assert fail_over_in_an_upgrade(engines, riders, token_ms) < 5
 
@@ -209,7 +218,7 @@ def test_a_failover_in_an_upgrade_waits_for_no_check_of_many_short_replies(engin
     assert fail_over_in_an_upgrade(engines, 3, 0.05, one_token_replies(200)) < 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="checks of short replies slow the prefill of long ones")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the standby must reproduce 192 tokens first")
 def test_a_cold_standby_that_is_still_checking_short_replies_takes_over_long_prompts_in_time(engines):
     assert fail_over_in_an_upgrade(engines, 3, 0.3, one_token_replies(60)) < 5
 
@@ -233,18 +242,17 @@ def test_odd_servers_with_no_text_lend_nothing_during_an_upgrade(engines):
     sim.conclude()
 
 
-UNASKED = pytest.mark.xfail(strict=True, raises=ViolationError, reason="without lending, 0.3.0 checks no trial reply")
 CACHES = pytest.mark.parametrize("model", [{}, {"prefill_token_ms": 0.05}], ids=["no cache", "cache"])
 
 
 @CACHES
-@pytest.mark.parametrize("lend", [True, pytest.param(False, marks=UNASKED)])
+@pytest.mark.parametrize("lend", [True, False])
 def test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token(engines, lend, model):
     engines.last_release, engines.seeds = {"s1", "s2"}, {"s0": ODD}
     sim = fleet_on({"max_batch": 8, "fixed_ms": 60} | model, LONG_REPLIES, lend=lend)
     sim.run_for(8)
     assert len(flowing(sim)) == 6
-    sim.conclude(waits_from_s=sim.now_s, outsiders=True)  # the trial requests are no phone's
+    sim.conclude(outsiders=True)  # the trial requests are no phone's
 
 
 def test_odd_servers_whose_cell_has_no_server_of_the_last_release_make_no_token(engines):
@@ -258,22 +266,108 @@ def test_odd_servers_whose_cell_has_no_server_of_the_last_release_make_no_token(
     assert "s0" in barred(sim)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a server of 0.3.0 that is down cannot be asked")
-def test_odd_servers_make_no_token_while_the_only_server_of_the_last_release_is_down(engines):
+def upgraded_while_one_is_down(engines, seed, lend):
+    """No text is saved, and the riders have just come."""
     engines.last_release = {"s0", "s1", "s2", "s3"}
-    sim = running(LONG_REPLIES | {"join_s": 30}, lend=True, servers=4)
-    sim.faults.kill(sim.machines["s3"])
+    sim = running(LONG_REPLIES | {"join_s": 30}, lend=lend, servers=4)
+    start = sim.faults.kill(sim.machines["s3"])
     for name in ("s0", "s1", "s2"):
         engines.last_release.remove(name)
-        engines.change(sim, name, ODD)
+        engines.change(sim, name, seed)
     sim.run_for(10)
+    return sim, start
+
+
+@pytest.mark.parametrize("lend", [True, False])
+def test_odd_servers_make_no_token_while_the_only_server_of_the_last_release_is_down(engines, lend):
+    sim, _ = upgraded_while_one_is_down(engines, ODD, lend)
+    assert waiting_for(sim, "s3") == ["s0", "s1", "s2"]
+    sim.faults.power_cut()()  # which brings that one back too
+    sim.run_for(10)
+    assert len(flowing(sim)) == 6
+    sim.conclude(waits_from_s=sim.now_s, outsiders=True)
+
+
+def test_an_idle_upgrade_with_lending_does_not_wait_for_a_dead_server(engines):
+    sim, _ = upgraded_while_one_is_down(engines, MODEL_SEED, lend=True)
+    assert len(flowing(sim)) == 6
+    sim.conclude(outsiders=True)
+
+
+@pytest.mark.parametrize("cure", ["upgraded", "removed"])
+def test_an_idle_upgrade_without_lending_waits_for_a_dead_server_until_the_operator_acts(engines, cure):
+    sim, start = upgraded_while_one_is_down(engines, MODEL_SEED, lend=False)
+    assert waiting_for(sim, "s3") == ["s0", "s1", "s2"]
+    if cure == "upgraded":
+        engines.last_release.clear()
+        start()
+    else:
+        for name in ("s0", "s1", "s2"):
+            sim.machines[name].node.reload(replace(sim.fleet, servers=sim.fleet.servers[:3]))
+    sim.run_for(3)
+    assert len(flowing(sim)) == 6
     sim.conclude(waits_from_s=sim.now_s)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="nothing tells them that the fleet is being upgraded")
-def test_odd_servers_that_start_together_far_from_the_last_release_make_no_token(engines):
-    engines.last_release, engines.seeds = {"s9"}, {f"s{n}": ODD for n in range(9)}
-    running(LONG_REPLIES, servers=10, lend=True).conclude()
+@pytest.mark.parametrize("lend", [True, False])
+def test_a_busy_upgrade_does_not_wait_for_a_dead_server(engines, lend):
+    engines.last_release = {"s0", "s1", "s2", "s3"}
+    sim = running(LONG_REPLIES, lend=lend, servers=4)
+    sim.faults.kill(sim.machines["s3"])
+    sim.run_for(3)
+    for name in ("s0", "s1", "s2"):
+        engines.last_release.remove(name)
+        engines.change(sim, name, MODEL_SEED)
+    assert len(flowing(sim)) == 6
+    sim.conclude(outsiders=True)
+
+
+def test_one_long_reply_moves_on_an_upgrade_without_lending_even_for_servers_that_have_no_copy(engines):
+    engines.last_release = {f"s{n}" for n in range(10)}
+    sim = running(LONG_REPLIES | {"count": 1, "join_s": 25}, servers=10)
+    for name in ("s0", "s8"):
+        engines.last_release.remove(name)
+        engines.change(sim, name, MODEL_SEED)
+    assert waiting_for(sim, "s") == ["s0", "s8"]
+    sim.run_for(40)
+    assert engines.kept == {"s0": MODEL_SEED, "s8": MODEL_SEED}
+    sim.conclude()
+
+
+@pytest.mark.parametrize("down", [False, True])
+@pytest.mark.parametrize("lend", [True, False])
+def test_odd_servers_that_start_together_far_from_the_last_release_make_no_token(engines, lend, down):
+    names = [f"s{n}" for n in range(9)]
+    engines.last_release = {*names, "s9"}
+    sim = running(LONG_REPLIES | {"join_s": 15}, servers=10, lend=lend)
+    if down:
+        sim.faults.kill(sim.machines["s9"])
+    engines.last_release, engines.seeds = {"s9"}, dict.fromkeys(names, ODD)
+    for start in [sim.faults.kill(sim.machines[name]) for name in names]:
+        start()
+    sim.run_for(15)
+    assert not [row for row in events(sim, "ack") if row["tokens"]]
+    assert all("that of s9" in sim.machines[name].node.status().problem for name in names)
+    assert not any(engines.kept.values())
+
+
+def test_a_new_disk_in_an_idle_fleet_does_not_wait_for_a_dead_server(engines):
+    sim = running(LONG_REPLIES | {"join_s": 20}, servers=5)
+    sim.faults.kill(sim.machines["s4"])
+    engines.change(sim, "s0", MODEL_SEED, new_disk=True)
+    assert (engines.kept["s0"], waiting_for(sim, "s4")) == (MODEL_SEED, [])
+
+
+@pytest.mark.parametrize("had_hash", [False, True])
+def test_a_fleets_first_hash_waits_for_every_server_and_that_of_a_later_engine_does_not(had_hash):
+    kept = []
+    agreement = Agreement(1, 0, kept.append, had_hash=had_hash)
+    agreement.awaited = lambda: ["c"]
+    agreement.heard("b", Replies(1, 0))
+    assert (kept, not agreement.objection) == ([1] * had_hash, had_hash)
+    agreement.awaited = list  # it has left the fleet file
+    agreement.review(bool)
+    assert (kept, agreement.objection) == ([1], "")
 
 
 @CACHES
@@ -287,19 +381,19 @@ def test_an_upgrade_with_little_text_and_no_changed_engine_makes_no_token_late(e
     for name in ("s0", "s1", "s2"):
         engines.last_release.remove(name)
         engines.change(sim, name, MODEL_SEED)
-        assert not sim.machines[name].node.status().problem
+        assert not ((lend or name == "s2") and any(each.node.status().problem for each in sim.machines.values()))
     assert flowing(sim, 8)
     assert not lend or engines.kept == dict.fromkeys(sim.machines, MODEL_SEED)
     sim.conclude(outsiders=True)
 
 
-def test_an_upgrade_that_turns_lending_on_waits_for_no_server_that_still_refuses_loans(engines):
+def test_an_upgrade_that_turns_lending_on_waits_until_a_server_of_the_last_release_takes_loans(engines):
     engines.last_release = {"s1", "s2"}
     sim = running(LONG_REPLIES | {"join_s": 900})
-    node = sim.machines["s0"].node
-    node.reload(replace(sim.fleet, lend=True))
-    sim.run_for(1)
-    assert not node.status().problem
+    for name, waiting in [("s0", ["s0"]), ("s2", [])]:
+        sim.machines[name].node.reload(replace(sim.fleet, lend=True))
+        sim.run_for(4)
+        assert waiting_for(sim, "s") == waiting
 
 
 def upgraded_beside_a_hung_engine(engines, seed, servers, join_s):
@@ -315,11 +409,16 @@ def upgraded_beside_a_hung_engine(engines, seed, servers, join_s):
 
 
 @pytest.mark.parametrize("servers", [2, 3])
-def test_an_upgrade_does_not_wait_for_a_server_of_the_last_release_whose_engine_hangs(engines, servers):
-    sim, _ = upgraded_beside_a_hung_engine(engines, MODEL_SEED, servers, join_s=15)
+def test_an_upgrade_waits_for_the_only_server_of_the_last_release_while_its_engine_hangs(engines, servers):
+    sim, repair = upgraded_beside_a_hung_engine(engines, MODEL_SEED, servers, join_s=15)
     sim.run_for(17 - sim.now_s)
+    *upgraded, last = sim.machines
+    assert waiting_for(sim, last) == upgraded
+    engines.last_release.clear()
+    repair()
+    engines.change(sim, last, MODEL_SEED)
     assert len(flowing(sim, 2)) == 6
-    sim.conclude(outsiders=True)
+    sim.conclude(waits_from_s=sim.now_s, outsiders=True)
 
 
 def test_a_server_of_the_last_release_whose_engine_hung_is_still_asked(engines):

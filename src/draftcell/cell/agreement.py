@@ -8,7 +8,9 @@ guard, and gives its hash up for one that goes with text.
 Text of the last release has no hash, and no count of servers can say which engine made it. So a server that holds text
 and has no hash, or meets one that may send it such text, is *in doubt*. It keeps no hash until its engine has
 reproduced saved replies (`audit`), or another server has *vouched* for it: one whose hash goes with text, or one of the
-last release that gives the same trial replies (`canvass`). Until then, it makes no tokens while any server's differ.
+last release that gives the same trial replies (`canvass`). Until then, it makes tokens only if it has heard every
+server of the fleet file, and none's differ. A silent one may be of the last release, which would go on with any reply.
+For the same reason, the fleet's first hash is chosen only by a server that has heard them all.
 
 A server with another hash makes no tokens, but still holds its copies, so that no recovery has to wait for it. Text
 passes only between servers that have settled on the same hash, so no reply is continued by an engine that differs.
@@ -24,6 +26,7 @@ from draftcell.replication.context import logger
 
 DIFFERS = "the engine of %s gives other trial replies than this server's, with the same model"
 OTHER_REPLIES = "its engine gives other trial replies than {}, with the same model, so it makes no tokens"
+UNCOMPARED = "its engine makes no tokens until it is compared with that of {}: start, upgrade or remove any such server"
 
 
 class Agreement:
@@ -35,8 +38,12 @@ class Agreement:
         fleet: int = 0,
         keep: Callable[[int], object] = lambda fleet: None,
         trials: Sequence[tuple[Request, list[int]]] = (),
+        had_hash: bool = False,
     ) -> None:
-        """0 is no hash, as of a built-in model. `keep` saves the fleet's for the next start. `own` is of `trials`."""
+        """0 is no hash, as of a built-in model. `keep` saves the fleet's for the next start. `own` is of `trials`.
+
+        If the fleet `had_hash` of an earlier engine, its servers have all been heard before.
+        """
         self.trials = trials
         self.holds_text: Callable[[], bool] = bool
         self.auditing: Callable[[], bool] = bool
@@ -46,6 +53,7 @@ class Agreement:
         self.last_release: dict[str, bool] = {}  # its servers, and whether each has given other trial replies
         self._replies = Replies(own, fleet) if own else None
         self._keep = keep
+        self._all_heard = had_hash
         self._others: dict[str, Replies] = {}
 
     @property
@@ -60,6 +68,13 @@ class Agreement:
         return (ours := self.replies) is not None and ours.doubt
 
     @property
+    def asking(self) -> bool:
+        """It needs the word of one server that can vouch for it, or else that of all."""
+        if (ours := self.replies) is None or self.vouched:
+            return False
+        return ours.doubt or not (ours.fleet or self._all_heard)
+
+    @property
     def objection(self) -> str:
         """Why this server may make no tokens, or nothing."""
         if (ours := self._replies) is None:
@@ -72,8 +87,8 @@ class Agreement:
             return ""
         if disputed := self.disputed():
             return OTHER_REPLIES.format(f"that of {', '.join(disputed)}")
-        if ours.doubt and (awaited := self.awaited()):
-            return f"its engine is being compared with that of {awaited[0]}, and makes no tokens until then"
+        if self.asking and (awaited := self.awaited()):
+            return UNCOMPARED.format(awaited[0] + f" and {len(awaited) - 1} more" * (len(awaited) > 1))
         return ""
 
     def knows(self, name: str) -> bool:
@@ -106,6 +121,10 @@ class Agreement:
             self.last_release = {name: differs for name, differs in self.last_release.items() if in_fleet(name)}
             if self.vouched and not (self.auditing() or self.refuted):
                 self.confirmed()
+        elif self.asking and not self.awaited():
+            self._all_heard = True
+            for name, theirs in list(self._others.items()):
+                self.heard(name, theirs)
 
     def heard(self, name: str, theirs: Replies | None) -> bool:
         """False if that server has settled on another hash. Those of the last release have none to compare."""
@@ -125,6 +144,8 @@ class Agreement:
         shared = theirs.fleet or theirs.own in (ours.own, *(other.own for other in self._others.values()))
         offered = theirs.fleet or theirs.own
         self._others[name] = theirs
+        if not theirs.fleet and self.asking and self.awaited():
+            return True
         if theirs.firm and not ours.firm:
             self.vouched |= offered == ours.own
             # Its own text comes first: the other server may have checked its engine only against text of its own.

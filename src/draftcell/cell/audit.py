@@ -55,17 +55,27 @@ class Audit:
         return True
 
     def _sample(self) -> list[Session]:
-        """From a cell that this server has begun to lead, at once. From any cell, after a rest.
+        """From a cell that this server has begun to lead, at once. From any cell, after a rest for riders' turns.
 
         A reply that is growing is checked again when it has doubled, and at a takeover.
         """
         for scheduler in self._resources.loop.schedulers:
-            if scheduler not in self._looked_at and (sample := _best(scheduler.primary.table.recent(0))):
+            if scheduler not in self._looked_at and (sample := self._best(scheduler.primary.table.recent(0))):
                 return sample
-        if self._clock.time() < self._next_at:
+        if self._clock.time() < self._next_at and not self._agreement.objection:
             return []
         sessions = (session for copy in self._copies.values() for session in copy.table.recent(0))
-        return _best(session for session in sessions if len(session.tokens) >= 2 * self._tried.get(session.id, 0))
+        return self._best(each for each in sessions if len(each.tokens) >= 2 * self._tried.get(each.id, 0))
+
+    def _best(self, sessions: Iterable[Session]) -> list[Session]:
+        """Those that show the most for their prefill. While it may make no tokens, the most for all of their time."""
+        barred, predict = self._agreement.objection, self._resources.cost.predict
+
+        def cost_per_token(session: Session) -> float:
+            prompt = len(session.head.request.text)
+            return (predict(1, 0, prompt) if barred else prompt) / min(len(session.tokens), ENOUGH_TOKENS)
+
+        return nsmallest(AT_ONCE, (session for session in sessions if session.tokens), key=cost_per_token)
 
     def _check(self, sample: list[Session]) -> Iterator[Step]:
         agreement, verifier, prefill = self._agreement, self._resources.verifier, self._resources.prefill
@@ -101,12 +111,3 @@ class Audit:
                 self._submit_next(steps)
 
             self._resources.loop.runner.submit(jobs, reserved, then)
-
-
-def _best(sessions: Iterable[Session]) -> list[Session]:
-    """Those that show the most for their prefill."""
-    return nsmallest(AT_ONCE, (session for session in sessions if session.tokens), key=_prompt_per_token)
-
-
-def _prompt_per_token(session: Session) -> float:
-    return len(session.head.request.text) / min(len(session.tokens), ENOUGH_TOKENS)

@@ -1,12 +1,13 @@
-"""How a server in doubt learns whether the fleet's other engines give its trial replies.
+"""How a server with no hash to rely on learns whether the fleet's other engines give its trial replies.
 
 A server of this release tells its hash on any link. One of the last release has none, but checks any sequence that it
-is lent, so it is sent the trial replies as drafts. Without lending it refuses them, and nothing can be learnt from it.
+is lent, so it is sent the trial replies as drafts. Without lending it refuses them, and its upgrade is awaited.
 """
 
 from array import array
 from dataclasses import dataclass
 from hashlib import blake2b
+from itertools import filterfalse, islice
 
 from draftcell.cell.peers import Peers
 from draftcell.engine.lending.borrower import believed
@@ -20,7 +21,7 @@ from draftcell.sessions.table import TOKEN_TYPE
 NO_CELL = 2**31 - 1
 SERIALS = 2**32  # those of a cell's loans are higher, as they hold its epoch
 AT_ONCE = 8  # servers. The first that agrees is enough.
-MOST_LAPSES = 2  # of loans in a row, after which a server's engine has hung, and it counts as down
+MOST_LAPSES = 2  # of loans in a row, after which a server's engine has hung, and others are asked too
 NOTHING = Lent(NO_CELL, 0, [])  # every release ignores it, but for the echo
 
 
@@ -43,22 +44,25 @@ class Canvass:
         self._greeted_at: dict[str, float] = {}
 
     def awaited(self) -> list[str]:
-        """Those that answer, and may yet show that this server's engine is not the fleet's."""
-        return [name for name in self._reachable() if not self._hung(name)]
+        """Those whose engines this one has not been compared with."""
+        return list(filterfalse(self._peers.agreement.knows, self._others()))
 
     def tick(self, now: float) -> None:
         peers, agreement = self._peers, self._peers.agreement
         agreement.review(peers.fleet.server)
-        if not agreement.in_doubt or agreement.vouched:
+        if not agreement.asking:
             return
-        asked = [*self.awaited()[:AT_ONCE], *filter(self._hung, self._reachable())]
-        # One that differs may be put right, and one that is down may return, with no other reason to call here.
-        for name in (*asked, *agreement.disputed(), *filter(peers.failures.__contains__, self._unknown())):
+        awaited = self.awaited()
+        askable = list(filter(self._askable, awaited))
+        asked = [*islice(filterfalse(self._hung, askable), AT_ONCE), *filter(self._hung, askable)]
+        known = [name for name in self._others() if awaited and agreement.knows(name) and name not in peers.failures]
+        # One that differs may be put right, and others may return, be upgraded or settle, with no reason to call here.
+        for name in (*asked, *agreement.disputed(), *filterfalse(self._askable, awaited), *known[:AT_ONCE]):
             if name in asked and name in agreement.last_release:
                 self._ask(name, now)
             elif now >= self._greeted_at.get(name, -ABSENT_S) + ABSENT_S:
                 self._greeted_at[name] = now
-                peers.send(name, NOTHING)
+                peers.send(name, NOTHING, one_off=True)
         self._progress = {name: each for name, each in self._progress.items() if name in asked}
 
     def lent(self, name: str, lent: Lent, now: float) -> None:
@@ -85,18 +89,20 @@ class Canvass:
     def _hung(self, name: str) -> bool:
         return name in self._progress and self._progress[name].unanswered > MOST_LAPSES
 
-    def _reachable(self) -> list[str]:
+    def _askable(self, name: str) -> bool:
+        """It is not known to be down, or to refuse loans."""
         peers = self._peers
-        told = {name for name, link in peers.outbound.items() if link.settings}
-        refusing = {name for name in told if not peers.shares(name, "lend")}
-        return [name for name in self._unknown() if name not in peers.failures and name not in refusing]
+        told = name in peers.outbound and peers.outbound[name].settings
+        refusing = (told and not peers.shares(name, "lend")) or (
+            name in peers.agreement.last_release and not peers.fleet.lend
+        )
+        return not (refusing or name in peers.failures)
 
-    def _unknown(self) -> list[str]:
+    def _others(self) -> list[str]:
         """The nearest in the fleet file come first."""
-        fleet, me = self._peers.fleet, self._peers.greeting.sender.name
-        names = [server.name for server in fleet.servers] if fleet.lend else []
+        names, me = [server.name for server in self._peers.fleet.servers], self._peers.greeting.sender.name
         at = names.index(me) if me in names else 0
-        return [name for name in names[at:] + names[:at] if name != me and not self._peers.agreement.knows(name)]
+        return [name for name in names[at:] + names[:at] if name != me]
 
     def _ask(self, name: str, now: float) -> None:
         progress = self._progress.setdefault(name, Progress([0] * len(self._peers.agreement.trials)))

@@ -87,6 +87,7 @@ class TrialRecord:
         if found is not None and (kept is None or kept.crc != kept.checksum()):
             log.warning("%s is damaged, so the fleet's hash is learnt again", self._folder / REPLIES_FILE_NAME)
             kept = None
+        had_hash = bool(kept and kept.fleet)
         if kept is None or kept.model != verifier.fingerprint:
             kept = KeptReplies(verifier.fingerprint)
         try:
@@ -104,7 +105,7 @@ class TrialRecord:
             self._unsaved[REPLIES_FILE_NAME] = kept.sealed()
             self.save()
 
-        self.agreement = Agreement(own, kept.fleet, keep, list(zip(REQUESTS, kept.own, strict=True)))
+        self.agreement = Agreement(own, kept.fleet, keep, list(zip(REQUESTS, kept.own, strict=True)), had_hash)
 
     def _read(self, name: str) -> bytes | None:
         with suppress(OSError):
