@@ -29,14 +29,14 @@ An objection now stops only a new session, so asking again is like resuming: `te
 With `lend = false` no other engine was asked, so the reply still ended. It is now passed to a standby, which has its text on disk anyway. So no prompt travels further than before.
 A standby of 0.3.0 refuses, and the reply then gets its error.
 
+With a cache and `standbys = 1`, a reply that was passed on still ended if that standby died, as the tester of that fix found. Until the reserve had taken its place there was no helper, so the reply went back to the primary's engine.
+It now waits at home with no turns, for up to 5 s, as it already did without a cache (`Placement.take_back`). `test_a_reply_that_was_passed_on_outlives_the_only_standby` shows that.
+
 ## What is left
 
 A reply that crashes only the primary's engine ends. Its tokens stay saved, and it can be resumed after a minute or a failover.
 Nothing tells it from one that crashes every engine, and to try that one on a helper would stop the helper's own riders for two restarts.
 To hand the cell over instead would let any request that fails everywhere depose each primary in turn.
-
-With a cache, no lending and `standbys = 1`, a reply that was passed on also ends if that standby dies, although the reserve takes its place. The tester of that fix found this, and no fix has been tried.
-By reading, the reply is put back on the primary's engine in the moment when there is no standby. `test_a_reply_that_was_passed_on_outlives_the_only_standby` is expected to fail.
 
 ## The tests
 
@@ -48,4 +48,5 @@ Then `test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_elsewhere` and
 ## What it cost
 
 A request that fails on every engine is tried on up to three, and may be prefilled on each. In the simulator, with a prompt of 8 kB, its error came after 3.3 s, where it had come within 2 s.
+Where no helper can take it, its error comes 5 s later.
 Without lending it is now tried on a standby too. The checker of histories counts a second verifier without lending as a broken `bench` rule, so it would reject a run with caches in which that happens.

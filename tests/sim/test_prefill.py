@@ -443,7 +443,6 @@ def test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_without_lending(
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes home before the reserve has become the standby")
 def test_a_reply_that_was_passed_on_outlives_the_only_standby():
     sim = running(6, standbys=1, for_s=6, group={"reply_tokens": 3000})
     seat, errors = next(iter(service(sim).scheduler.seats.by_number.values())), errors_of(sim)
@@ -453,7 +452,17 @@ def test_a_reply_that_was_passed_on_outlives_the_only_standby():
         pytest.fail("it was never passed on")
     sim.faults.kill(sim.members()[1])
     sim.run_for(8)
-    assert errors == []
+    assert (errors, len(simulated.flowing(sim))) == ([], 6)
+
+
+def test_a_reply_that_no_helper_can_take_gets_its_error():
+    sim, errors, request = with_one_sick_reply(cache=True, lend=False)
+    for standby in sim.members()[1:]:
+        standby.node.resources.loop.runner.objection = lambda: "its engine makes no tokens"
+    sim.run_for(1)
+    failed = fail_on(sim.primary(), request)
+    sim.run_for(7)
+    assert (errors, len(failed)) == ([("bad_request", "s0")], 2)
 
 
 @pytest.mark.parametrize("cache", [False, True])

@@ -136,8 +136,8 @@ class CellScheduler:
         """The seats that the policy may choose for a turn at home, or None for all."""
         if not self.placement.prefill.needed:
             return self.placement.ready_at_home()
-        growing = self.placement.may_grow()
-        return self.placement.ready if growing is None else self.placement.ready & growing
+        ready, growing = self.placement.checkable(), self.placement.may_grow()
+        return ready if growing is None else ready & growing
 
     def take_at_home(self, room: Room, space: Space) -> list[Turn]:
         turns, placement = self.take(space.now, room), self.placement

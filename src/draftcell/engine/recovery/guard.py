@@ -206,6 +206,7 @@ class RecoveryGuard:
         holdings = self._holdings = Holdings(placement, around.own, helpers.up(), around.lenders)
         placement.stand_ins = [] if around.lenders else around.standbys
         rehost(placement, holdings, now)
+        placement.take_back(now)
         if placement.homeless:
             placement.homeless = False
             placement.prefill.budget.refresh(now)

@@ -46,6 +46,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     if drawn.any():
         drawn = _in_time(holdings, drawn, placement.waits_s(seats, now), pace)
     loose = (host == NOWHERE) | (waiting & (~ordered | ((nearest <= little) & holdings.admitted))) | drawn
+    loose |= passed_on & (host == 0)
     loose |= (shed := _shed(placement, holdings, now))
     if not (loose.any() or waiting.any()):
         return

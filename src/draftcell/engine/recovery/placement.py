@@ -246,7 +246,11 @@ class Placement:
                 if seat in done or text.rank > Rank.NEW or (text.own_missing() <= most and not text.shared_missing()):
                     self.bring_home(seat)
                     most -= self._with_check.get(seat, 0)
-        return None if self.ready.all() else self.ready.copy()
+        return None if (ready := self.checkable()).all() else ready.copy()
+
+    def checkable(self) -> Flags:
+        """Those that are ready at home, and are not waiting there for a helper."""
+        return self.ready & ~self.passed_on() if self._helpers.passed_on else self.ready
 
     def may_grow(self) -> Flags | None:
         """None unless the cache is so full that only the replies that are near their end may run ahead."""
@@ -331,6 +335,13 @@ class Placement:
             seats = self._objected()
             flags[[seats[key] for key in self._helpers.passed_on]] = True
         return flags
+
+    def take_back(self, now: float) -> None:
+        """A text that was passed on waits at home while no helper can host it, but only for as long as a resume."""
+        self._objected()
+        hosted = {key: now for key in self._helpers.passed_on if self.host[self.seats[key]] != HOME}
+        since = self._helpers.passed_on | hosted
+        self._helpers.passed_on = {key: at for key, at in since.items() if now < at + PROMISED_RESUME_S}
 
     def _objected(self) -> Mapping[bytes, int]:
         """Forget the objections to sessions that have gone, and return the seats of all."""
