@@ -124,7 +124,7 @@ class Disk(Protocol):
     """
 
     def load(self) -> dict[int, Stored]:
-        """Each cell's log. A folder that fails its checksums loads as empty."""
+        """Each cell's log. Of a folder that fails its checksums, only what is sound is loaded."""
 
     def archive(self, cell: int) -> ArchiveReader: ...
 

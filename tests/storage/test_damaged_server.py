@@ -41,7 +41,7 @@ def test_a_reply_outlasts_the_same_accident_to_every_folder_and_then_a_power_cut
 
     def mended(name):
         if accident == "cut short":
-            return "listening for phones" in fleet.log(name).partition("starting afresh")[2]
+            return "listening for phones" in fleet.log(name).partition("moved its files to")[2]
         return "written again" in fleet.http(name, "/status")[1]
 
     with real_fleet(tmp_path) as fleet:

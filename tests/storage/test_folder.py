@@ -117,6 +117,19 @@ def test_a_newer_format_is_refused_and_left_alone(tmp_path):
     assert files_bytes(tmp_path) == before
 
 
+def salvaged(path, saved):
+    """The sessions that are left. Each is as it was saved, and the copy does not pass for a whole one."""
+
+    async def load():
+        async with opened(path) as (_, copy):
+            assert not copy.whole
+            return everything(copy)
+
+    left, expected = asyncio.run(load()), {each.session: each for each in saved}
+    assert left == {session: expected[session] for session in left}
+    return left
+
+
 def test_a_file_in_the_folders_place_gets_one_line(tmp_path):
     (tmp_path / "data").write_text("")
     with pytest.raises(UserError, match="cannot use the data folder: Not a directory"):
@@ -135,20 +148,20 @@ def test_a_file_in_the_folders_place_gets_one_line(tmp_path):
     ],
     ids=["a prompt", "a prefix", "cut short", "garbage", "a zeroed page"],
 )
-def test_a_corrupt_folder_is_moved_aside_and_loads_empty(tmp_path, name, damage):
+def test_a_corrupt_folder_is_moved_aside_and_loads_nothing_that_is_damaged(tmp_path, name, damage):
     fill(tmp_path, MIXED)
     (path,) = tmp_path.glob(name)
     path.write_bytes(damaged := damage(path.read_bytes()))
-    assert reopened(tmp_path) == {}
+    left = salvaged(tmp_path, MIXED)
     assert [path.read_bytes() for path in tmp_path.glob(f"corrupt-*/{name}")] == [damaged]
-    fill(tmp_path, [piece(1)])
-    assert list(reopened(tmp_path).values()) == [piece(1)]
+    fill(tmp_path, [more := piece(9999)])
+    assert reopened(tmp_path) == left | {more.session: more}
 
 
 def test_a_missing_segment_is_corruption(tmp_path):
     fill(tmp_path, MIXED)
     next(tmp_path.glob("sessions-*")).unlink()
-    assert reopened(tmp_path) == {}
+    assert 0 < len(salvaged(tmp_path, MIXED)) < len(MIXED)
 
 
 def test_no_flipped_bit_changes_what_is_loaded(tmp_path, monkeypatch):
@@ -168,8 +181,8 @@ def test_no_flipped_bit_changes_what_is_loaded(tmp_path, monkeypatch):
         shutil.copytree(good, path)
         flip(path / FILE_NAME, place, rng.randrange(8))
         loaded = reopened(path)
-        assert loaded in (expected, {}), place
-        outcomes.add(bool(loaded))
+        assert loaded == expected or loaded == salvaged(path, pieces), place
+        outcomes.add(loaded == expected)
         fill(path, [more := piece(99, touched=9)])
         assert reopened(path) == loaded | {more.session: more}, place
         shutil.rmtree(path)
@@ -182,12 +195,12 @@ def test_a_session_whose_row_names_no_segment_is_found_missing(tmp_path, monkeyp
     fill(tmp_path, [piece(n) for n in range(60)], at_once=3)
     with closing(sqlite3.connect(tmp_path / FILE_NAME)) as db, db:
         assert db.execute("UPDATE sessions SET segment = 0 WHERE id = ?", (piece(number).session,)).rowcount == 1
-    assert reopened(tmp_path) == {}
+    assert len(salvaged(tmp_path, [piece(n) for n in range(60) if n != number])) == 59
     assert list(tmp_path.glob("corrupt-*"))
 
 
 @pytest.mark.parametrize("found_by", ["a read", "the check"])
-def test_damage_that_the_start_did_not_reach_restarts_the_server_empty(tmp_path, monkeypatch, found_by):
+def test_damage_that_the_start_did_not_reach_restarts_the_server_without_that_session(tmp_path, monkeypatch, found_by):
     monkeypatch.setattr(contents, "CHECKED_AT_START_BYTES", 0)
     monkeypatch.setattr(folder_module, "CHECK_AFTER_S", 0 if found_by == "the check" else 3600)
     fill(tmp_path, MIXED)
@@ -196,14 +209,15 @@ def test_damage_that_the_start_did_not_reach_restarts_the_server_empty(tmp_path,
 
     async def run():
         restarted = asyncio.Event()
-        async with opened(tmp_path, restart=restarted.set) as (_, copy):
+        async with opened(tmp_path, restart=restarted.set) as (folder, copy):
+            folder.in_memory = lambda: {0: copy.remnant()}
             if found_by == "a read":
                 with pytest.raises(CorruptError):
                     copy.table.get(MIXED[0].session)
             await asyncio.wait_for(restarted.wait(), 20)
 
     asyncio.run(run())
-    assert reopened(tmp_path) == {}
+    assert len(salvaged(tmp_path, MIXED[1:])) == len(MIXED) - 1
     assert len(list(tmp_path.glob("corrupt-*/sessions-*"))) == 1
     assert "its files were moved to corrupt-" in started(tmp_path)[2]
 

@@ -11,7 +11,7 @@ import sqlite3
 import struct
 import zlib
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -150,9 +150,8 @@ class Logs:
         self._entries: dict[int, int] = {}  # in the cell's newest log
 
     def read(self, db: sqlite3.Connection) -> dict[int, list[bytes]]:
-        names = (LOG_NAME.fullmatch(name) for (name,) in db.execute("SELECT name FROM sqlite_master").fetchall())
         bodies: dict[int, list[bytes]] = {}
-        for cell, log in sorted((int(name[1]), int(name[2])) for name in names if name):
+        for cell, log in _logs_in(db):
             rows = db.execute(f"SELECT crc, body FROM log_{cell}_{log} ORDER BY id").fetchall()
             for number, (crc, body) in enumerate(rows, 1):
                 if crc != _checksum(cell, log, number, body):
@@ -178,6 +177,23 @@ class Logs:
         number = self._entries[cell] = self._entries[cell] + 1
         crc = _checksum(cell, logs[-1], number, body)
         return f"{before}INSERT INTO log_{cell:d}_{logs[-1]} VALUES ({number},{crc},x'{body.hex()}')"
+
+
+def sound_entries(db: sqlite3.Connection) -> dict[int, list[bytes]]:
+    """Of a damaged file: each cell's entries that can be reached, and pass their checksums."""
+    bodies: dict[int, list[bytes]] = {}
+    with suppress(CorruptError), checking():
+        for cell, log in _logs_in(db):
+            with suppress(CorruptError), checking():
+                for number, crc, body in db.execute(f"SELECT id, crc, body FROM log_{cell}_{log} ORDER BY id"):
+                    if isinstance(body, bytes) and crc == _checksum(cell, log, number, body):
+                        bodies.setdefault(cell, []).append(body)
+    return bodies
+
+
+def _logs_in(db: sqlite3.Connection) -> list[tuple[int, int]]:
+    names = (LOG_NAME.fullmatch(name) for (name,) in db.execute("SELECT name FROM sqlite_master").fetchall())
+    return sorted((int(name[1]), int(name[2])) for name in names if name)
 
 
 def _create(name: str) -> str:

@@ -25,6 +25,7 @@ from draftcell.storage.contents import Change, Contents, session_files
 from draftcell.storage.damaged import delete_set_aside, last_set_aside, set_aside
 from draftcell.storage.entries import CorruptError
 from draftcell.storage.files import leads_to, lock, reopen, unusable
+from draftcell.storage.salvage import salvage
 from draftcell.storage.writer import Writer
 
 log = logging.getLogger(__name__)
@@ -61,6 +62,7 @@ class DataFolder:
 
     Damage that is found after the start leaves a hole in a copy that others count on. The files are then set aside,
     what memory holds is saved in their place, and `restart` is called, which must end this life of the server.
+    The next start takes back whatever else is sound.
     """
 
     def __init__(self, path: Path, retention_s: int, restart: Callable[[], object]) -> None:
@@ -129,7 +131,7 @@ class DataFolder:
         self._queue.put(None)
         self._thread.join(CLOSE_WITHIN_S)
 
-    def _open(self, retention_s: int) -> tuple[Contents, dict[int, Stored]]:
+    def _open(self, retention_s: int, salvaged: bool = False) -> tuple[Contents, dict[int, Stored]]:
         contents = Contents(self.path, self._lock)
         try:
             if contents.open() == 1:
@@ -144,17 +146,28 @@ class DataFolder:
         except CorruptError as error:
             self._set_aside(error)  # before closing, since closing would play SQLite's log into the evidence
             contents.close()
-            contents = Contents(self.path, self._lock)
-            contents.open()
-            loaded = contents.start()
+            if not salvaged:
+                self._salvage(retention_s, just_now=True)
+            return self._open(retention_s, salvaged=True)
         except BaseException:
             contents.close()
             raise
+        if not (salvaged or contents.lost) and last_set_aside(self.path):  # a second start might not see that loss
+            contents.close()
+            self._salvage(retention_s, just_now=False)
+            return self._open(retention_s, salvaged=True)
         self._report(contents.lost)
         if not self.damage and (aside := last_set_aside(self.path)) is not None:
             self.damage = f"the data folder was corrupt, and its files were moved to {aside.name}"
         os.fsync(self._lock)
         return contents, loaded
+
+    def _salvage(self, retention_s: int, just_now: bool) -> None:
+        try:
+            if (aside := last_set_aside(self.path)) is not None:
+                salvage(aside, self._lock, retention_s, just_now)
+        except (OSError, sqlite3.Error, CorruptError) as error:
+            log.error("%s: cannot take back the sound sessions that were set aside: %s", self.path, error)
 
     def _report(self, lost: str) -> None:
         if lost:
@@ -164,7 +177,7 @@ class DataFolder:
     def _set_aside(self, error: CorruptError) -> None:
         aside = set_aside(self.path, session_files(self.path))
         self.damage = f"the data folder is corrupt ({error})"
-        log.error("%s: moved its files to %s and starting afresh", self.damage, aside)
+        log.error("%s: moved its files to %s", self.damage, aside)
 
     def _damaged(self, error: CorruptError) -> None:
         if self._closing.is_set():

@@ -3,19 +3,19 @@
 import os
 import struct
 import zlib
-from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
 from draftcell.net.clock import RealClock
-from draftcell.ports import ArchiveReader, Compaction, Stored
+from draftcell.ports import Stored
 from draftcell.replication.log_format import Entry, entries
 from draftcell.replication.session_log import SessionLog
 from draftcell.storage import segments
 from draftcell.storage.contents import Contents
 from draftcell.storage.damaged import scratch
 from draftcell.storage.entries import FILE_NAME, CorruptError, check_structure, checking, connect
+from draftcell.storage.waiting_disk import WaitingDisk
 
 HEAD = struct.Struct("<qq?q")
 
@@ -26,7 +26,7 @@ def upgrade(folder: Path, folder_file: int, retention_s: int, intact: bool) -> N
         with closing(Contents(draft, folder_file)) as contents:
             contents.open()
             contents.start()
-            _convert(folder / FILE_NAME, _WaitingDisk(contents), retention_s, intact)
+            _convert(folder / FILE_NAME, WaitingDisk(contents), retention_s, intact)
             contents.settle()  # closing would do the same, but says nothing if the disk is full
         for path in draft.glob(segments.PATTERN):
             path.replace(folder / path.name)
@@ -35,7 +35,7 @@ def upgrade(folder: Path, folder_file: int, retention_s: int, intact: bool) -> N
         os.fsync(folder_file)
 
 
-def _convert(old: Path, disk: "_WaitingDisk", retention_s: int, intact: bool) -> None:
+def _convert(old: Path, disk: WaitingDisk, retention_s: int, intact: bool) -> None:
     """Each entry is taken as a standby takes a write, so the sessions never have to be in memory together."""
     copies: dict[int, SessionLog] = {}
     marks: dict[int, int] = {}
@@ -60,32 +60,3 @@ def _read(old: Path) -> Iterator[tuple[int, Entry]]:
             if crc != zlib.crc32(body, zlib.crc32(HEAD.pack(number, cell, clock is None, clock or 0))):
                 raise CorruptError(f"entry {number} fails its checksum")
             yield cell, entries.decode(body)
-
-
-class _WaitingDisk:
-    """Fills `Disk` with no thread: a write is made at once, and its callback at the next `finish`."""
-
-    def __init__(self, contents: Contents) -> None:
-        self._contents = contents
-        self._callbacks: deque[Callable[[], object]] = deque()
-
-    def load(self) -> dict[int, Stored]:
-        return {}
-
-    def archive(self, cell: int) -> ArchiveReader:
-        return self._contents.reader(cell, lambda _: None)
-
-    def append(self, cell: int, entry: bytes, done: Callable[[], object]) -> None:
-        self._contents.commit([self._contents.appending(cell, entry)])
-        self._callbacks.append(done)
-
-    def compact(self, cell: int, compaction: Compaction, done: Callable[[], object]) -> None:
-        self._contents.commit([self._contents.compacting(cell, compaction)])
-        self._callbacks.append(done)
-
-    def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
-        self._callbacks.append(done)
-
-    def finish(self) -> None:
-        while self._callbacks:
-            self._callbacks.popleft()()

@@ -1,0 +1,97 @@
+"""Takes back all that passes its checksum from files that were set aside.
+
+Damage is often found just when another copy is missing, since a catch-up reads everything. So one bad byte must not
+cost the sessions beside it. A copy that results is never whole, and counts for no more than an old disk.
+"""
+
+import logging
+import shutil
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
+from itertools import chain, islice
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from draftcell.net.clock import RealClock
+from draftcell.ports import Stored
+from draftcell.protocol.peer import Piece
+from draftcell.replication.session_log import SessionLog
+from draftcell.sessions.moves import Moves
+from draftcell.storage.archive_reader import read_rows
+from draftcell.storage.contents import Contents
+from draftcell.storage.damaged import scratch
+from draftcell.storage.entries import FILE_NAME, CorruptError, checking, connect, sound_entries
+from draftcell.storage.segments import Segment, Segments, Span
+from draftcell.storage.waiting_disk import WaitingDisk
+from draftcell.storage.watch import WAL
+
+log = logging.getLogger(__name__)
+
+SAVED_AT_ONCE = 500
+
+
+def salvage(aside: Path, folder_file: int, retention_s: int, just_now: bool) -> None:
+    """Into the folder's copies that have not caught up since. It can be repeated.
+
+    If the files were set aside `just_now`, the folder is empty, and takes each cell's standing from them too.
+    """
+    with scratch(aside.parent, "salvage") as drafts, closing(Contents(aside.parent, folder_file)) as contents:
+        for name in (FILE_NAME, WAL):  # reading them would change the evidence
+            with suppress(FileNotFoundError):
+                shutil.copy(aside / name, drafts)
+        contents.open()
+        loaded, disk = contents.start(), WaitingDisk(contents)
+        with closing(connect(drafts / FILE_NAME)) as db, closing(Segments(aside, folder_file)) as segments:
+            for cell, bodies in sound_entries(db).items():
+                old = SessionLog(cell, disk, RealClock(), Stored(bodies), retention_s)
+                copy = SessionLog(cell, disk, RealClock(), loaded.get(cell, Stored([])), retention_s)
+                if just_now:
+                    _take_standing(copy, old)
+                # Otherwise it has been emptied since, or the files were another copy's, with other seconds.
+                same = copy.in_step_epoch >= old.in_step_epoch and copy.table.lines == old.table.lines
+                if (just_now or cell in loaded) and same and not copy.whole:
+                    logged = [session.piece(0) for session in old.table.sessions.values()]
+                    archived = _archived(db, segments, aside, cell, old.table.archive.moves)
+                    count = _take(copy, disk, chain(logged, archived))
+                    log.warning("cell %d: took %d sound sessions back from %s", cell, count, aside.name)
+
+
+def _take_standing(copy: SessionLog, old: SessionLog) -> None:
+    copy.record, copy.removed, (copy.in_step_epoch, copy.in_step_seq) = old.record, old.removed, old.progress
+    copy.table.clock, copy.table.lines = old.table.clock, old.table.lines
+    copy.table.expire(old.table.mark)
+    copy.erase(old.table.erasures)
+
+
+def _take(copy: SessionLog, disk: WaitingDisk, pieces: Iterator[Piece]) -> int:
+    table, count = copy.table, 0
+    live = (each for each in pieces if each.touched >= table.mark)
+    while True:
+        page = list(islice(live, SAVED_AT_ONCE))
+        table.clock = max([table.clock, *(each.touched for each in page)])
+        taken = [each for each in page if table.merge(each) and each.session in table.sessions]
+        copy.save(taken)
+        disk.finish()
+        count += len(taken)
+        if not page:
+            return count
+
+
+def _archived(db: sqlite3.Connection, segments: Segments, aside: Path, cell: int, moves: Moves) -> Iterator[Piece]:
+    """A file's name says as much as its row in the index, and is less often damaged."""
+    for path in aside.glob(f"sessions-{cell}-*"):
+        with suppress(ValueError), _unreadable():
+            since, until, number = map(int, path.name.split("-")[2:])
+            segments.open = {number: Segment(Span(number, cell, since, until), path, 0)}
+            for row in db.execute("SELECT * FROM sessions WHERE segment = ?", (number,)):
+                with _unreadable():
+                    for piece in read_rows(db, segments, [row]):
+                        yield replace(piece, touched=moves.get(piece.touched, piece.touched))
+
+
+@contextmanager
+def _unreadable() -> Iterator[None]:
+    with suppress(CorruptError), checking():
+        yield
