@@ -8,7 +8,7 @@ from contextlib import closing, contextmanager
 import psutil
 import pytest
 from folders import RECORD, everything, fill, no_restart, opened, piece, reopened, synced, take
-from real_fleet import contents, real_fleet, resumed, until
+from real_fleet import contents, first_tokens, real_fleet, resumed, until
 
 from draftcell.client import Request
 from draftcell.errors import UserError
@@ -128,16 +128,8 @@ def test_no_write_is_done_and_the_server_starts_again_only_when_there_is_room(cr
 def test_a_recovery_takes_the_only_copy_from_a_full_disk_whose_server_carries_on_later(tmp_path):
     request = Request("Next train to Harrow?", 2, 200)
 
-    async def first_tokens():
-        async with fleet.client("rider") as client:
-            reply = client.ask(request)
-            async for _ in reply:
-                if len(reply.tokens) >= 20:
-                    break
-            return reply.tokens[:]
-
     with real_fleet(tmp_path) as fleet:
-        seen = asyncio.run(first_tokens())
+        seen = asyncio.run(first_tokens(fleet, request))
         for name in "abc":
             fleet.kill(name)
         for name in "bc":
