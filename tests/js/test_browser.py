@@ -17,7 +17,12 @@ import threading
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from tools import need
+
+from draftcell.lab.cluster.fleet import FLEET_FILE
+from draftcell.lab.cluster.local_cell import prepare_fleet
+from draftcell.settings import save_fleet
 
 pytestmark = [pytest.mark.cluster, pytest.mark.timeout(120)]
 
@@ -54,8 +59,13 @@ def running(*command, cwd):
 
 @pytest.fixture
 def cell(tmp_path):
-    """Each server's address and process id, the primary's first."""
-    options = "--port", ten_free_ports()
+    """Each server's address and process id, the primary's first.
+
+    Its turns are slow enough for drafts. Those of the default verifier overtake a browser's on a busy machine.
+    """
+    fleet = prepare_fleet(tmp_path, None, None, ten_free_ports())
+    save_fleet(tmp_path / FLEET_FILE, replace(fleet, model=replace(fleet.model, fixed_ms=150)))
+    options = "--data", tmp_path
     with running(sys.executable, "-um", "draftcell", "up", *options, cwd=tmp_path) as up:
         rows = (re.search(r"(primary|standby) +(ws://\S+) +pid (\d+)", line) for line in up.stdout)
         found = sorted(row.groups() for _, row in zip(range(3), filter(None, rows), strict=False))
