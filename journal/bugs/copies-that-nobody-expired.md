@@ -65,3 +65,8 @@ To those two, it looks just like a stopped cell whose other servers are down. Th
 Once they have served, the note cannot be applied: it would delete the replies of that same second.
 
 With one standby and no reserve, a primary that did read both fleet files takes the cell back without a census, and so keeps its copy. A second test shows that. Its new epoch is in step before it hears the note, which then looks like one from an old disk.
+
+## A wrong sentence
+
+For a time the manual said that time out of the fleet file counts towards expiry. Two testers showed that a shorter absence than `retention_s` counts for nothing. That is as in 0.3.0, whose manual says that a cell which is not served expires nothing.
+The sentence was put right, and the code was not changed: each server could only time the absence alone, and one wrong fleet file would then expire saved replies.

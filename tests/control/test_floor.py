@@ -47,3 +47,7 @@ def test_seats_can_be_limited_to_those_who_can_have_the_floor(named, seats):
     floor = settled(1000, 1e4, floor_tokens_s=named, admit_to_floor=True)
     assert floor.seats == pytest.approx(seats, abs=1) and floor.tokens_s == pytest.approx(named or 5)
     assert settled(1000, 1e4, floor_tokens_s=named).seats > 1000
+
+
+def test_a_tiny_floor_limits_no_seat():
+    assert settled(1000, 1e4, floor_tokens_s=1e-320, admit_to_floor=True).seats > 1000

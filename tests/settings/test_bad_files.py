@@ -136,3 +136,9 @@ def test_records_that_are_not_a_database(tmp_path):
     (fleet := tmp_path / "fleet.toml").write_text('cells = []\nservers = [{name = "a"}, {name = "b"}]')
     with pytest.raises(UserError, match=r"records\.sqlite: file is not a database"):
         switch_model(fleet=fleet)
+
+
+def test_a_public_key_in_place_of_a_secret_is_refused_by_name(tmp_path):
+    (path := tmp_path / "secret-2").write_text("ssh-rsa " + "A" * 64)
+    with pytest.raises(UserError, match="secret-2: this is a key"):
+        Credentials(None, [str(path)])

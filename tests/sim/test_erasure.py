@@ -9,6 +9,7 @@ from draftcell.cell.erasure import Erasing
 from draftcell.protocol import phone as wire
 from draftcell.protocol.admin import Erasure
 from draftcell.replication import marks
+from draftcell.replication.standby import Standby
 
 FINISHED = wire.Request("private and finished", seed=1, max_tokens=3)
 RUNNING = wire.Request("private and running", seed=2, max_tokens=3000)
@@ -245,3 +246,24 @@ def test_an_erasure_in_a_cell_that_is_out_of_the_fleet_file_outlasts_old_disks()
     put_back(sim, fleet, backups)
     sim.run_for(5)
     assert holders(sim) == []
+
+
+def test_a_write_that_arrives_after_the_erasure_puts_no_text_in_an_empty_copy(monkeypatch):
+    sim = running({"count": 1, "reply_tokens": 2, "think_s": 300}, servers=4, retention_s=15)
+    sim.run_until(lambda: not any(each.node.copies[0].table for each in sim.members()), 60, "every session to expire")
+    reserve, receive, held = sim.machines[sim.record(0).reserve.name], Standby.receive, []
+    copy = reserve.node.copies[0]
+    monkeypatch.setattr(
+        Standby, "receive", lambda *step: held.append(step) if step[0]._copy is copy else receive(*step)
+    )
+    probe = Probe(sim)
+    probe.ask(FINISHED)
+    probe.finish()
+    late = list(held)
+    before = erase(sim, sim.primary()).before
+    Erasing(reserve.node, Erasure("probe", before))
+    assert any(getattr(message, "pieces", None) for *_, message in late)
+    for step in late:
+        receive(*step)
+    sim.run_for(0.2)
+    assert not copy.table and reserve.name not in holders(sim)

@@ -439,3 +439,47 @@ def test_a_copy_that_returns_during_a_takeover_brings_back_nothing_that_was_eras
     start()
     sim.run_for(5)
     assert not resumable(sim)
+
+
+def test_a_spare_drops_its_text_although_each_census_sets_its_clock():
+    sim = running(QUIET, servers=5, retention_s=20)
+    start = sim.faults.kill(sim.machines["s3"])
+    sim.run_for(5)
+    ask_and_leave(sim)
+    start()
+    sim.run_for(3)
+    assert "s4" in holders(sim)
+    for _ in range(4):
+        sim.faults.inject("power_cut")()
+        sim.run_for(14)
+    assert holders(sim) == []
+
+
+def backed_up_with_a_reply():
+    sim = running(QUIET, retention_s=15)
+    ask_and_leave(sim)
+    sim.run_for(3)
+    return sim, backups(sim)
+
+
+def test_a_record_that_was_rebuilt_still_keeps_an_erased_reply_from_returning_on_old_disks():
+    sim, folders = backed_up_with_a_reply()
+    erase(sim)
+    sim.run_for(25)
+    sim.store.restore({})
+    sim.faults.inject("power_cut")()
+    sim.run_for(2)
+    sim.faults.go_on_without()
+    sim.run_until(sim.whole, 8, "the record to be rebuilt")
+    restart_from(sim, folders)
+    assert not resumable(sim)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record is not written each time that the mark rises")
+def test_an_expired_reply_does_not_return_when_every_disk_is_old():
+    sim, folders = backed_up_with_a_reply()
+    sim.run_for(25)
+    if resumable(sim):
+        pytest.fail("it has not expired")
+    restart_from(sim, folders)
+    assert not resumable(sim)

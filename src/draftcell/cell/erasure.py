@@ -7,6 +7,7 @@ from draftcell.ports import Reading
 from draftcell.protocol.admin import Erased, Erasure
 from draftcell.replication.marks import has_erasure, with_erasure
 from draftcell.replication.primary import Primary
+from draftcell.replication.standby import Standby
 from draftcell.sessions.lines import AHEAD_S, erasure_second
 from draftcell.sessions.table import owner
 
@@ -24,14 +25,15 @@ class Erasing:
         self._name = name = owner(erasure.phone)
         for number, copy in node.copies.items():
             cell = node.cells.get(number)
-            if cell is not None and isinstance(primary := cell.replica.role, Primary):
+            role = cell and cell.replica.role
+            if cell is not None and isinstance(primary := role, Primary):
                 if number not in self.before and cell.serving:
                     self.before[number] = erasure_second(copy.table)
                     self.unconfirmed.add(number)
                 self._led[number] = primary
                 self.sessions += primary.erase({name: self.before.get(number, 0)})
                 primary.write([], partial(self.unconfirmed.discard, number))
-            elif copy.table:
+            elif copy.table or (isinstance(role, Standby) and role.streaming):  # a write may be on its way
                 # A cell that has left the fleet file has no primary, and its clock has stopped.
                 copy.erase({name: self.before.get(number, 0) if cell else copy.table.clock + AHEAD_S})
                 copy.save([])

@@ -66,5 +66,6 @@ class Removals:
         self.still_held(theirs.cell)
         copy, record = self._copies[theirs.cell], newest_of(absence.record, theirs.known)
         absence.record, counted = record, record is not None and self._name in record.holders
-        if not counted and copy.table and min(absence.seconds, theirs.clock - copy.table.clock) > copy.retention_s:
+        waited = absence.seconds > copy.retention_s
+        if not counted and copy.table and waited and copy.table.expired_by(theirs.clock, copy.retention_s):
             copy.discard()

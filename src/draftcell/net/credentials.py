@@ -31,8 +31,7 @@ class Credentials:
 
     def __init__(self, secret_file: str | None, others: Iterable[str] = (), revoked: Iterable[str] = ()) -> None:
         """Tokens are signed with the first secret, and accepted if signed with any."""
-        secrets = [_read_secret(Path(name)) for name in (secret_file, *others) if name]
-        self._secrets = {sha256(secret).digest(): jwt.Key.load(secret, "HS256") for secret in secrets}
+        self._secrets = dict(_read_secret(Path(name)) for name in (secret_file, *others) if name)
         self._revoked = frozenset(revoked)
 
     def become(self, newer: "Credentials") -> None:
@@ -134,8 +133,14 @@ def _too_early(reason: str) -> TokenError:
     return TokenError(reason)
 
 
-def _read_secret(path: Path) -> bytes:
+def _read_secret(path: Path) -> tuple[bytes, jwt.Key]:
+    """Its digest, and the key."""
     secret = read_text(path).strip().encode()
     if len(secret) < LEAST_SECRET_BYTES:
         raise UserError(f"{path}: the secret must have at least {LEAST_SECRET_BYTES} characters")
-    return secret
+    try:
+        return sha256(secret).digest(), jwt.Key.load(secret, "HS256")
+    except jwt.InvalidKeyError:
+        raise UserError(
+            f"{path}: this is a key or certificate, not a secret: make one with `draftcell secret`"
+        ) from None

@@ -17,7 +17,7 @@ class Marks(Struct, frozen=True, omit_defaults=True):
     """They are stored as further fields of the record, but do not travel with it in every write."""
 
     erasures: Erasures = {}
-    expired: int = 0  # the expiry mark that made the earlier erasures needless
+    expired: int = 0  # the expiry mark when the others last changed, which stands for all earlier erasures
     lines: Lines = {}  # so that a line which begins on blank disks is known to come after them
 
     @classmethod
@@ -30,11 +30,10 @@ class Marks(Struct, frozen=True, omit_defaults=True):
     def updated(self, table: Table) -> "Marks":
         """With the table's erasures, the oldest first if there are too many, and without those that have expired."""
         live = {name: before for name, before in self.erasures.items() if before > table.mark}
-        expired = self.expired if len(live) == len(self.erasures) else max(self.expired, table.mark)
         for name, before in sorted(table.erasures.items(), key=lambda erasure: erasure[1]):
             if name in live or len(live) < MOST_ERASURES:
                 live[name] = max(before, live.get(name, 0))
-        return Marks(live, expired, table.lines)
+        return Marks(live, max(self.expired, table.mark), table.lines)
 
     def apply(self, copy: SessionLog) -> None:
         """A restored store may hold another line's marks, so they are met like a copy.

@@ -126,7 +126,7 @@ class Replica:
             return
         comparable = not lines.behind(copy.table, lines.Summary(theirs.lines, theirs.clock, {}))
         waited = now - (election.spare_since or now) > copy.retention_s
-        if theirs.clock > copy.table.clock + copy.retention_s and (comparable or waited):
+        if copy.table.expired_by(theirs.clock, copy.retention_s) and (comparable or waited):
             role.discard()
 
     def _from_primary(self, sender: Member, message: peer.FromPrimary) -> None:

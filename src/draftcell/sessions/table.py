@@ -252,9 +252,16 @@ class Table:
             listing |= rows
         return listing
 
+    def seconds(self) -> list[int]:
+        """In which its sessions were last touched."""
+        return [*self.archive.totals, *(session.touched for session in self.in_memory())]
+
+    def expired_by(self, clock: int, retention_s: int) -> bool:
+        """Its own clock says less, since any primary that merges this copy sets that."""
+        return clock > max(self.seconds(), default=0) + retention_s
+
     def touched_since(self, since: int) -> list[Session]:
-        seconds = [*self.archive.totals, *(session.touched for session in self.in_memory())]
-        return self.touched_in([second for second in seconds if second >= since])
+        return self.touched_in([second for second in self.seconds() if second >= since])
 
     def touched_in(self, seconds: Collection[int]) -> list[Session]:
         wanted, reader = set(seconds), self.archive.reader
@@ -271,7 +278,7 @@ class Table:
 
     def walk(self) -> Iterator[list[Session]]:
         """Every session, in steps. The table may change between them, and a session may then come twice."""
-        second = min([self.clock, *self.archive.totals, *(session.touched for session in self.in_memory())])
+        second = min([self.clock, *self.seconds()])
         while seconds := self.first_seconds(range(second, self.clock - LAST_STEP_S), WALK_SESSIONS):
             yield self.touched_in(seconds)
             second = seconds[-1] + 1

@@ -49,7 +49,7 @@ class RateFloor:
         if self._limits_seats and wanted:
             # A seat cannot be taken back, so this counts on no more than turns have really given.
             tokens_s = min(len(tokens) * affordable, FLOOR_SLOTS * slots_s * (1 + FLOOR_MATCHES * matched))
-            self.seats = min(int(tokens_s / wanted), MAX_SEATS)
+            self.seats = int(min(tokens_s / wanted, MAX_SEATS))
         elif self._named is None:
             wanted = cheap_floor(rates, tokens, losses, MOST_COST * slots_s * (1 + matched))
         step = min(SMOOTHING * elapsed_s, MOST_STEP) * (min(wanted, affordable) - self.tokens_s)
