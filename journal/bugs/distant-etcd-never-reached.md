@@ -15,12 +15,12 @@ which dropped every connection, and all began again. A dial also ended with the 
 
 ## The fix
 
-All who ask before a question is sent share it, so an anchor's queue holds two at most. Up to four dials to a member go on for 8 s, and their connections are kept for the next try.
+All who ask before a question is sent share it, so an anchor's queue holds two at most. Dials go on for 8 s, and their connections are kept for the next try.
 
 ## What failed
 
 At first every dial lasted that long. While etcd stalled, each server piled up about 400, and their TLS handshakes at its return held up running replies for 2 to 5 s, as the tester of this fix found with eight servers on four cores.
-Now four dials to each member may outlast their tries (`test_dials_to_a_silent_member_do_not_pile_up`).
+Letting only four outlast their tries [was not enough for etcd](abandoned-dials-slow-etcd.md), so calls now share their dials.
 
 ## The test
 
@@ -28,4 +28,4 @@ Now four dials to each member may outlast their tries (`test_dials_to_a_silent_m
 
 ## What it cost
 
-A member that is silent has up to four more dials pending.
+A member that is silent has up to 20 dials pending from each server.

@@ -16,6 +16,8 @@ from tools import need
 from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.settings import RecordSettings
+from draftcell.storage import etcd_pool
+from draftcell.storage.etcd_connections import Connections
 from draftcell.storage.store import StoreError
 
 EMPTY = {"header": {"cluster_id": "1"}, "responses": [{}, {}]}
@@ -176,17 +178,27 @@ async def test_a_reload_logs_in_again_if_the_token_that_it_kept_has_expired(tmp_
 
 @in_loop
 async def test_dials_to_a_silent_member_do_not_pile_up():
-    readers, writers = [], []
-
-    def accept(reader, writer):
-        readers.append(asyncio.create_task(reader.read()))  # which ends when the dial is given up
-        writers.append(writer)
-
-    async with await asyncio.start_server(accept, "127.0.0.1", 0) as server:
+    writers = []
+    async with await asyncio.start_server(lambda _, writer: writers.append(writer), "127.0.0.1", 0) as server:
         url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
         async with closing_store(RecordSettings(etcd=(url,))) as store:
             await asyncio.gather(*map(store.look, range(40)), return_exceptions=True)
-            _, pending = await asyncio.wait(readers, timeout=2)
         for writer in writers:
             writer.close()
-    assert len(pending) < 10 < len(readers)
+    assert 0 < len(writers) < 10  # a stalled member has work to do even for dials that were given up
+
+
+@in_loop
+async def test_dials_that_are_never_answered_do_not_keep_a_member_from_being_reached(monkeypatch):
+    async def handle(request):
+        return web.json_response(EMPTY)
+
+    async def lost(*_):
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(etcd_pool, "CONNECT_WITHIN_S", 600)
+    async with member(handle) as port, closing_store(RecordSettings(etcd=(f"http://127.0.0.1:{port}",))) as store:
+        with monkeypatch.context() as patch:
+            patch.setattr(Connections, "_connect", lost)
+            await asyncio.gather(*map(store.look, range(8)), return_exceptions=True)
+        assert await store.read(0) is None

@@ -3,18 +3,17 @@
 import asyncio
 import json
 import ssl
-from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
-from draftcell.storage.etcd_connections import CONNECT_WITHIN_S, FAILURES, Connection, Connections, EndedError
+from draftcell.storage.etcd_connections import FAILURES, Connections, EndedError
+from draftcell.storage.etcd_pool import Pool
 from draftcell.storage.store import TRY_FOR_S, StoreError
 
 # With this, a member that has no leader refuses at once instead of holding the call through an election.
 HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
-LASTING_DIALS = 4
 ANOTHER_ERA = "every connection to it was lost since this was decided"
 SILENT = "no answer in time"
 UNAVAILABLE = "HTTP 503"  # as in an election
@@ -83,16 +82,15 @@ class EtcdMember:
     def __init__(self, connections: Connections, url: str, credentials: EtcdCredentials, token: str = "") -> None:
         self.url = url.rstrip("/")
         self._connections = connections
-        self._idle: list[Connection] = []
+        self._pool = Pool(connections, self.url)
         self._login: asyncio.Task[str] | None = None
         self._calls: set[asyncio.Task[Transaction | str]] = set()
-        self._dials: set[asyncio.Task[None]] = set()
         self.use(credentials, token)
 
     def use(self, credentials: EtcdCredentials, token: str) -> None:
         """With no token, the next call logs in afresh."""
         self._credentials, self._token = credentials, token
-        self._drop_idle()
+        self._pool.use(credentials.tls)
 
     def token_for(self, credentials: EtcdCredentials) -> str:
         """A login costs etcd a password's hash, and a whole fleet reloads together."""
@@ -109,16 +107,16 @@ class EtcdMember:
         # Shielded too, so that a token that hangs is found out even while another member answers first.
         self._calls.add(call := asyncio.create_task(self._transact(transaction, era)))
         call.add_done_callback(self._calls.discard)
-        return await asyncio.shield(call)
+        try:
+            return await asyncio.shield(call)
+        finally:
+            if call in self._pool.waiting:  # so it has not been sent
+                call.cancel()
 
     def close(self) -> None:
-        for task in filter(None, (self._login, *self._calls, *self._dials)):
+        for task in filter(None, (self._login, *self._calls)):
             task.cancel()
-        self._drop_idle()
-
-    def _drop_idle(self) -> None:
-        while self._idle:
-            self._connections.drop(self._idle.pop())
+        self._pool.empty()
 
     async def _transact(self, transaction: object, era: int | None) -> Transaction | str:
         token = self._token
@@ -139,42 +137,15 @@ class EtcdMember:
             return _explain(error)
         return ""
 
-    async def _dial(self) -> None:
-        """A few outlast a try that gives up, since a distant member would otherwise never be reached.
-
-        The rest end with their tries, or a stalled member's return would set off hundreds of handshakes at once.
-        """
-
-        async def dial() -> None:
-            credentials = self._credentials
-            async with asyncio.timeout(CONNECT_WITHIN_S):
-                connection = await self._connections.connect(self.url, credentials.tls)
-            if credentials is self._credentials:
-                self._idle.append(connection)
-            else:
-                self._connections.drop(connection)
-
-        def forget(task: asyncio.Task[None]) -> None:
-            self._dials.discard(task)
-            with suppress(asyncio.CancelledError):
-                task.exception()  # which nobody may be waiting for
-
-        if len(self._dials) >= LASTING_DIALS:
-            await dial()
-            return
-        self._dials.add(dialling := asyncio.create_task(dial()))
-        dialling.add_done_callback(forget)
-        await asyncio.shield(dialling)
-
     async def _post(self, call: str, body: object, era: int | None = None) -> tuple[bytes, int]:
         headers = HEADERS | ({"Authorization": self._token} if self._token else {})
         connections = self._connections
         connections.tend(self._credentials.tls)
-        async with asyncio.timeout(TRY_FOR_S):
+        async with asyncio.timeout(TRY_FOR_S) as limit:
             while True:
-                while not self._idle:
-                    await self._dial()
-                connection, credentials, answered = self._idle.pop(), self._credentials, False
+                connection, credentials, answered = await self._pool.take(), self._credentials, False
+                if not limit.expired():  # a call that is cut short costs its connection
+                    limit.reschedule(asyncio.get_running_loop().time() + TRY_FOR_S)
                 try:
                     if era not in (None, connections.era):
                         raise StoreError(ANOTHER_ERA)
@@ -186,7 +157,7 @@ class EtcdMember:
                     pass
                 finally:
                     if answered and credentials is self._credentials:
-                        self._idle.append(connection)
+                        self._pool.give_back(connection)
                     else:
                         connections.drop(connection)
         if status != 200:
