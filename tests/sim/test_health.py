@@ -1,9 +1,11 @@
 """What an operator is told: the worst true thing, with its cause, and nothing while all is well."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 from sim.test_prefill import running as prefilling
-from simulated import LONG, Probe, running
+from simulated import LONG, Probe, flowing, running
 from warm import shared
 
 from draftcell.net.admin_client import AdminError
@@ -193,3 +195,24 @@ def test_a_spare_does_not_call_a_served_cell_leaderless_while_the_record_store_i
     sim.run_for(15)
     assert state(sim).serving
     assert [causes(sim, name) for name in sim.machines] == [["records"]] * 6
+
+
+@pytest.mark.parametrize(("standbys", "lost"), [(1, "s0 s1"), (1, "s0 s2"), (2, "s0 s1 s2")])
+def test_a_cell_that_has_lost_too_many_servers_names_them_and_the_way_on(standbys, lost):
+    sim = running(servers=5, standbys=standbys, for_s=3)
+    for name in lost.split():
+        sim.faults.inject("kill", sim.machines[name])
+    assert not flowing(sim, 3)
+    assert f"`draftcell recover --without {lost}`" in state(sim).note
+    for machine in sim.machines.values():
+        if machine.process.alive:
+            sim.call(machine, partial(machine.node.recover, 0, lost.split()))
+    sim.run_for(4)
+    assert len(flowing(sim)) == 6 and state(sim).serving
+
+
+def test_no_recovery_is_advised_while_a_standby_can_take_over():
+    sim = shared(running)
+    sim.faults.inject("pause")
+    answers = {name: machine.node.status() for name, machine in sim.machines.items()} | {"s0": AdminError("silent")}
+    assert overview(sim.fleet, answers).cells[0].note == "its primary, s0, does not answer"

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from draftcell.net.admin_client import AdminError
 from draftcell.protocol.admin import CellStatus, Concern, ServerStatus
+from draftcell.replication.claims import lacking
 from draftcell.settings import CellSettings, Fleet
 
 
@@ -47,14 +48,16 @@ def overview(fleet: Fleet, answers: Mapping[str, ServerStatus | AdminError]) -> 
         for report in answer.cells if isinstance(answer, ServerStatus) else []:
             reports.get(report.cell, {})[name] = report
     wanted = min(fleet.standbys, len(fleet.servers) - 1)
-    cells = [_cell(cell, reports[cell.id], wanted) for cell in fleet.cells]
+    up = {name for name, answer in answers.items() if isinstance(answer, ServerStatus)}
+    down = {cell.id: [name for name in fleet.candidates(cell) if name not in up] for cell in fleet.cells}
+    cells = [_cell(cell, reports[cell.id], wanted, down[cell.id]) for cell in fleet.cells]
     servers = [_server(name, answer) for name, answer in answers.items()]
     for cell in cells:
         _add_worst_concern(cell, servers)
     return Overview(sum(c.phones for c in cells), sum(c.goodput_tokens_s for c in cells), cells, servers)
 
 
-def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standbys: int) -> CellView:
+def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standbys: int, down: list[str]) -> CellView:
     # A deposed primary may not know it yet, so only the highest epoch is believed.
     epoch = max((report.epoch for report in reports.values()), default=0)
     current = {name: report for name, report in reports.items() if report.epoch == epoch}
@@ -63,6 +66,9 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
     if view.primary is None:
         named = next((report.primary for report in current.values() if report.primary), None)
         silent = f"its primary, {named}, does not answer" if named else "none of its servers answers"
+        # Only the primary and the standbys run an election, so with all of them lost no server says what is needed.
+        if named in down and all(report.role in ("reserve", "spare") for report in reports.values()):
+            silent += f", nor does any standby, so recovery needs {lacking(down)}"
         view.note = next((f"waiting: {r.waiting_for}" for r in current.values() if r.waiting_for), silent)
         return view
     lead = current[view.primary]

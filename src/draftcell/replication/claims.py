@@ -164,7 +164,8 @@ def _unconfirmed(poll: Poll, record: Record, witnesses: list[str]) -> str:
     # Where acks may have skipped this server, it could do nothing without another that the record names.
     named = [member.name for member in (record.primary, *record.backers) if member != poll.me]
     if record.skips and not set(witnesses) & set(named):
-        return f"acks may have skipped this server, so a takeover needs {' or '.join(named)}"
+        way_on = f", and a recovery needs {lacking(poll.awaited)}" if poll.awaited else ""
+        return f"acks may have skipped this server, so a takeover needs {' or '.join(named)}{way_on}"
     return ""
 
 
