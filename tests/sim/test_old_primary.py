@@ -1,11 +1,15 @@
 """In mid-upgrade s0 still runs the last release, which keeps in its record what this one would take out."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 from simulated import flowing, running
 
-from draftcell.replication import stored_record
+from draftcell.protocol import peer
+from draftcell.replication import stored_record, streams
+from draftcell.replication.follower import Follower
 from draftcell.replication.in_sync import InSyncSet
 
 
@@ -46,3 +50,25 @@ def test_a_cell_that_the_last_release_recovered_without_a_server_outlives_its_pr
     sim.faults.inject("kill")()
     sim.run_for(3)
     assert flowing(sim)
+
+
+@pytest.mark.parametrize("only_copy", [False, True])
+def test_a_full_disk_gives_its_copy_to_a_recovery_that_the_last_release_leads(monkeypatch, only_copy):
+    """Its call does not say that the copy is needed, and it sends sessions to a stalled disk as to any other."""
+    sim = running(servers=4, for_s=3)
+    full, others = sim.machines["s1"], [sim.machines[name] for name in ("s0", "s2", "s3")]
+    make_room = sim.faults.inject("full_disk", full)
+    sim.run_for(0 if only_copy else 3)  # the others get ahead of it
+    old = SimpleNamespace(**vars(peer) | {"Lead": lambda *fields: peer.Lead(*fields[:-1])})
+    monkeypatch.setattr(streams, "peer", old)
+    monkeypatch.setattr(Follower, "stalled", False)
+    starts = [sim.faults.inject("wipe" if only_copy else "kill", machine) for machine in others]
+    sim.run_for(3)
+    for start in starts:
+        start()
+    sim.run_for(4)
+    assert len(flowing(sim)) == 6 and full.name not in sim.record(0).names
+    make_room()
+    sim.run_for(5)
+    assert full.status(0).role in ("standby", "reserve")
+    sim.conclude(waits_from_s=sim.now_s)

@@ -149,7 +149,7 @@ class Step(Message):
 class Lead(Step):
     record: Record
     deaf: bool  # the primary hears no standby, so this is no sign that the cell is served
-    needed: bool = False  # the primary cannot go on without this server's copy
+    needed: bool | None = None  # the primary cannot go on without this server's copy; the last release does not say
 
 
 class Join(Step):

@@ -37,6 +37,8 @@ class Standby:
         self._lines: Lines | None = None  # the primary's
         self._seq: int | None = None  # the last write taken; None outside a stream
         self._needed = False  # the primary cannot go on without this copy
+        self._fed_regardless = False  # by a primary of the last release, which sends sessions to a stalled disk too
+        self._passed_over: Attempt | None = None  # in which such sessions were not taken
         self._outran = False  # a line has had to move past this copy, which has not been in step since
         self._shunned = (0, -inf)  # an epoch whose primary gets no answer, and until when
         self._replies: deque[tuple[int, str, peer.FromStandby]] = deque()
@@ -76,7 +78,8 @@ class Standby:
         if attempt < self._following or self._shuns(sender, message):
             return
         if isinstance(message, peer.Lead):
-            self._needed = message.needed
+            self._fed_regardless = message.needed is None and bool(message.record.quorum)  # in a recovery
+            self._needed = message.needed or self._fed_regardless
         stalled_s = copy.stalled_s(self._context.clock.time())
         if (stalled_s > peer.STALLED_S and self._needed) or self._context.emptied():
             self._give(sender, message, attempt)
@@ -87,7 +90,7 @@ class Standby:
             if attempt > self._following:
                 self._following, self._seq, self.in_step = attempt, None, False
             self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition(), moves_lines=True))
-        elif attempt != self._following or not self._take(sender, message):
+        elif attempt != self._following or attempt == self._passed_over or not self._take(sender, message):
             self._seq, self.in_step = None, False
             self._decline(sender, message)
 
@@ -125,11 +128,15 @@ class Standby:
         if isinstance(message, peer.Compare):
             self._meet(_summary(message), self._copy.erase)
             context.send(sender.name, self._holdings(message))
-        elif isinstance(message, peer.Fill) and not message.pieces:
+        elif isinstance(message, peer.Fill) and (self._fed_regardless or not message.pieces):
+            self._passed_over = attempt if message.pieces else self._passed_over
             context.send(sender.name, peer.Filled(message.cell, *attempt, catch_up.wanted_pieces(table, message)))
-        elif isinstance(message, peer.Fill) or message.pieces or self._replies:
+        elif isinstance(message, peer.Fill) or self._replies or (message.pieces and not self._recovering(message)):
             self._replies.clear()  # they would wait for the disk, so the primary must start again
             self._decline(sender, message)
+
+    def _recovering(self, write: peer.Write) -> bool:
+        return self._fed_regardless and bool(write.record.quorum)
 
     def _holdings(self, compare: peer.Compare) -> peer.Holdings:
         copy = self._copy
