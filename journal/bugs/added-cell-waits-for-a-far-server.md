@@ -15,7 +15,7 @@ A founding waits for every server, unless one of them saw the cell being added w
 
 ## Why it is left
 
-No fix has been tried. The mark could be kept in `candidates.json`. But the longer it lasts, the likelier it is to outlive the cell's first founding, and to allow a second one that loses every reply. The wait is the lesser bug, so the fix stays.
+No fix has been tried. The mark could be kept in `candidates.json`. But the longer it lasts, the likelier it is to outlive the cell's first founding, and to allow a second one that loses every reply. A restored disk would also bring back a mark that a later edit had ended, and no server can tell an old disk from a current one. The wait is the lesser bug, so the fix stays.
 
 ## The test
 

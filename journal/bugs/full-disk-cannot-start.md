@@ -22,6 +22,9 @@ If the folder cannot be opened and a trial write finds no room, the server opens
 - It tries a write every second. Once there is room it restarts, and opens the folder as usual.
 - A stamp that cannot be written for lack of room is written later.
 
+At first a primary of 0.3.0 got no copy, since its call does not say that the copy is needed. If another disk was blank, the cell waited for room. A call of that release now counts as saying so while its record is a recovery's.
+That release also sends sessions to a stalled disk, and asks for the copy in the same messages. The server answers these without taking the sessions, and confirms nothing until a new attempt begins.
+
 Putting off the checkpoint, which was the first idea, is not enough. SQLite needs 32 kB for the index of its log even to read, and a clean stop deletes that file. The reader keeps the index in memory.
 
 ## The tests
@@ -29,12 +32,15 @@ Putting off the checkpoint, which was the first idea, is not enough. SQLite need
 `tests/storage/test_full_disk.py`, and `test_a_full_disk_only_delays_the_stamp` in `tests/storage/test_binding.py`. In the last test of the first file, the full disk has the only copy of a reply.
 On a full tmpfs the cell was served 2.0 to 2.2 s after the power cut, with the home, the reserve or a spare full.
 
+`test_a_full_disk_gives_its_copy_to_a_recovery_that_the_last_release_leads` is in `tests/sim/test_old_primary.py`. Among four real servers of 0.3.0, a full disk that had the only copy of 3,000 replies gave them all.
+
 ## What it cost
 
 Such a server restarts once more, which ends a drain, and checks its whole archive before it answers. Its expired text stays until there is room.
-It still refuses to start, and keeps its files, if they are corrupt, are of format 1, have lost their stamp or predate a switch of model. Each of those needs room for a copy.
 
 ## What is left
 
-The tester of this fix found that such a server gives no copy to a primary of 0.3.0, whose call does not say that the copy is needed. If another disk is blank too, the cell waits until there is room. Nothing is lost.
-No fix has been tried, and no test shows it.
+The server still refuses to start, and keeps its files, if they are of format 1, have lost their stamp or predate a switch of model. Each of those needs room for a copy.
+
+It also refuses if they are corrupt and there is no room to set them aside. To start empty was built, and worked on real servers. It was dropped because a start with room [takes back every sound session](one-bad-byte-costs-a-folder.md), and those may be the last copy.
+An empty answer would let a recovery go on without them, so the cell waits for room or for `recover --without`. A true fix would read the sound sessions in place. `test_the_sound_sessions_of_a_corrupt_folder_are_given` in `tests/storage/test_full_disk.py` is expected to fail.

@@ -106,6 +106,14 @@ def test_damage_is_not_given_as_a_copy(crashed):
     assert kept(crashed) == before
 
 
+@pytest.mark.xfail(strict=True, raises=UserError, reason="taking them back needs room, so the server does not start")
+def test_the_sound_sessions_of_a_corrupt_folder_are_given(crashed):
+    (segment,) = crashed.glob("sessions-*")
+    segment.write_bytes(segment.read_bytes().replace(b"<prompt 2>", b"<prompt 3>"))
+    sessions, whole = given(crashed)
+    assert len(sessions) == len(WHOLE) - 1 and not whole
+
+
 def test_no_write_is_done_and_the_server_starts_again_only_when_there_is_room(crashed, monkeypatch):
     monkeypatch.setattr(full_folder, "LOOK_EVERY_S", 0.01)
 
