@@ -31,6 +31,8 @@ GUESS_S = 1.0  # the least for which a guess has it
 OPEN_WITHIN_S = 12.0
 REACH_WITHIN_S = 0.5  # for a machine to accept the connection; twice as long after each miss
 REACH_WINNER_S = 1.5  # the same for a server that has just won an epoch, while a whole cell's resumes crowd the way
+REACH_TURNS = 12  # of a busy event loop, which needs several to learn that a machine has accepted
+LATE_TURN_S = 0.005  # a timer this late shows that the loop is busy
 STUCK_S = 1.0  # past a handshake's time, a link to a server that has since become the primary is dialled again
 TAKEOVER_S = 1.5  # how long an open link is given to name the primary, before others are tried at a guess
 REDIAL_LIKELIEST_S = 0.4
@@ -418,14 +420,17 @@ class Links:
             winner = url == self._members[0] and 0 < self.epoch < self.known_epoch
             within_s = (REACH_WINNER_S if winner else REACH_WITHIN_S) * 2 ** self._unreached[url]
             if within_s < self._handshake_s:
-                self._clock.call_at(now + within_s, partial(self._pass_over, line))
+                self._clock.call_at(now + within_s, partial(self._pass_over, line, now + within_s, REACH_TURNS))
             self._owner.greet(line, partial(self._lacks_token, line))
         elif due[url] < self._tick_at:
             self._dial_timer = self._clock.call_at(due[url], self._dial_next)
 
-    def _pass_over(self, line: Line) -> None:
+    def _pass_over(self, line: Line, due_at: float, turns: int) -> None:
         """A dial to a machine that is off or cut off uses no uplink, so the next server need not wait for it."""
         if line.status or line.link.reached or not self.holds(line):
+            return
+        if turns and (now := self._clock.time()) > due_at + LATE_TURN_S:
+            self._clock.call_at(now + LATE_TURN_S, partial(self._pass_over, line, now + LATE_TURN_S, turns - 1))
             return
         self._unreached[line.url] += 1
         line.link.close()
