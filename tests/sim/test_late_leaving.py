@@ -1,4 +1,4 @@
-"""Cells that leave a server too late. Each has its file in journal/bugs, and its mark goes when it is mended."""
+"""Cells that could leave a server too late. Each has its file in journal/bugs, and a mark until it is mended."""
 
 from sim.test_open_waits import known
 from sim.test_spare_links import LONG
@@ -19,7 +19,6 @@ def test_replies_resume_when_a_verifier_with_much_cold_text_becomes_slow():
         sim.conclude()
 
 
-@known("the phones that are asked whether they reach a successor are those with the nine oldest seats")
 def test_a_few_early_phones_with_no_spare_link_do_not_hold_up_a_drain(monkeypatch):
     due_times = Links._due_times
 

@@ -1,7 +1,7 @@
 """All that a server does for a cell's phones during one epoch as its primary."""
 
 from collections import deque
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 from statistics import median
 from typing import TYPE_CHECKING
@@ -136,7 +136,7 @@ class Service:
         loads = self._seats_elsewhere, lambda: resources.lender.hosted
         room = Capacity(controller, resources.cost, resources.loop.runner, *loads, resources.shape)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room)
-        self.reach = Reach(links, self._drafting_s, self._asking_s, clock.time())
+        self.reach = Reach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard)
         self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)])
@@ -213,11 +213,13 @@ class Service:
             reason = "its process keeps stalling"
         cost, lag_s = self._resources.cost, max(delay_s, stalls.lost_s)
         load = Load(cost.max_batch, cost.batch_s(), self.scheduler.at_home, self._resources.checked())
-        seated = (phone for phone, seat in self.scheduler.seats.by_phone.items() if seat.interrupted or seat.connection)
         phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
-        unreached, stopping = self.reach.cut_off(now, seated, phones_there), self._resources.stopping
+        unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
         return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled)
+
+    def _seated(self) -> Iterable[str]:
+        return (phone for phone, seat in self.scheduler.seats.by_phone.items() if seat.interrupted or seat.connection)
 
     def _drafting_s(self, phone: str) -> float | None:
         """How long a padded draft may keep it silent, if it is owed tokens."""

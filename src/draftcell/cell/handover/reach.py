@@ -8,8 +8,10 @@ draft or its next request may take. That is a guess, and moves a cell only for p
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from heapq import nsmallest
 from itertools import islice
 from math import inf
+from zlib import crc32
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import Seat
@@ -17,6 +19,7 @@ from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S
 
 SAMPLE_PHONES = 9
+PLANNED_PHONES = 63  # so that a minority with no spare links is next to never most of them
 STRANDED_S = 2.0  # after a ping, by when a phone is about to give up its own link to the primary
 UPLOAD_WITHIN_S = 6.0  # for a padded draft
 WEAKEST_CHANNEL = 0.05
@@ -46,12 +49,18 @@ class Reach:
     """A primary's side. Owns a sample of its phones, and since when each has been silent."""
 
     def __init__(
-        self, links: Links, drafting_s: Callable[[str], float | None], asking_s: Callable[[], float], now: float
+        self,
+        links: Links,
+        seated: Callable[[], Iterable[str]],
+        drafting_s: Callable[[str], float | None],
+        asking_s: Callable[[], float],
+        now: float,
     ) -> None:
-        """Those say how long uploads take: a phone's draft, if it is owed tokens, and a usual request at best."""
+        """Two say how long uploads take: a phone's draft, if it is owed tokens, and a usual request at best."""
         self.sample: dict[str, float] = {}
         self.heard_at = now  # from any phone
         self._links = links
+        self._seated = seated
         self._looked_at = self._most_heard_at = now  # the last call of `cut_off`, and the last that said no
         self._drafting_s = drafting_s
         self._asking_s = asking_s
@@ -63,12 +72,16 @@ class Reach:
         self.heard_at, self.sample = now, {}
 
     def linked(self) -> list[str]:
-        """Of the sample. A planned move cannot lose the others, such as riders who left and still have seats."""
-        return [phone for phone in self.sample if phone in self._links]
+        """A sample for a planned move, which cannot lose the others, such as riders who left and still have seats.
 
-    def cut_off(self, now: float, seated: Iterable[str], phones_there: int) -> bool:
+        It goes by a hash of their names, so it is blind to who came first, and changes little as seats do.
+        """
+        phones = (phone for phone in list(self._seated()) or self.sample if phone in self._links)
+        return nsmallest(PLANNED_PHONES, phones, key=lambda phone: crc32(phone.encode()))
+
+    def cut_off(self, now: float, phones_there: int) -> bool:
         """The phones may only have gone, which a standby's pings will show. One has links to `phones_there`."""
-        links, phones = self._links, list(islice(seated, SAMPLE_PHONES))
+        links, phones = self._links, list(islice(self._seated(), SAMPLE_PHONES))
         quiet_s = ANSWER_S if phones else PROMISED_WAIT_S
         heard = listen(links, phones or islice(links, SAMPLE_PHONES), now - quiet_s)
         self.sample = {phone: max(at, self.sample.get(phone, now)) for phone, at in heard.items()}
