@@ -98,3 +98,17 @@ def test_a_planned_moves_gap_counts_the_successors_running_batch_and_its_prefill
     assert plain_s == pytest.approx(0.85)
     assert gap_s(0.01, 0.0, 0.3, running_s=0.7) == pytest.approx(plain_s + 0.4)
     assert gap_s(0.01, 0.0, 0.3, 0.3, prefill_s=0.5) > plain_s + 0.5
+
+
+@pytest.mark.parametrize(
+    ("case", "own", "every", "their_round_s", "wait_s"),
+    [
+        ("an idle successor", 24, 24, 0.0, 1.8),
+        ("one with a few turns of its own", 24, 24, 0.3, 1.875),
+        ("a successor that is busy with guests", 24, 24, 0.9, 2.25),
+        ("the primary's other cells take longer", 24, 48, 0.3, 2.25),
+        ("helpers check every session", 0, 0, 0.9, 0.9),
+    ],
+)
+def test_a_planned_move_counts_the_successors_own_round(case, own, every, their_round_s, wait_s):
+    assert Load(8, 0.3, own, every).longest_wait_s(0.9, their_round_s) == pytest.approx(wait_s), case

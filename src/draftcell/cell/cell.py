@@ -224,7 +224,8 @@ class Cell:
             pace = self._resources.prefill.pace
             if prepare.tight:
                 pace.brief_until = now + ABSENT_S
-            answer = reached, waiting_for, pace.batch_s, self._resources.running_s(now)
+            times_s = pace.batch_s, self._resources.running_s(now), self._resources.round_s(prepare.cell)
+            answer = reached, waiting_for, *times_s
             self.context.send(sender.name, peer.Prepared(prepare.cell, prepare.epoch, prepare.sync, *answer))
 
     def _get_ready(self, now: float) -> str:

@@ -92,6 +92,14 @@ class Resources:
         pace = self.prefill.pace
         return max(self.loop.runner.due_at - now, pace.batch_s + pace.unhurried_s(now) * self.prefill.needed)
 
+    def round_s(self, cell: int) -> float:
+        """For one turn each, of the admitted sessions that this verifier checks, before a cell moves here.
+
+        With no caches, the turns that the cell has lent are among those that it brings.
+        """
+        hosted = self.lender.hosted - self.lender.texts.cells[cell].sessions * (not self.prefill.needed)
+        return (self.checked() - self.starting() + hosted) * self.cost.batch_s() / self.cost.max_batch
+
     def shape(self) -> tuple[float, int, bool]:
         return self.surviving, len(self.fleet.cells), self.fleet.lend
 

@@ -255,6 +255,7 @@ class Prepared(Step):
     waiting_for: str  # what it lacks for a planned handover, if anything
     batch_s: Seconds = 0.0  # on its verifier; the last release does not say
     running_s: Seconds = 0.0  # the longest batch that the cell's first turns could find running there
+    round_s: Seconds = 0.0  # for one turn each, of the sessions that it checks already
 
 
 class FromRelay(Message):

@@ -137,7 +137,8 @@ class Handover:
         gap_s = max(successor.gap_s, successor.gaps_s[-1] * self._thinning)
         sessions, load = plight.sessions, plight.load
         crowded = theirs.lacks(sessions) > 0
-        wait_s = load._replace(all=max(load.all, crowded * (theirs.seats + load.own))).longest_wait_s(gap_s)
+        load = load._replace(all=max(load.all, crowded * (theirs.seats + load.own)))
+        wait_s = load.longest_wait_s(gap_s, successor.round_s)
         self.unsafe = sessions > 0 and plight.wait_s < PROMISED_WAIT_S < wait_s
         self._thinning = self.unsafe
         self.closing = self.unsafe and (own.draining or (gap_s < LONGEST_WAIT_S and not crowded))

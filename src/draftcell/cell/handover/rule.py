@@ -31,9 +31,14 @@ class Load(NamedTuple):
     def round_s(self, sessions: int) -> float:
         return max(sessions / self.slots, sessions > 0) * self.batch_s
 
-    def longest_wait_s(self, gap_s: float) -> float:
-        """Through a well timed planned move. Some of its gap passes while other cells would have had their turns."""
-        return max(self.round_s(self.own) + gap_s, self.round_s(self.all) + gap_s * self.own / max(self.all, 1))
+    def longest_wait_s(self, gap_s: float, their_round_s: float = 0.0) -> float:
+        """Through a well timed planned move. Some of its gap passes while other cells would have had their turns.
+
+        Those are the other cells here, or the successor's own round if that is longer.
+        """
+        own_s = self.own / self.slots * self.batch_s
+        all_s = max(self.round_s(self.all), own_s + their_round_s)
+        return max(self.round_s(self.own) + gap_s, all_s + (gap_s * own_s / all_s if own_s else 0.0))
 
 
 class Plight(NamedTuple):

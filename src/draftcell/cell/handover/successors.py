@@ -33,6 +33,7 @@ class Successor:
     lag_s: float = 0.0
     batch_s: float = 0.0  # of its verifier, and the longest that may be running there
     running_s: float = 0.0
+    round_s: float = 0.0  # of the turns that it gives already
     answered_at: float = -inf
     waiting_for: str = ""
     reached_from: float = inf  # since when its answers have kept saying that the phones reach it
@@ -109,4 +110,4 @@ class Successors:
                 since = each.reached_from if now - each.answered_at < ABSENT_S else inf
                 each.reached_from = min(since, now) if answer.reached else inf
                 each.answered_at, each.waiting_for = now, answer.waiting_for
-                each.batch_s, each.running_s = answer.batch_s, answer.running_s
+                each.batch_s, each.running_s, each.round_s = answer.batch_s, answer.running_s, answer.round_s
