@@ -50,7 +50,6 @@ def test_turns_go_on_when_a_slow_helper_is_lost_just_after_a_failover():
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one wait passes the 2 s by under 0.05 s")
 @pytest.mark.parametrize("name", ["drain", "paused-standby"])
 def test_a_random_fleet_of_four_slots_keeps_the_2_s(name, tmp_path):
     scenario = load_scenario(Path(__file__).with_name("late_fleets") / f"{name}.toml")

@@ -132,6 +132,8 @@ class BatchPlanner:
             return 0, 0.0
         slots = min(max(int(PREFILL_SLOTS * size), size - wanted, 1), 2 * texts)
         late_s = MARGIN_S if prefill.queue.waiting[Rank.URGENT] else 0.0
+        if not late_s and line.spare_s(max(size - 1, 1), checks_s, paced=False) < -RESERVE_S / 2 and size > 1:
+            return 0, self._least_s  # the turns are using up the reserve, and no admitted phone waits for this
         spare_s = line.spare_s(max(size - slots, 1), checks_s, paced=True, late_s=late_s)
         if late_s and (tokens := prefill.queue.tokens(Rank.URGENT, most := prefill.pace.tokens(MOVE_S))) <= most:
             # A move leaves so little, and its budget counts on it being done at once. That may spend half the reserve.

@@ -15,7 +15,7 @@ from draftcell.control.base import Room
 from draftcell.control.estimates.budget import most_waited_s
 from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.engine.lending.helpers import Helper, Helpers
-from draftcell.engine.lending.overflow import ROUND_S, Overflow
+from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.recovery.bounds import hosting
@@ -128,13 +128,12 @@ class Borrower:
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""
         placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
-        after_s, _ = hosting(batch_s := placement.prefill.pace.batch_s, placement.prefill.pace.chunk_s)
+        pace = placement.prefill.pace
+        after_s, _ = hosting(pace.batch_s, pace.chunk_s)
         waits_s = np.where(placement.unserved & (waits_s >= 0), inf, waits_s)
         for number in set(placement.host[placement.hosted & (waits_s > after_s)].tolist()):
             helper = self._helpers.numbered[number]
-            # A full helper has no time for a quicker pace than that of its own riders.
-            round_s = (helper.stock.sessions + helper.sessions) / max(helper.stock.turns_s, 1)
-            pace_s, hosted = max(after_s, min(round_s, ROUND_S) - 2 * batch_s), placement.hosted_on(helper)
+            (pace_s, _), hosted = hosting(pace.batch_s, pace.chunk_s, helper.round_s), placement.hosted_on(helper)
             if waits_s[hosted].max() <= pace_s:
                 continue
             seats = hosted & (waits_s > pace_s - after_s / 2)

@@ -69,6 +69,11 @@ class Helper:
         """It has no riders, and is not filling its batches with this cell's turns."""
         return self.stock.idle and self.offered_at < self.polled_at - LATE_S
 
+    @property
+    def round_s(self) -> float:
+        """For one turn each, of the admitted sessions that it checks."""
+        return (self.stock.sessions - self.stock.starting + self.sessions) / max(self.stock.turns_s, 1)
+
     def order(self, seat: int, length: int, rank: Rank, deadline: float) -> None:
         self.orders[seat], self.ordered[seat], self.rank[seat] = (rank, deadline), length, int(rank)
 

@@ -31,7 +31,7 @@ LEAVE_WITHIN_S = 14.0  # for a draining server's text to move, of the 25 s that 
 TOP_UPS = 2  # a borrower's knowledge of the cache is a little old
 
 
-@dataclass
+@dataclass(eq=False)
 class Guests:
     """The sequences of one loan. None stands for one whose text is not here."""
 
@@ -111,6 +111,7 @@ class Lender:
     def borrowed(self, server: str, borrow: Borrow, began: Sequence[Container[bytes]] | None = None) -> None:
         """Without lending, only sessions that `began` in a cell which this server has led ever since are checked."""
         now = self._clock.time()
+        self._return_outdated(server, borrow)
         loans: list[tuple[CachedText, Job] | None] = []
         for loan in borrow.loans:
             text = self.texts.extend(borrow.cell, excerpt := loan.excerpt, now)
@@ -128,6 +129,16 @@ class Lender:
             self.offers.taken(server, borrow.cell, borrow.offered_at, len(loans))
             until = now + MOST_WAITING_BATCHES * self._cost.predict(self._cost.max_batch, 0)
             self._offered.append(Guests(server, borrow.cell, borrow.serial, loans, until))
+
+    def _return_outdated(self, server: str, borrow: Borrow) -> None:
+        """A cell's new primary lends the last one's turns again, and they would wait behind checks that nobody wants.
+
+        Serials begin with the epoch.
+        """
+        for group in [each for each in self._due if each.cell == borrow.cell and each.server != server]:
+            if group.serial < borrow.serial:
+                self._due.remove(group)
+                self._send(group.server, Lent(group.cell, group.serial, [], []))
 
     def take_due(self, slots: int, space: Space) -> list[Guests]:
         """Whole loans until so many slots are taken, since a turn that goes back loses two batches."""

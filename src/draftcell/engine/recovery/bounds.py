@@ -4,6 +4,7 @@ import numpy as np
 
 from draftcell.control.estimates.budget import most_prefill_s
 from draftcell.control.estimates.crowd import Floats
+from draftcell.engine.lending.overflow import ROUND_S
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.replication.timing import HEARTBEAT_S, LATE_S
 
@@ -31,13 +32,15 @@ def may_host(batch_s: float, chunk_s: float) -> bool:
     return _hosting_s(batch_s, chunk_s) >= LEAST_HOSTING_S
 
 
-def hosting(batch_s: float, chunk_s: float) -> tuple[float, float]:
+def hosting(batch_s: float, chunk_s: float, round_s: float = 0.0) -> tuple[float, float]:
     """For sessions that only a helper can check: the wait at which a turn is sent, and the prefill that they may need.
 
-    The two share what the budget leaves.
+    The two share what the budget leaves. A full helper has no time for a quicker pace than its own round, so that
+    takes from the prefill. A batch's time of it is left, since copies always trail their texts.
     """
     left_s = max(_hosting_s(batch_s, chunk_s), LEAST_HOSTING_S)
-    return 0.45 * left_s, 0.55 * left_s
+    after_s = max(0.45 * left_s, min(round_s, ROUND_S) - 2 * batch_s)
+    return after_s, max(left_s - after_s, min(0.55 * left_s, batch_s))
 
 
 def recoverable(rates: Floats, warm: Floats, most_s: float) -> float:

@@ -226,7 +226,8 @@ class RecoveryGuard:
         self._drain(copies, now, elapsed_s)
         if holdings.host.any() and staying.any():
             holders = np.where(holdings.leaving[holdings.host], 0, holdings.host)
-            parts = copies.spare_each(holders, staying, AIM * exposed_s)
+            round_s = max((holdings.helpers[row - 1].round_s for row in set(holders[holders > 0].tolist())), default=0)
+            parts = copies.spare_each(holders, staying, AIM * hosting(pace.batch_s, pace.chunk_s, round_s)[1])
         self._keep_warm(copies, around, exposed_s)
         self._spend_spare_time(copies, around)
         self._invite(staying & (parts < 1) & (holdings.overload_s() == 0), around, now)

@@ -1,0 +1,52 @@
+"""A verifier that has more turns than time. The story is in journal/bugs/late-turns-on-a-busy-helper.md."""
+
+import pytest
+from core.test_lending import REQUEST, Desk
+
+from draftcell.engine.planner import BatchPlanner
+from draftcell.engine.prefill.cache import Space
+from draftcell.engine.prefill.text import Rank
+from draftcell.engine.recovery.bounds import hosting
+from draftcell.protocol import peer
+from draftcell.protocol.phone import Request
+
+
+def borrow(cell, epoch, session, waited_s=0.0):
+    loan = peer.Loan(peer.Excerpt(session, REQUEST, 0, b""), [], [])
+    return peer.Borrow(cell, (epoch << 32) + 1, None, [loan], waited_s)
+
+
+@pytest.mark.parametrize(
+    ("waited_s", "rank", "prefills"), [(1.0, Rank.NEW, 1), (1.7, Rank.NEW, 0), (1.7, Rank.URGENT, 1)]
+)
+def test_turns_that_are_using_up_the_reserve_take_the_slot_of_prefill_that_can_wait(waited_s, rank, prefills):
+    desk = Desk()
+    desk.prefill.queue.add(desk.prefill.cache.open(b"queued", Request("x" * 400, 2, 10)), rank, 0.0)
+    for number in range(8):
+        desk.lender.borrowed("s0", borrow(0, 1, bytes([number]), waited_s))
+    planner = BatchPlanner(desk.verifier, desk.lender._cost, desk.prefill, desk.lender)
+    batch = planner.plan(desk.world.now, desk.world.now, [], queued=False)
+    assert (batch.prefills, len(batch.guests)) == (prefills, 8 - prefills)
+
+
+def test_a_new_primarys_turns_do_not_wait_behind_the_last_ones():
+    desk = Desk()
+    for server, cell, epoch in ("s0", 0, 1), ("s0", 1, 1), ("s1", 0, 2), ("s1", 0, 2):
+        desk.lender.borrowed(server, borrow(cell, epoch, bytes([cell, epoch, desk.lender.due, len(desk.sent)])))
+    taken = desk.lender.take_due(8, Space(desk.world.now, 8, 1000))
+    assert [(each.server, each.cell) for each in taken] == [("s0", 1), ("s1", 0), ("s1", 0)]
+    assert desk.sent == [peer.Lent(0, (1 << 32) + 1, [], [])]
+
+
+def test_a_late_loan_of_the_last_primary_sends_back_none_of_the_new_ones():
+    desk = Desk()
+    desk.lender.borrowed("s1", borrow(0, 2, b"a"))
+    desk.lender.borrowed("s0", borrow(0, 1, b"a"))
+    assert (desk.lender.due, desk.sent) == (2, [])
+
+
+def test_a_full_helpers_round_is_taken_from_the_prefill_that_its_loss_may_leave():
+    usual, full = hosting(0.03, 0.117), hosting(0.03, 0.117, round_s=0.8)
+    assert full[0] == pytest.approx(0.74)
+    assert sum(full) == pytest.approx(sum(usual))
+    assert hosting(0.03, 0.117, round_s=0.2) == usual
