@@ -1,6 +1,6 @@
 # Planned moves and drains left terms out of the budget
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0.3.0
 
@@ -24,12 +24,13 @@ With caches and batches of 150 to 300 ms, a return home or a drain cost waits of
 6. A successor that is measuring its verifier again stops that for the cell's turns (`engine/runner.py`).
 7. Texts that phones wait for take every slot that no due turn needs, however short they are. Six short ones had taken four batches, at two slots each.
 8. The gap has one more batch if over a batch's time of prefill is left, since a text's turn follows its prefill.
+9. The standby also reports its own round, for its riders and its guests, and the move must fit with that. It had counted only if the standby lacked room, and room takes no account of guests.
 
 A standby of the last release reports nothing, and is taken to be like the primary.
 
 ## The tests
 
-`tests/sim/test_tight_moves.py`, and the test of the gap in `tests/core/test_handover_rule.py`.
+`tests/sim/test_tight_moves.py`, and the tests of the gap and of the successor's round in `tests/core/test_handover_rule.py`.
 
 ## What it cost
 
@@ -44,16 +45,17 @@ Moves among slow, full verifiers come later, and newcomers are refused while one
 
 So that sample shows the cost, and no gain. Of seven fleets that had failed at some point in this work, two broke the 2 s without the fix, by 0.35 and 0.56 s, and none with it.
 
-Of 48 other fleets, with batches of 200 or 300 ms and one such move, three broke the 2 s without the fifth change, by up to 0.6 s. None did with it, before the last two.
+Of 48 other fleets, with batches of 200 or 300 ms and one such move, three broke the 2 s without the fifth change, by up to 0.6 s. None did with it, before the seventh and eighth.
 Only one of the three was traced to that cause. Another had lending, and may pass only because its run changed. Without lending, a drain among these full verifiers often takes a minute, as it did before.
 
 ## What is left
 
-The gap still leaves out the successor's own round, and the last two changes were tried on only the five fleets of the tests. No fleet is known that still breaks the 2 s, so no test is expected to fail.
+No fleet is known that still breaks the 2 s. None is known that needs the ninth change either, so only a table tests it, and its cost was not measured by itself.
+The rounds of other helpers are not in the budget. [Their turns take the slots of prefill](late-turns-on-a-busy-helper.md) instead.
 
 ## What failed or was guessed wrong
 
-Neither of the last two changes mended a drain of 2.26 s alone.
+Neither the seventh change nor the eighth mended a drain of 2.26 s alone.
 
 I had put the last late moves down to the successor's own round. In the one that was traced, that round left plenty of time, and the waiting newcomers took it.
 

@@ -1,0 +1,45 @@
+# The loss of a full helper can take over 2 s
+
+State: partly fixed
+
+Found by: `benchmarks/random_fleets.py`, seed 8443 at 71c26b6
+
+## How it showed
+
+Five servers had caches, four slots and batches of 70 ms. One took guests while it was idle, then a crowd of its own came, and then it was paused. A guest waited 2.02 s.
+The same fleet with 29 other seeds, and the pause up to 1 s earlier or later, was late six times more, by up to 0.16 s.
+
+## What caused it
+
+The budget of a helper's loss took a turn to be sent after 0.3 s. A full helper is sent its turns only once a round, which was after 0.8 to 1.0 s, and they then waited up to 0.5 s there.
+The text that only it held was still allowed the whole time for prefill. After the loss such a turn went to another helper, where its prefill and its loan each waited out a batch.
+
+## The fix
+
+- `hosting` in `engine/recovery/bounds.py` takes the helper's round, and what that adds comes out of the time for prefill. So a full helper's texts get second copies.
+- Newcomers that wait on the helper no longer count towards that round.
+- A turn with no time left for an order and a loan prefers its home verifier (`engine/recovery/hosts.py`).
+
+| Runs of that fleet | Late | Over 1.85 s | Mean of the longest waits | Goodput | Seats |
+| --- | --- | --- | --- | --- | --- |
+| 30, before | 7 | 13 | 1.84 s | 476 | 114 |
+| The same, after | 1, by 0.003 s | 3 | 1.69 s | 475 | 113 |
+| 30 fresh ones, after | 1, by 0.15 s | 6 | 1.73 s | 483 | 113 |
+
+## What is left
+
+A helper admits its own riders until a round takes 1.3 s, whatever guests it has. If it is lost just as a guest has waited that long, noticing takes 0.4 s more, and only a warm text is then in time. Copies trail a crowd.
+Keeping such a helper's round to what the budget allows would refuse its own riders for the sake of guests. That was not built.
+
+## The tests
+
+The last in `tests/core/test_busy_helpers.py`, and `test_a_random_fleet_of_four_slots_keeps_the_2_s[paused-standby]` in `tests/sim/test_open_waits.py`.
+`test_turns_go_on_when_a_full_helper_is_lost_at_the_worst_moment` there is expected to fail.
+
+## What it cost
+
+In the simulator `rush-hour` has 6,328 tokens a second as before, and `helper-lost` has 4,010.
+
+## What failed or was guessed wrong
+
+With a smaller preference for home and no second copies, 3 of the 30 were late. Leaving out the newcomers did not change that count.
