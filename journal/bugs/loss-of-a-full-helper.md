@@ -28,13 +28,14 @@ The text that only it held was still allowed the whole time for prefill. After t
 
 ## What is left
 
-A helper admits its own riders until a round takes 1.3 s, whatever guests it has. If it is lost just as a guest has waited that long, noticing takes 0.4 s more, and only a warm text is then in time. Copies trail a crowd.
+A helper admits its own riders until a round takes 1.3 s, whatever guests it has. If it is lost just as a guest has waited that long, noticing takes 0.4 s more, and little is left. In one late run the text was cold.
+In the other it was warm on the helper's heir, where the turn queued for 0.35 s behind other guests.
 Keeping such a helper's round to what the budget allows would refuse its own riders for the sake of guests. That was not built.
 
 ## The tests
 
 The last in `tests/core/test_busy_helpers.py`, and `test_a_random_fleet_of_four_slots_keeps_the_2_s[paused-standby]` in `tests/sim/test_open_waits.py`.
-`test_turns_go_on_when_a_full_helper_is_lost_at_the_worst_moment` there is expected to fail.
+`test_turns_go_on_when_a_full_helpers_guests_go_to_its_heir` there is expected to fail. It is one seed, so a change to scheduling may make it pass without mending anything.
 
 ## What it cost
 
@@ -43,3 +44,5 @@ In the simulator `rush-hour` has 6,328 tokens a second as before, and `helper-lo
 ## What failed or was guessed wrong
 
 With a smaller preference for home and no second copies, 3 of the 30 were late. Leaving out the newcomers did not change that count.
+
+Pausing the helper just as a guest had waited 1.25 s was meant to show what is left on any seed. It was late on three seeds of six before the fix, and on none after.

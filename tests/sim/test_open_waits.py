@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from simulated import fleet
 
 from draftcell.lab.scenario.spec import load_scenario
@@ -11,6 +12,10 @@ from draftcell.lab.sim.world import ViolationError
 from draftcell.settings import ControlSettings
 
 CACHED = {"max_batch": 8, "fixed_ms": 40, "prefill_token_ms": 1, "cache_tokens": 100_000}
+
+
+def late_fleet(name):
+    return load_scenario(Path(__file__).with_name("late_fleets") / f"{name}.toml")
 
 
 def known(reason):
@@ -52,5 +57,11 @@ def test_turns_go_on_when_a_slow_helper_is_lost_just_after_a_failover():
 
 @pytest.mark.parametrize("name", ["drain", "paused-standby"])
 def test_a_random_fleet_of_four_slots_keeps_the_2_s(name, tmp_path):
-    scenario = load_scenario(Path(__file__).with_name("late_fleets") / f"{name}.toml")
-    assert simulate(scenario, ControlSettings(), tmp_path).held
+    assert simulate(late_fleet(name), ControlSettings(), tmp_path).held
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full helper's guests then queue on its heir")
+def test_turns_go_on_when_a_full_helpers_guests_go_to_its_heir():
+    scenario = late_fleet("paused-standby")
+    faults = [replace(fault, at_s=11.44) for fault in scenario.faults]
+    assert simulate(replace(scenario, seed=844334, duration_s=15.5, faults=faults), ControlSettings()).held
