@@ -156,3 +156,11 @@ def test_a_recovery_takes_the_only_copy_from_a_full_disk_whose_server_carries_on
             resource.RLIMIT_FSIZE, resource.getrlimit(resource.RLIMIT_FSIZE)
         )
         fleet.settled("a")
+
+
+def test_a_corrupt_folder_is_left_as_it_is_until_there_is_room_to_take_its_sound_sessions_back(crashed):
+    next(crashed.glob("sessions-*")).unlink()
+    with pytest.raises(UserError, match=r"is corrupt .* and its disk is full"):
+        given(crashed, most_bytes=1 << 16)  # enough to open the files, and to move them
+    assert not list(crashed.glob("corrupt-*"))
+    assert reopened(crashed)

@@ -25,6 +25,7 @@ from draftcell.storage.contents import Change, Contents, session_files
 from draftcell.storage.damaged import delete_set_aside, last_set_aside, set_aside
 from draftcell.storage.entries import CorruptError
 from draftcell.storage.files import leads_to, lock, reopen, unusable
+from draftcell.storage.room import is_full
 from draftcell.storage.salvage import salvage
 from draftcell.storage.writer import Writer
 
@@ -144,6 +145,9 @@ class DataFolder:
                 return self._open(retention_s)
             loaded = contents.start()
         except CorruptError as error:
+            if is_full(self.path):  # it could take nothing back, and a recovery would go on with its empty copy
+                contents.close()
+                raise UserError(f"{self.path}: the data folder is corrupt ({error}), and its disk is full") from None
             self._set_aside(error)  # before closing, since closing would play SQLite's log into the evidence
             contents.close()
             if not salvaged:

@@ -7,7 +7,6 @@ import asyncio
 import logging
 import os
 import sqlite3
-import tempfile
 import threading
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
@@ -22,15 +21,14 @@ from draftcell.storage.archive_writer import SCHEMA
 from draftcell.storage.contents import check_main_file, load_segments, lost_writes
 from draftcell.storage.damaged import delete_set_aside
 from draftcell.storage.entries import FILE_NAME, FORMAT, CorruptError, Logs, check_schema, check_structure, checking
-from draftcell.storage.files import NO_ROOM, lock, look, unusable
+from draftcell.storage.files import lock, look, unusable
 from draftcell.storage.folder import DataFolder
+from draftcell.storage.room import is_full
 from draftcell.storage.segments import Segments
-from draftcell.storage.watch import WAL
 
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 1.0
-SPARE_BYTES = 1 << 20
 
 
 class FullFolder:
@@ -109,7 +107,7 @@ class FullFolder:
         while not self._closing.wait(LOOK_EVERY_S):
             with suppress(OSError):
                 delete_set_aside(self.path, retention_s)
-            if not _is_full(self.path) and not self._closing.is_set():
+            if not is_full(self.path) and not self._closing.is_set():
                 self._loop.call_soon_threadsafe(self._start_again)
                 return
 
@@ -123,21 +121,7 @@ def open_folder(path: Path, retention_s: int, restart: Callable[[], object]) -> 
     with suppress(UserError):
         return DataFolder(path, retention_s, restart)
     # If the disk is not full, the error comes again, unless room has been made since.
-    return (FullFolder if _is_full(path) else DataFolder)(path, retention_s, restart)
-
-
-def _is_full(folder: Path) -> bool:
-    """Whether it lacks the room to copy SQLite's log into the main file. Only a write meets a quota too."""
-    needed_bytes = SPARE_BYTES + (found.st_size if (found := look(folder / WAL)) else 0)
-    try:
-        with tempfile.TemporaryFile(dir=folder) as file:
-            for _ in range(0, needed_bytes, SPARE_BYTES):
-                file.write(os.urandom(SPARE_BYTES))
-            file.flush()
-            os.fsync(file.fileno())
-    except OSError as error:
-        return error.errno in NO_ROOM
-    return False
+    return (FullFolder if is_full(path) else DataFolder)(path, retention_s, restart)
 
 
 def _connect(main: Path, frames: int) -> sqlite3.Connection:
