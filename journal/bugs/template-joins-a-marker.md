@@ -16,9 +16,11 @@ Messages were escaped before the template ran, and nothing looked at what it mad
 
 The chat is rendered once more, with `?` for each sign in its text that could begin a marker, such as `<`. If the true prompt has more of any marker than that one, the messages are refused. Prompts that are taken have not changed.
 
+At first the renderings that only find a chat's blocks, one for each turn, were checked too. The same tester found that a chat of 250 exchanges then took three to four times as long to read. Only the whole prompt is checked now.
+
 ## The test
 
-`test_a_message_of_which_the_template_would_make_a_marker_is_refused` in `tests/models/test_model_files.py`.
+`test_a_message_of_which_the_template_would_make_a_marker_is_refused`, and the one after it, in `tests/models/test_model_files.py`.
 
 ## What it cost
 

@@ -12,6 +12,7 @@ import pytest
 from model_tools import TEMPLATE, Bench, Session, generate, save_tiny_model
 
 from draftcell.errors import UserError
+from draftcell.models.chats import chat_blocks
 from draftcell.models.load import load_text
 from draftcell.models.text import ChatMessage, ReplyText
 from draftcell.protocol.phone import Finish, Request
@@ -219,9 +220,20 @@ def test_a_message_of_which_the_template_would_make_a_marker_is_refused(tmp_path
     text = load_text(save_tiny_model(tmp_path, added=["<think>", "<tool_call>"], template=template))
     with pytest.raises(UserError, match="would make one of the model's markers"):
         text.chat_prompt([ChatMessage("user", "Hi"), ChatMessage(role, typed)])
+    with pytest.raises(UserError, match="would make one of the model's markers"):
+        chat_blocks(text, [ChatMessage("user", "Hi"), ChatMessage(role, typed)])
     chat = [ChatMessage("user", "Is 1 < 2, or </s>? /think"), ChatMessage("assistant", "<tool_call> <b>")]
     tokens = text.encode(text.chat_prompt(chat))
     assert [tokens.count(text.encode(marker)[-1]) for marker in ("</s>", "<think>", "<tool_call>")] == [2, 1, 1]
+
+
+def test_a_chat_is_searched_for_such_markers_once_and_not_for_each_turn(tmp_path, monkeypatch):
+    from draftcell.models.real.markers import Markers
+
+    text, searched, count = load_text(save_tiny_model(tmp_path)), [], Markers.count
+    monkeypatch.setattr(Markers, "count", lambda *arguments: searched.append(1) or count(*arguments))
+    blocks, _ = chat_blocks(text, [ChatMessage("user", "Is 1 < 2?"), ChatMessage("assistant", "Yes")] * 10)
+    assert len(blocks) >= 10 and len(searched) == 2
 
 
 def test_an_end_token_that_is_not_marked_special_has_no_text(runner, tmp_path):

@@ -86,6 +86,6 @@ def _cut(start: str, whole: str) -> int:
 
 def rendered(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> str:
     try:
-        return text.chat_prompt(messages, tools)
+        return str(getattr(text, "unchecked_prompt", text.chat_prompt)(messages, tools))
     except UserError:
         return ""

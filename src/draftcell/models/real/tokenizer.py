@@ -73,17 +73,21 @@ class RealText:
         rules = [splitting, self._opening, self._blank, sorted(self.end_tokens), sorted(self.stop_strings)]
         self.digest = sha256(json.dumps(rules, sort_keys=True).encode()).hexdigest()
 
-    def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> str:
+    def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = (), checked: bool = True) -> str:
         if not self._library.chat_template:
             raise UserError(f"model {self._name} has no chat template; send it plain prompts")
         uses_tools = tools or any(turn.calls or turn.role == "tool" for turn in messages)
         if uses_tools and not self._template_has_tools:
             messages, tools = spelled_out(messages, tools), ()
-        prompt = self._render(messages, tools)
+        prompt = self._render(messages, tools, checked)
         as_it_is = not prompt.startswith(NO_OPENING) and (
             not self._opening or self._opens(self._markers.encode(prompt)[0])
         )
         return prompt if as_it_is else NO_OPENING + prompt
+
+    def unchecked_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> str:
+        """Much quicker, for finding places in a prompt. The template may have made a marker in it."""
+        return self.chat_prompt(messages, tools, checked=False)
 
     def count(self, prompt: str) -> int:
         return len(self.encode(prompt))
@@ -134,14 +138,14 @@ class RealText:
             return False
         return all(part in prompt for part in ("the description", call_text(call), "the result"))
 
-    def _render(self, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> str:
+    def _render(self, messages: Sequence[ChatMessage], tools: Sequence[Tool], checked: bool = True) -> str:
         """A template may delete or join text, and so make a marker of its parts. Of defused text it can make none."""
         markers = self._markers
         apply = partial(self._library.apply_chat_template, tokenize=False, add_generation_prompt=True)
         try:
             offered = _changed(list(map(described, tools)), markers.escape)
             chat: list[Any] = [list(map(self._turn, messages)), offered or None]
-            prompt, defused = str(apply(*chat)), _changed(chat, markers.defused)
+            prompt, defused = str(apply(*chat)), _changed(chat, markers.defused) if checked else chat
             if defused != chat and markers.count(prompt) - markers.count(str(apply(*defused))):
                 raise ValueError("it would make one of the model's markers of their text")
         except (TemplateError, ValueError, TypeError) as error:
