@@ -1,6 +1,6 @@
 # One bad byte made a server discard every session
 
-State: fixed
+State: partly fixed
 
 Found by: the fourth tester of the core
 
@@ -19,9 +19,17 @@ The files are still set aside. The next start then takes back every log entry an
 
 - It keeps the epoch, erasures, mark and lines. Nothing that has been erased or has expired since is taken back.
 - After damage to a running server, the standing comes from its memory. Files with other lines are another copy's, and are left alone. So are those of a copy that has been emptied since.
-- It is repeated at each start until the copy is whole, so a crash in the middle loses nothing.
+- A note among those files says that this is yet to be done. Until it has been, the server does not start, so neither a crash nor a lack of room leaves a short copy.
 
 To delete only the bad rows in place was the other choice. That would not mend a damaged log, index page or missing file, and a row whose own place is damaged cannot be overwritten safely.
+
+## What failed
+
+The tester of the first version, 09f1162, broke it three ways.
+
+- A crash in the middle lost every cell that had not been reached, since only the start that found the damage took a cell's standing. Hence the note.
+- Memory can know a line that the files have yet to record, so they passed for another copy's. It is now enough that memory has all of their lines.
+- A bad entry could hide a line while later ones kept its clock. The primary took that copy for one that had run on, and aged the whole cell's replies. The copy now says that it may have followed any line up to its epoch, and no session of it is later than its log.
 
 ## The tests
 
@@ -30,5 +38,11 @@ On real processes, the tester's two cases with three servers lose nothing. That 
 
 ## What it cost
 
-Such a start writes the sound sessions again, and needs room for a second copy of them. Without room it keeps what it has taken.
+Such a start writes the sound sessions again, and needs room for a second copy of them.
+
+## What is left
+
+The server answers nobody meanwhile, and a recovery waits for it. With 100,000 sessions, replies resumed 9.4 and 11.2 s after a power cut, where an emptied server had cost 1.8 s. The fix stays, since a wait is better than a loss.
+`test_a_start_does_not_wait_for_every_sound_session_to_be_written` is expected to fail.
+
 What lies behind an unreadable page of SQLite's is still lost to this copy, and so is all of it if the file's header or schema is damaged. A bad log entry also costs the running sessions that began in it, or that share a prefix which it holds.

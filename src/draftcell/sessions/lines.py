@@ -98,13 +98,18 @@ def means_the_same(erasure: int, ours: Lines, theirs: Lines) -> bool:
     Otherwise it would pass for a later second of that line, and all of the line's sessions would age to it.
     """
     lacking = (since for line, since in _named(theirs).items() if line not in ours)
-    return _named(ours).items() <= theirs.items() and all(erasure - AHEAD_S < since for since in lacking)
+    return within(ours, theirs) and all(erasure - AHEAD_S < since for since in lacking)
 
 
 def earlier(ours: Lines, theirs: Lines) -> bool:
     """The other has all of our lines, and has moved one or begun another since."""
     named = _named(ours)
     return named != _named(theirs) and all(theirs.get(line, -1) >= since for line, since in named.items())
+
+
+def within(ours: Lines, theirs: Lines) -> bool:
+    """The other has each of our lines where we do."""
+    return _named(ours).items() <= theirs.items()
 
 
 def crossed(ours: Lines, theirs: Lines | None) -> bool:

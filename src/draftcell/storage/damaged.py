@@ -11,11 +11,14 @@ from pathlib import Path
 from draftcell.storage.files import sync
 
 PREFIX = "corrupt-"
+UNSALVAGED = "not-yet-taken-back"
 
 
 def set_aside(folder: Path, files: Iterable[Path], kind: str = "") -> Path:
     """`kind` begins the new folder's name, unless the files failed their checks."""
     aside = _new(folder, kind)
+    if not kind:
+        (aside / UNSALVAGED).touch(0o600)
     for file in files:
         file.rename(aside / file.name)
     sync(aside)
@@ -45,6 +48,11 @@ def scratch(folder: Path, purpose: str) -> Iterator[Path]:
 def last_set_aside(folder: Path) -> Path | None:
     """Of those that failed their checks."""
     return max(folder.glob(f"{PREFIX}[0-9]*"), default=None)
+
+
+def unsalvaged(folder: Path) -> list[Path]:
+    """Those whose sound sessions have yet to be taken back, the latest first."""
+    return sorted((note.parent for note in folder.glob(f"{PREFIX}*/{UNSALVAGED}")), reverse=True)
 
 
 def delete_set_aside(folder: Path, older_than_s: float) -> None:

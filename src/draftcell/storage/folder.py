@@ -22,7 +22,7 @@ from draftcell.errors import BrokenPromiseError, UserError
 from draftcell.ports import ArchiveReader, Compaction, Stored
 from draftcell.storage import format1
 from draftcell.storage.contents import Change, Contents, session_files
-from draftcell.storage.damaged import delete_set_aside, last_set_aside, set_aside
+from draftcell.storage.damaged import delete_set_aside, last_set_aside, set_aside, unsalvaged
 from draftcell.storage.entries import CorruptError
 from draftcell.storage.files import leads_to, lock, reopen, unusable
 from draftcell.storage.room import is_full
@@ -132,7 +132,7 @@ class DataFolder:
         self._queue.put(None)
         self._thread.join(CLOSE_WITHIN_S)
 
-    def _open(self, retention_s: int, salvaged: bool = False) -> tuple[Contents, dict[int, Stored]]:
+    def _open(self, retention_s: int, just_written: bool = False) -> tuple[Contents, dict[int, Stored]]:
         contents = Contents(self.path, self._lock)
         try:
             if contents.open() == 1:
@@ -145,33 +145,28 @@ class DataFolder:
                 return self._open(retention_s)
             loaded = contents.start()
         except CorruptError as error:
+            if just_written:
+                contents.close()
+                raise UserError(f"{self.path}: its disk does not keep what is written ({error})") from None
             if is_full(self.path):  # it could take nothing back, and a recovery would go on with its empty copy
                 contents.close()
                 raise UserError(f"{self.path}: the data folder is corrupt ({error}), and its disk is full") from None
             self._set_aside(error)  # before closing, since closing would play SQLite's log into the evidence
             contents.close()
-            if not salvaged:
-                self._salvage(retention_s, just_now=True)
-            return self._open(retention_s, salvaged=True)
+            return self._open(retention_s, just_written=True)
         except BaseException:
             contents.close()
             raise
-        if not (salvaged or contents.lost) and last_set_aside(self.path):  # a second start might not see that loss
+        if asides := unsalvaged(self.path):
             contents.close()
-            self._salvage(retention_s, just_now=False)
-            return self._open(retention_s, salvaged=True)
+            for each in asides:
+                salvage(each, self._lock, retention_s)
+            return self._open(retention_s, just_written=True)
         self._report(contents.lost)
         if not self.damage and (aside := last_set_aside(self.path)) is not None:
             self.damage = f"the data folder was corrupt, and its files were moved to {aside.name}"
         os.fsync(self._lock)
         return contents, loaded
-
-    def _salvage(self, retention_s: int, just_now: bool) -> None:
-        try:
-            if (aside := last_set_aside(self.path)) is not None:
-                salvage(aside, self._lock, retention_s, just_now)
-        except (OSError, sqlite3.Error, CorruptError) as error:
-            log.error("%s: cannot take back the sound sessions that were set aside: %s", self.path, error)
 
     def _report(self, lost: str) -> None:
         if lost:

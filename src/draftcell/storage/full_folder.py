@@ -19,7 +19,7 @@ from draftcell.storage import last_write, wal
 from draftcell.storage.archive_reader import SegmentReader, check_sessions
 from draftcell.storage.archive_writer import SCHEMA
 from draftcell.storage.contents import check_main_file, load_segments, lost_writes
-from draftcell.storage.damaged import delete_set_aside
+from draftcell.storage.damaged import delete_set_aside, unsalvaged
 from draftcell.storage.entries import FILE_NAME, FORMAT, CorruptError, Logs, check_schema, check_structure, checking
 from draftcell.storage.files import lock, look, unusable
 from draftcell.storage.folder import DataFolder
@@ -82,6 +82,8 @@ class FullFolder:
         self._held.close()
 
     def _read(self) -> dict[int, Stored]:
+        if asides := unsalvaged(self.path):
+            raise CorruptError(f"its sound sessions are still in {asides[0].name}")
         main = self.path / FILE_NAME
         commits, frames = wal.commit_frames(main), wal.sound_frames(main)
         db, version = None, 0

@@ -18,11 +18,13 @@ from draftcell.net.clock import RealClock
 from draftcell.ports import Stored
 from draftcell.protocol.peer import Piece
 from draftcell.replication.session_log import SessionLog
+from draftcell.sessions import lines
 from draftcell.sessions.moves import Moves
 from draftcell.storage.archive_reader import read_rows
 from draftcell.storage.contents import Contents
-from draftcell.storage.damaged import scratch
+from draftcell.storage.damaged import UNSALVAGED, scratch
 from draftcell.storage.entries import FILE_NAME, CorruptError, checking, connect, sound_entries
+from draftcell.storage.files import NO_ROOM, sync
 from draftcell.storage.segments import Segment, Segments, Span
 from draftcell.storage.waiting_disk import WaitingDisk
 from draftcell.storage.watch import WAL
@@ -32,45 +34,48 @@ log = logging.getLogger(__name__)
 SAVED_AT_ONCE = 500
 
 
-def salvage(aside: Path, folder_file: int, retention_s: int, just_now: bool) -> None:
-    """Into the folder's copies that have not caught up since. It can be repeated.
-
-    If the files were set aside `just_now`, the folder is empty, and takes each cell's standing from them too.
-    """
+def salvage(aside: Path, folder_file: int, retention_s: int) -> None:
+    """After a crash or an error it is done again. Until it has ended, the folder must not be given as a copy."""
     with scratch(aside.parent, "salvage") as drafts, closing(Contents(aside.parent, folder_file)) as contents:
         for name in (FILE_NAME, WAL):  # reading them would change the evidence
-            with suppress(FileNotFoundError):
+            try:
                 shutil.copy(aside / name, drafts)
+            except OSError as error:
+                if error.errno in NO_ROOM:
+                    raise
         contents.open()
         loaded, disk = contents.start(), WaitingDisk(contents)
         with closing(connect(drafts / FILE_NAME)) as db, closing(Segments(aside, folder_file)) as segments:
             for cell, bodies in sound_entries(db).items():
                 old = SessionLog(cell, disk, RealClock(), Stored(bodies), retention_s)
                 copy = SessionLog(cell, disk, RealClock(), loaded.get(cell, Stored([])), retention_s)
-                if just_now:
+                if cell not in loaded:
                     _take_standing(copy, old)
                 # Otherwise it has been emptied since, or the files were another copy's, with other seconds.
-                same = copy.in_step_epoch >= old.in_step_epoch and copy.table.lines == old.table.lines
-                if (just_now or cell in loaded) and same and not copy.whole:
+                if copy.in_step_epoch >= old.in_step_epoch and lines.within(old.table.lines, copy.table.lines):
                     logged = [session.piece(0) for session in old.table.sessions.values()]
                     archived = _archived(db, segments, aside, cell, old.table.archive.moves)
                     count = _take(copy, disk, chain(logged, archived))
                     log.warning("cell %d: took %d sound sessions back from %s", cell, count, aside.name)
+    (aside / UNSALVAGED).unlink()
+    sync(aside)
 
 
 def _take_standing(copy: SessionLog, old: SessionLog) -> None:
     copy.record, copy.removed, (copy.in_step_epoch, copy.in_step_seq) = old.record, old.removed, old.progress
     copy.table.clock, copy.table.lines = old.table.clock, old.table.lines
+    if old.record is not None:  # an entry that named a line may be lost, and this copy must not seem to have run on
+        lines.followed_unnamed(copy.table, old.record.epoch)
     copy.table.expire(old.table.mark)
     copy.erase(old.table.erasures)
 
 
 def _take(copy: SessionLog, disk: WaitingDisk, pieces: Iterator[Piece]) -> int:
     table, count = copy.table, 0
-    live = (each for each in pieces if each.touched >= table.mark)
+    # A later second may be in a line of which nothing is left.
+    live = (replace(each, touched=min(each.touched, table.clock)) for each in pieces if each.touched >= table.mark)
     while True:
         page = list(islice(live, SAVED_AT_ONCE))
-        table.clock = max([table.clock, *(each.touched for each in page)])
         taken = [each for each in page if table.merge(each) and each.session in table.sessions]
         copy.save(taken)
         disk.finish()
