@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Found by: the tester of the budget. What is left was found by the tester of that fix.
+Found by: the tester of the budget. More was found by the tester of that fix.
 
 ## How it showed
 
@@ -52,16 +52,44 @@ They were measured with a lag of three tokens, and before that tenth and the las
 
 A refusal is counted at each try, which is about once a second for a rider who used to wait in silence. These costs have not been measured on real processes.
 
+## What the tester of that fix found
+
+The figures are from real processes, unless they say otherwise. The tests are in `tests/sim/test_long_neighbours.py`.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| An heir's riders had neither admission nor refusal for 60 s, with no fault | A neighbour's hurried copies took all of its prefill | A prompt that has been held up for 3 s goes first in one batch of four. A newcomer that gets no nearer to admission for 20 s is refused, whatever holds it. |
+| Long replies in crowded caches resumed 7.6 to 8.4 s after one crash | A session that started on a helper was not held to the heirs' room, and nothing kept room for copies: 110 were admitted where the survivors could hold about 80 | Both are checked at admission (`bounds.most_peak`). `Stock` has a new last field for that, which 0.3.0 ignores. |
+| The same | Replies grew freely on helpers, and in the slots that helpers offered | They are counted and slowed with the rest |
+| The same, in the simulator: 7.9 s with an estimate of 1.2 s | A new primary counted twice the texts that it had checked as a helper, took its cache for full, and sent warm texts to be prefilled whole elsewhere | It counts again before it shares them out |
+| After a failover, the heir's own cell refused everybody for the 50 s that were run | The inherited cell had been admitted until the lag of its copies filled the whole bound | If an heir has a cell of its own, that lag may fill four fifths |
+| Without lending, a drain of 20 long replies took over 30 s, against 15.9 s | Replies were slowed only near a failover's bound, far above a move's | For the drain's first 14 s they have only due turns until the copies catch up. After that, its copies go ahead of the successor's new prompts. |
+| In the simulator, a verifier had 6 sessions where its limit was 3 | Two cells of one server each counted its last turns as their own, until their next reviews | They share one count of admissions |
+| In the simulator, a wait of 2.2 s just after a drain | The move left eight short texts to prefill. They got two slots a batch, while turns that were due only by the pace had the rest. | They may take up to half of a batch, if every turn still keeps the longest wait |
+
+The limit on a single standby's turns does matter. Without it, a crowd there took the estimate from 2.3 to 11 s, against a bound of 2.6 s.
+
+Each of the first cases was run once more on real processes. The crowded caches resumed within 2.1 s, with 63 seats. The heir's riders were admitted, after about 5 s at first.
+The drain took 2.8 s. After the failover, the heir's own cell admitted a session or two every 10 s.
+
+These fixes cost the following, in single runs in the simulator. The later figures include the last changes to [planned moves](planned-moves-over-budget.md).
+
+| Fleet | Goodput | Seats |
+| --- | --- | --- |
+| `slow-verifier` | 139 to 137 | 110, unchanged |
+| `train-moves` | 3,676 to 3,609 | 688 to 690 |
+| `train-arrives` | 1,873 to 1,871 | 659, unchanged |
+| `crowd-asks` | 980 to 975 | 469 to 466 |
+| `helper-lost` | 4,010 to 3,947 | 1,171 to 1,174 |
+| The full cell beside an heir's riders | Not measured | 109 to 100 |
+
+A narrow pool with crowded caches and slow prefill seats fewer long replies, and refuses the rest. Fleets with no cache, such as `rush-hour`, are not affected.
+
 ## What is left
 
-The figures are from real processes. Each case has a test in `tests/sim/test_long_neighbours.py` that is expected to fail.
-
-- **Long replies in crowded caches can resume late after one loss,** also with lending: 7.6 s after a crash, and 6.4 s after a pause. That fleet had 16 slots, 40 ms batches, caches of 40,000 tokens and 112 riders with replies of 800 to 1,000 tokens.
-  Its estimate rose to 6.5 s against a bound of 2.8 s. A full cache sends sessions to helpers, and the limit on growth counts only those at home. That may not be the whole cause.
-- **The riders of an heir can wait with neither admission nor refusal,** with no fault. A neighbour's long replies stay just past four fifths of their bound, so their copies go ahead of new prompts without end. The heir has turns for its riders
-  but never prefills their prompts, and the rule that refuses does not see that. They waited for the 60 s to the end of the run, with 70 ms batches and 5 ms for each prefilled token.
-- **After a failover, the heir's own cell can refuse everybody** while it leads a full cell of long replies: for all of the 50 s that were run. The fix above caused this, as that cell admitted 13 sessions before it. The two cells share one budget.
-  The inherited one is far over it until its copies are made again, and then stays at it because of their lag. No turns or time are set aside once the failover has happened.
+- **The room for copies is an estimate.** In two runs of the crowded fleet for 200 s, a recovery rose to 2.9 and 3.1 s against a bound of 2.8 s, and crashes at their ends resumed within 3 s. It is not kept during a drain or for 14 s after it, and a helper on 0.3.0 does not say how much it needs.
+- **An heir's own cell still refuses while the inherited text is being copied,** which took about 15 s in the test. After that its riders share what the inherited cell leaves, and some are refused.
+- **A drain to a busy successor with 300 ms batches** can still wait for replies to end, without lending: 10 s on one seed, and 70 s on another that took 50 s before.
 
 ## What failed or was guessed wrong
 
@@ -77,11 +105,12 @@ With a lag of three tokens, `slow-verifier` seated 85 phones, against 112 with t
 
 The next idea was to admit a session only if its growth up to `max_tokens` could be covered. It was not built. A cell with fewer sessions gives each more turns and longer drafts, so it grows about as fast.
 If whole replies had to fit in the bound, those cells would seat one or two phones.
-- **Without lending, a drain of long replies takes about twice as long as before the fix.** With 20 riders it was not done after 30 s, against 15.9 s. In the simulator it took 50 s against 25 s, and 11 s with lending.
-  The likely cause is that growth is limited only near a failover's bound, far above the 0.6 s that a move allows. So the drain waits for the replies to end, and those are now slower.
 
-Three small changes were tried for the first three, each on its test, and dropped:
+These were tried for the tester's finds, and dropped:
 
-- Counting the growth of hosted replies as well. A resume in the crowded caches was still late.
+- Counting the growth of hosted replies, with nothing else changed. A resume in the crowded caches was still late.
 - Leaving a home cell a tenth of the bound, whatever else its server leads. One of the heir's two riders was then admitted, and that tenth is the slack of the next failover.
 - Refusing newcomers once hurried copies had been queued at every review for 10 s. That passed the test, but refused nobody in the fleet that first showed the bug.
+- Slowing replies further, to an eighth of the heirs' rate, once the bound was spent. The estimate stayed lower, but replies on slow verifiers hardly ended, so two drains and a return home were not done in 60 to 90 s.
+- Holding the lag to four fifths in a fleet with one cell too. `slow-verifier` then seated 96, for no rider's benefit.
+- Timing a newcomer's wait by its seat. A phone that hears nothing asks again, which started the clock anew.

@@ -5,7 +5,7 @@ import pytest
 
 from draftcell.engine.lending.helpers import POOL, pool
 from draftcell.engine.lending.overflow import ROUND_S, spill
-from draftcell.engine.recovery.bounds import prefill_s, recoverable, slow_standbys
+from draftcell.engine.recovery.bounds import most_peak, prefill_s, recoverable, slow_standbys
 
 
 @pytest.mark.parametrize("size", [2, 8, 32, 40, 400])
@@ -68,3 +68,16 @@ def test_an_overloaded_server_evens_out_the_rounds_and_otherwise_keeps_its_turns
     spilled, level_s = spill(np.array(rounds, float) * ROUND_S * 100, np.full(len(rounds), 100.0))
     assert (spilled / ROUND_S / 100).tolist() == pytest.approx(taken)
     assert level_s / ROUND_S == pytest.approx(round_s)
+
+
+@pytest.mark.parametrize(
+    ("peaks", "cold", "most"),
+    [
+        ([0, 0, 0], 0, 1200),
+        ([400, 400, 400], 0, 400),  # each text needs room for its copy
+        ([400, 400, 400], 100, 580),  # but for what may be cold
+        ([0, 900, 900], 100, 100),  # and that much is always allowed
+    ],
+)
+def test_a_pool_keeps_room_for_the_copies_that_its_replies_will_need(peaks, cold, most):
+    assert most_peak(np.array(peaks, float), 1000 - np.array(peaks, float), cold) == pytest.approx(most)

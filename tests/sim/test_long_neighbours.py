@@ -1,9 +1,10 @@
 """Long replies with one standby or crowded caches, and what they leave for the riders of their heir."""
 
-import pytest
 from simulated import epochs, events, fleet
 
-from draftcell.lab.sim.world import ViolationError
+from draftcell.engine.prefill.budget import CacheBudget
+from draftcell.engine.recovery import guard
+from draftcell.engine.recovery.bounds import GROWTH
 
 LONG = {"join_s": [0, 3], "draft_tokens_s": [5, 60], "prompt_bytes": [60, 100], "reply_tokens": [800, 1000]}
 FEW = {"count": 2, "prompt_bytes": [100, 300], "reply_tokens": [10, 20]}
@@ -17,7 +18,17 @@ def test_long_replies_resume_in_time_with_one_standby():
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the inherited cell takes the whole budget")
+def test_a_crowd_leaves_a_single_standby_the_time_to_prefill():
+    verifier = {"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": 5, "cache_tokens": 200_000}
+    crowd = {"cell": 1, "count": 50, "join_s": [8, 8.2], "prompt_bytes": 8, "reply_tokens": 100}
+    sim = fleet(verifier, LONG | {"count": 30}, crowd, standbys=1)
+    sim.run_for(11)
+    estimate = sim.primary().node.cells[0].service.guard
+    assert estimate.recovery_s <= estimate.most_s / (1 - GROWTH)
+    sim.faults.inject("kill")
+    sim.conclude()
+
+
 def test_an_heir_admits_its_own_riders_after_a_failover():
     verifier = {"max_batch": 64, "fixed_ms": 35, "per_token_ms": 4, "prefill_token_ms": 3, "cache_tokens": 200_000}
     few = [FEW | {"cell": cell, "prompt_bytes": [60, 100], "think_s": 2} for cell in (1, 2, 3)]
@@ -28,16 +39,21 @@ def test_an_heir_admits_its_own_riders_after_a_failover():
     assert {row["phone"] for row in events(sim, "admit", 35)} >= set(range(110, 116))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a neighbour's copies take all of the heir's prefill")
-def test_riders_of_an_heir_are_admitted_or_refused():
+def test_riders_of_an_heir_are_admitted_beside_hurried_copies():
     verifier = {"max_batch": 16, "fixed_ms": 70, "prefill_token_ms": 5, "cache_tokens": 200_000}
     few = [FEW | {"cell": cell, "join_s": [15, 17]} for cell in (1, 2)]
     sim = fleet(verifier, LONG | {"count": 40}, *few)
     sim.run_for(40)
-    assert {row["phone"] for kind in ("admit", "refuse") for row in events(sim, kind)} >= set(range(40, 44))
+    assert {row["phone"] for row in events(sim, "admit")} >= set(range(40, 44))
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="replies that helpers check are not slowed")
+def test_a_newcomer_that_gets_no_nearer_to_admission_is_refused_whatever_holds_it(monkeypatch):
+    monkeypatch.setattr(guard.RecoveryGuard, "admit", lambda *_: False)
+    sim = fleet({"max_batch": 16, "fixed_ms": 70, "prefill_token_ms": 1, "cache_tokens": 20_000}, FEW)
+    sim.run_for(25)
+    assert {row["phone"] for row in events(sim, "refuse")} == {0, 1}
+
+
 def test_long_replies_in_crowded_caches_resume_in_time():
     verifier = {"max_batch": 16, "fixed_ms": 40, "prefill_token_ms": 2, "cache_tokens": 40_000}
     riders = LONG | {"prompt_bytes": [100, 300]}
@@ -47,7 +63,13 @@ def test_long_replies_in_crowded_caches_resume_in_time():
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replies are slowed for a failover, but not for a move")
+def test_helpers_start_no_more_replies_than_the_survivors_of_a_crash_could_hold():
+    verifier = {"max_batch": 4, "fixed_ms": 40, "prefill_token_ms": 0.5, "cache_tokens": 10_000}
+    sim = fleet(verifier, LONG | {"count": 30, "reply_tokens": 1000}, lend=True)
+    sim.run_for(6)
+    assert 10_000 < sum(each.node.resources.prefill.budget.peak for each in sim.machines.values()) < 20_000
+
+
 def test_a_few_long_replies_are_handed_over_within_25_s_of_a_drain():
     verifier = {"max_batch": 16, "fixed_ms": 40, "prefill_token_ms": 3, "cache_tokens": 200_000}
     sim = fleet(verifier, LONG | {"count": 20})
@@ -55,3 +77,32 @@ def test_a_few_long_replies_are_handed_over_within_25_s_of_a_drain():
     sim.faults.inject("drain")
     sim.run_for(25)
     assert epochs(sim) > 1
+
+
+def test_two_cells_of_one_server_do_not_both_take_its_last_turns(monkeypatch):
+    monkeypatch.setattr(CacheBudget, "most_sessions", lambda *_: 3)
+    riders = {"count": 3, "join_s": [6, 6.01], "reply_tokens": 600}
+    verifier = {"max_batch": 16, "fixed_ms": 20, "prefill_token_ms": 0.1, "cache_tokens": 100_000}
+    sim = fleet(verifier, *(riders | {"cell": cell} for cell in range(3)))
+    sim.run_for(2)
+    sim.faults.inject("kill")
+    sim.run_for(6)
+    assert sim.primary().node.resources.loop.running() == 3
+
+
+def test_an_heir_shares_out_texts_by_the_room_that_it_really_has(monkeypatch):
+    verifier = {"max_batch": 4, "fixed_ms": 40, "prefill_token_ms": 0.5, "cache_tokens": 10_000}
+    sim = fleet(verifier, LONG | {"count": 16}, lend=True)
+    sim.run_for(6)
+    stale, rehost = [], guard.rehost
+
+    def compare(placement, holdings, now):
+        if placement.homeless:
+            placement.prefill.budget.refresh(now)
+            stale.append(placement.prefill.budget.peak - holdings.peaks[0])
+        rehost(placement, holdings, now)
+
+    monkeypatch.setattr(guard, "rehost", compare)
+    sim.faults.inject("kill")
+    sim.run_for(1.5)
+    assert max(map(abs, stale)) < 1000, stale  # less than one reply

@@ -222,6 +222,8 @@ class Cell:
                 loop.runner.probe_again(now, loop.has_work)  # with none, it would never learn that it has become quick
             waiting_for = self._get_ready(now) if prepare.planned else ""
             pace = self._resources.prefill.pace
+            if prepare.planned:
+                self._resources.prefill.queue.moving_until = now + ABSENT_S
             if prepare.tight:
                 pace.brief_until = now + ABSENT_S
             times_s = pace.batch_s, self._resources.running_s(now), self._resources.round_s(prepare.cell)

@@ -137,8 +137,14 @@ class BatchPlanner:
         spare_s = line.spare_s(max(size - slots, 1), checks_s, paced=True, late_s=late_s)
         if late_s and (tokens := prefill.queue.tokens(Rank.URGENT, most := prefill.pace.tokens(MOVE_S))) <= most:
             # A move leaves so little, and its budget counts on it being done at once. That may spend half the reserve.
+            # Each text needs a slot too, which it takes from turns that are due only by the pace.
+            prefill_s = tokens * self._cost.prefill_token_s
+            more = min(len(prefill.queue.waiting[Rank.URGENT]), size // 2)
+            while more > slots and line.spare_s(size - more, checks_s, paced=False) < prefill_s:
+                more = 3 * more // 4
+            slots = max(slots, more)
             left_s = line.spare_s(max(size - slots, 1), checks_s, paced=False) + RESERVE_S / 2
-            spare_s = max(spare_s, min(left_s, tokens * self._cost.prefill_token_s + self._least_s))
+            spare_s = max(spare_s, min(left_s, prefill_s + self._least_s))
         spare_s = min(spare_s, prefill.pace.chunk_s)
         return (slots, spare_s) if spare_s >= self._least_s else (min(slots, 1), self._least_s)
 

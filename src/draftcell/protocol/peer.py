@@ -361,6 +361,7 @@ class Stock(Message):
     turns_s: Rate = 0.0  # that its verifier can give, with no drafts
     leaving_s: float = 0.0  # within which it should have nothing left to check, if it is leaving
     starting: Count = 0  # of `sessions`, those that are not yet admitted
+    peak: Amount = 0  # of its cache, that the sessions which it checks will take as they grow
 
 
 class Loan(Struct, array_like=True, gc=False):

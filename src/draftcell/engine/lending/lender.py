@@ -103,6 +103,7 @@ class Lender:
         )
         stock.hashes, stock.sessions = True, every - self.texts.cells[cell].sessions
         stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.max_batch / self._cost.batch_s()
+        stock.peak = prefill.budget.peak
         return stock
 
     def offer(self, planned_at: float, own: int) -> None:

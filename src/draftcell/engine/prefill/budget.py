@@ -27,6 +27,7 @@ class CacheBudget:
 
     def __init__(self, cache: Cache) -> None:
         self.peak = 0  # of the texts that are checked here
+        self.started = 0  # sessions that this server's cells have ever admitted on this verifier
         self.free = 0  # for more text that is only kept warm
         self.may_grow = NO_LIMIT  # a reply with more tokens than this still to come gets only the turns that are due
         self._cache = cache

@@ -1,11 +1,15 @@
 """The texts that are waiting to be prefilled."""
 
 from itertools import islice
+from math import inf
 from operator import attrgetter
 
 from draftcell.engine.prefill.cache import Cache, Space
 from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
 from draftcell.models.base import NO_LIMIT, Job
+
+HELD_S = 3.0  # past its deadline, that hurried copies may keep a new session's text from being prefilled at all
+HELD_EVERY = 4  # batches, in one of which such texts then go first
 
 
 def _checked_here(copy: CachedText, now: float) -> bool:
@@ -21,7 +25,9 @@ class PrefillQueue:
 
     def __init__(self, cache: Cache) -> None:
         self.waiting: dict[Rank, dict[CachedText, None]] = {rank: {} for rank in Rank}
+        self.moving_until = -inf  # a cell waits to move here, so its copies give way to no prompt
         self._cache = cache
+        self._takes = 0  # of the queue of new texts
 
     def add(self, text: CachedText, rank: Rank, deadline: float = 0.0) -> None:
         self.remove(text)
@@ -48,6 +54,9 @@ class PrefillQueue:
         overdue = [text for text in islice(unstarted, int(rank != Rank.URGENT)) if text.deadline < space.now]
         if rank < Rank.NEEDED:
             texts = sorted([*waiting, *overdue], key=attrgetter("deadline"))
+            self._takes += rank == Rank.NEW
+            if rank == Rank.NEW and not self._takes % HELD_EVERY and space.now > self.moving_until:
+                texts.sort(key=lambda text: text.deadline == AT_ONCE or text.deadline > space.now - HELD_S)
         else:
             texts = sorted(waiting, key=lambda text: (text not in overdue, -text.own_missing()))
         jobs: list[Job] = []

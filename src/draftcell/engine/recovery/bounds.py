@@ -10,10 +10,13 @@ from draftcell.replication.timing import HEARTBEAT_S, LATE_S
 
 TAKEOVER_S = 1.0  # to notice the loss of a primary, elect another, and share out its texts
 GROWTH = 0.1  # of a failover's prefill, kept for what replies gain before their copies catch up
+HURRY = 0.8  # of a failover's prefill, past which copies go ahead of new prompts, and replies are slowed
+OUTRUN = 0.5  # of the heirs' rate of prefill, at which replies may grow meanwhile
 MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
 LEAST_HOSTING_S = 0.4  # with less, a helper could keep up with neither the turns nor the copies
 COPY_S = 3.0  # that a copy may wait behind new prompts
 LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
+COPY_ROOM = 1.5  # times its length, that is kept for a copy, since replies grow unevenly and a copy cannot be divided
 OWN_PART = 0.25  # of the sessions that an heir would inherit, which its own cell may always have
 
 
@@ -53,6 +56,15 @@ def recoverable(rates: Floats, warm: Floats, most_s: float) -> float:
     if len(rates) <= 2:
         return least
     return max(float((most_s / 2 * (rates.sum() - rates) - warm).min()), least * 3 / 4)
+
+
+def most_peak(peaks: Floats, rooms: Floats, cold: float) -> float:
+    """The cache that the first verifier's sessions may come to take, given what each one's in a pool take and leave.
+
+    All but so many `cold` tokens of each verifier's text need a copy on another.
+    """
+    spare = rooms.sum() - COPY_ROOM * np.maximum(peaks - cold, 0).sum()
+    return max(float(peaks[0] + spare / (1 + COPY_ROOM)), cold)
 
 
 def prefill_s(tokens: float, longest: float, rates: Floats, start_s: Floats) -> float:

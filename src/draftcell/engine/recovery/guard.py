@@ -3,6 +3,7 @@
 With lending, every helper would inherit a part of the text. Without it, one standby would inherit everything.
 """
 
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import compress
@@ -19,10 +20,13 @@ from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import (
     COPY_S,
     GROWTH,
+    HURRY,
     LAG_TOKENS,
     MOVE_S,
+    OUTRUN,
     hosting,
     most_cold_s,
+    most_peak,
     recoverable,
     slow_standbys,
 )
@@ -37,8 +41,6 @@ from draftcell.protocol.phone import Request
 
 FULL_BATCHES = 2  # of sessions; a verifier with fewer has empty slots, so text is worth bringing to it
 AIM = 0.6  # of a bound that has no slack of its own, since copies lag behind the text
-HURRY = 0.8  # of the prefill that a failover has time for, past which copies go ahead of new prompts
-OUTRUN = 0.5  # of the heirs' rate of prefill, at which replies may grow meanwhile
 UNNOTICED = 0.03  # of a busy verifier's time
 RATE_SMOOTHING = 0.03  # of a session's rate of tokens, at each review
 
@@ -74,8 +76,11 @@ class RecoveryGuard:
         self._successor, self._wanted_at, self._ready_at = "", -inf, -inf
         self._nearest = inf, inf  # the least prefill that the move has needed, and when
         self._others_s, self._room = 0.0, inf
+        self._most_peak = inf  # of this verifier's sessions, with which the pool would still have room for their copies
+        self._sent = deque([0], maxlen=3)  # by review, the room of new sessions that helpers may not yet have counted
+        self._started = 0  # on this verifier, when the other cells that it checks were last counted
         self._may_start = inf  # new sessions on this verifier, before a neighbour's failover would be too slow
-        self._reviewed_at = self._resuming_until = -inf
+        self._reviewed_at = self._resuming_until = self._restarting_until = -inf
         self._open_at = inf  # when the budget last had time for one more session
         self._may_gain = 0.0  # tokens, for all replies together
         self._ahead = 0.0  # tokens by which a drain is ahead of its pace
@@ -129,12 +134,16 @@ class RecoveryGuard:
         if new and (self.shut(now) or now < self._resuming_until):
             return False
         text = prefill.cache.open(session, request)
-        if new and placement.destination(text) is not None:
+        # A verifier that checks nothing takes any one text that fits, or the longest would be refused for ever.
+        most = min(self._room, self._most_peak if prefill.budget.peak else inf) - sum(self._sent)
+        needed = text.entry.tokens + text.longest
+        if new and placement.destination(text) is not None and prefill.budget.peak + needed <= most:
             fits = True
+            self._sent[-1] += needed
         elif new and not self._holdings.staying.any() and self._movers is not None and not self._ready(now):
             fits = False  # a drain is waiting for the text that there is, and no other verifier may check it
         else:
-            fits = prefill.budget.admits(text, new, self._room, now)
+            fits = prefill.budget.admits(text, new, most, now)
         if not (fits or new):
             holdings = self._holdings
             fits = placement.find_refuge(text, list(compress(holdings.helpers, holdings.staying[1:])))
@@ -153,7 +162,11 @@ class RecoveryGuard:
             return placement.cached(seat)
         if self._helpers.hurried or placement.homeless or not placement.cached(seat):
             return False
-        if (at_home := bool(placement.ready[seat])) and self._may_start < 1:
+        budget = placement.prefill.budget
+        if more := budget.started - self._started:  # another cell of this server has spent from the same budget
+            self._may_start, self._started = self._may_start - more, budget.started
+            self._others_s = sum(self._surroundings().others_s)
+        if (at_home := bool(placement.ready[seat])) and (self._may_start < 1 or self._lagging()):
             return False
         text = placement.texts[seat]
         warm = [part for part in text.shared[:1] if part.key in self._heirs.prefixes]
@@ -166,6 +179,7 @@ class RecoveryGuard:
             return False
         placement.recovery_s, placement.unadmitted[seat] = self._heirs.seconds(), False
         self._may_start -= at_home
+        budget.started = self._started = budget.started + at_home
         return True
 
     @property
@@ -190,11 +204,18 @@ class RecoveryGuard:
             self._ready_at = now
         return ready
 
+    def _lagging(self) -> bool:
+        """With one more session, copies would be hurried for ever, and leave nothing for the riders of an heir."""
+        return self._heirs.lag_s() > HURRY * self.most_s
+
     def _outrun(self, now: float) -> bool:
         return now > self._nearest[1] + COPY_S
 
     def _review(self, now: float) -> None:
-        placement, helpers, around = self._placement, self._helpers, self._surroundings()
+        placement, helpers = self._placement, self._helpers
+        if placement.homeless:  # an heir counted twice the texts that it had checked for the last primary
+            placement.prefill.budget.refresh(now)
+        around = self._surroundings()
         elapsed_s, self._reviewed_at = min(now - self._reviewed_at, REFRESH_EVERY_S), now
         placement.most_at_home = around.most_sessions - (around.own.sessions - placement.at_home)
         counts = np.bincount(placement.host[placement.host > 0], minlength=len(helpers.all) + 1)
@@ -217,9 +238,10 @@ class RecoveryGuard:
         self._assess(holdings, around, now)
         # With one helper and no reserve, the loss of this server would stop the cell however quick the prefill.
         survivable = len(holdings.helpers) > 1 or around.reserve
+        self._limit_text(holdings, around, survivable, now)
         self._limit_turns(holdings, around, survivable, now)
         gained = self._gained(holdings)
-        self._limit_growth(survivable, float(gained[holdings.host == 0].sum()), elapsed_s)
+        self._limit_growth(survivable, float(gained.sum()), elapsed_s)
         copies = Copies(placement, holdings, self._life_s(holdings, gained, elapsed_s), now)
         staying, (_, exposed_s) = holdings.staying, hosting(pace.batch_s, pace.chunk_s)
         parts = np.zeros(len(staying))
@@ -281,6 +303,17 @@ class RecoveryGuard:
         if self._movers is None or (self._movers.seconds() < self._nearest[0] - MOVE_S and not self._outrun(now)):
             self._nearest = self._movers.seconds() if self._movers else inf, now
 
+    def _limit_text(self, holdings: Holdings, around: Surroundings, survivable: bool, now: float) -> None:
+        """Copies are made as replies grow, so the room for them must be left at admission."""
+        pool = holdings.rows([*around.standbys, *around.lenders])
+        pool[0] = True
+        cold = self.most_s * float(self._heirs.rates().sum())
+        if holdings.leaving.any():  # its texts count on two verifiers, and its room will soon be back
+            self._restarting_until = now + LEAVE_WITHIN_S
+        steady = survivable and now > self._restarting_until
+        self._most_peak = most_peak(holdings.peaks[pool], holdings.room[pool], cold) if steady else inf
+        self._sent.append(0)
+
     def _limit_turns(self, holdings: Holdings, around: Surroundings, survivable: bool, now: float) -> None:
         """A verifier's new sessions slow its prefill, so they wait if a recovery, under way or not, would be late."""
         spent = self.recovery_s * (1 - GROWTH) / max(self.most_s, MOVE_S)
@@ -291,7 +324,8 @@ class RecoveryGuard:
         # Newcomers may have had their seats since before this verifier inherited any turns.
         most_here = min(self._placement.prefill.budget.most_sessions(now), around.most_sessions)
         self._may_start = 0 if recovering else most_here - holdings.running[0]
-        turns = self._may_start >= 1 or self._placement.emptiest
+        self._started = self._placement.prefill.budget.started
+        turns = (self._may_start >= 1 and not self._lagging()) or self._placement.emptiest
         if (turns and self._heirs.seconds(0) + self._others_s <= self.most_s) or self._open_at == inf:
             self._open_at = now
 
@@ -300,7 +334,10 @@ class RecoveryGuard:
         pressed = survivable and self._heirs.rows.any() and self.recovery_s > HURRY * self.most_s
         tokens_s = OUTRUN * float(self._heirs.rates().sum())
         self._may_gain = max(min(self._may_gain + tokens_s * elapsed_s - gained, 0), -tokens_s * COPY_S) * pressed
-        self.outgrown = self._may_gain < 0
+        # With no lender, a drain waits for the copies. If they do not catch up in time, it waits for replies to end.
+        holdings = self._holdings
+        draining = holdings.leaving[0] and holdings.leaving_s[0] > 0 and not holdings.staying.any()
+        self.outgrown = self._may_gain < 0 or bool(draining and self.move_s > AIM * MOVE_S)
 
     def _keep_warm(self, copies: Copies, around: Surroundings, exposed_s: float) -> None:
         """For the loss of this server, for a planned move, and for the loss of an heir just after either."""
@@ -309,6 +346,8 @@ class RecoveryGuard:
         if (movers := self._movers) is not None and not (holdings.leaving[0] and holdings.staying.any()):
             columns = holdings.admitted | (movers.seconds() <= MOVE_S)
             copies.cover(movers.rows, columns, AIM * MOVE_S * bool(around.lenders))
+            # A successor's own newcomers could otherwise keep an overdue drain waiting until its replies had ended.
+            copies.hasten(movers.rows, holdings.admitted & holdings.leaving[0] & (movers.seconds() > MOVE_S))
         if not heirs.any():
             return
         rates, most_s = self._heirs.rates(), self.most_s / (1 - GROWTH)

@@ -50,6 +50,10 @@ class Heirs:
         together_s = prefill_s(tokens, max(self._longest, more), rates, self._prefixes / rates)
         return max(together_s, float(np.minimum(self._rests / rates, self._wholes / rates.sum()).max()))
 
+    def lag_s(self) -> float:
+        """The part that no copying can lower, with one more session, if any of them has riders of its own."""
+        return self._lag * (self._lagging + 1) / float(self.rates(1).sum()) if self._homes.any() else 0.0
+
     def admit(self, seat: int, whole: int, most_s: float) -> bool:
         """Count one more session, if the prefill then takes no longer than that. `whole` is its text's length."""
         cold = min(self._waiting.get(seat, whole), whole)

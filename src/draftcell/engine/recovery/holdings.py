@@ -23,6 +23,7 @@ class Holdings:
         self.helpers, self.pace = helpers, placement.prefill.pace
         self.rates: Floats = np.array([stock.tokens_s for stock in stocks])
         self.urgent, self.room, self.free = np.array([(s.urgent_tokens, s.room, s.free) for s in stocks], float).T
+        self.peaks: Floats = np.array([stock.peak for stock in stocks], float)
         self.leaving: Flags = np.array([stock.leaving for stock in stocks])
         self.leaving_s: Floats = np.array([stock.leaving_s for stock in stocks])
         self.idle: Flags = np.array([False, *(helper.idle for helper in helpers)])

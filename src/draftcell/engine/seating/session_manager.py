@@ -139,6 +139,8 @@ class SessionManager:
             self._seat_uploads(now)
             while self._guard.shut(now) and self._turn_away_newcomer(now):
                 pass
+            for seat in self.starts.stuck(now):
+                self._turn_away(seat, now)
             self.starts.keep_seats()
             for seat in seats.review(now):
                 self._free_silent(seat, now)
@@ -366,10 +368,13 @@ class SessionManager:
     def _turn_away_newcomer(self, now: float) -> bool:
         """The latest that has a seat and is not yet admitted, if there is one."""
         if (seat := self.starts.last_newcomer()) is not None:
-            if seat.connection is not None:
-                self._refuse(seat.connection, seat.ticket, full(seat.phone, now), now)
-            self._free(seat, now)
+            self._turn_away(seat, now)
         return seat is not None
+
+    def _turn_away(self, seat: Seat, now: float) -> None:
+        if seat.connection is not None:
+            self._refuse(seat.connection, seat.ticket, full(seat.phone, now), now)
+        self._free(seat, now)
 
     def _overdrawn(self, connection: PhoneConnection, ticket: int, name: bytes, request: Request, now: float) -> bool:
         """True if the phone has not yet earned the prefill that this session needs. It has then been refused.

@@ -19,6 +19,8 @@ from draftcell.protocol.padding import encode_ack
 from draftcell.protocol.phone import NO_DRAFT, Ack, Finish, stamp
 from draftcell.replication.timing import ABSENT_S
 
+STUCK_S = 2 * SEAT_KEPT_S  # in which a new session's text has got no nearer to being cached and copied
+
 
 class Start(NamedTuple):
     since: float
@@ -40,7 +42,9 @@ class Starts:
         self._starts: dict[Seat, Start] = {}
         self._starting = np.zeros(MAX_SEATS, dtype=bool)
         self._lacked: dict[bytes, int] = {}  # by each of their texts, at the last look
-        self._look_at = 0.0
+        # The least that each has lacked, and since when. It goes by session, as a phone that hears nothing asks again.
+        self._nearest: dict[bytes, tuple[int, float]] = {}
+        self._look_at, self._moved_at = 0.0, -inf
         self._served_at: dict[str, float] = {}  # by phone, as it last left a seat in mid-reply, which may be freed
 
     def prepare(self, seat: Seat, waited_s: float, resumes: bool, now: float) -> Start:
@@ -77,6 +81,17 @@ class Starts:
         here = placement.unadmitted & ~placement.hosted
         return next((seat for seat in reversed(self._starts) if here[seat.number]), None)
 
+    def stuck(self, now: float) -> list[Seat]:
+        """Newcomers that have long got no nearer to admission, whatever holds them. A line that moves is progress."""
+        placement, moving = self._scheduler.placement, now < self._moved_at + STUCK_S
+        stuck = []
+        for key in [key for key, (_, at) in self._nearest.items() if now > at + STUCK_S]:
+            number = placement.seats.get(key)
+            if number is not None and placement.unadmitted[number] and (placement.cached(number) or not moving):
+                stuck.append(self._seats.by_number[number])
+                del self._nearest[key]
+        return [seat for seat in stuck if seat in self._starts]
+
     def keep_seats(self) -> None:
         """Their phones have no reason to speak."""
         for seat in self._starts:
@@ -94,14 +109,16 @@ class Starts:
     def show_progress(self, helpers: Helpers, now: float) -> None:
         """So a phone can tell a long prefill from a stuck cell. Texts share one line, so any one's progress counts."""
         texts = self._scheduler.placement.texts
-        if now < self._look_at or not texts:
+        if now < self._look_at:
             return
         waiting = {seat: texts[n] for n, seat in self._seats.by_number.items() if seat in self._starts and n in texts}
         before, self._lacked, self._look_at = self._lacked, {}, now + STATUS_EVERY_S
         for seat, text in waiting.items():
             warm = sum(int(helper.warm[seat.number]) for helper in helpers.all.values())
             self._lacked[text.entry.key] = text.missing() - warm
+        self._nearest = {key: min(self._nearest.get(key, (n, now)), (n, now)) for key, n in self._lacked.items()}
         if any(lacks < before.get(key, lacks) for key, lacks in self._lacked.items()):
+            self._moved_at = now
             for seat in waiting:
                 if seat.connection is not None:
                     sign = Ack(seat.ticket, seat.sent, [], Finish.NOT_YET, stamp(now), NO_DRAFT)
