@@ -82,7 +82,8 @@ class Holdings:
                 self.cold[row, column] = min(self.cold[row, column], self.whole[column] - tokens)
         # A full cache prefills nothing that can wait, and spare time may never come.
         working = self.rank <= np.where(self.free <= 0, Rank.NEW, Rank.NEEDED)[:, None]
-        self.planned: Ints = np.where(working, np.minimum(unsent, self.cold), self.cold)  # once its queue is done
+        # Once its queue is done. That may hold more of a reply than is here, if the last primary had not saved it all.
+        self.planned: Ints = np.where(working, np.minimum(unsent.clip(0), self.cold), self.cold)
 
     @property
     def running(self) -> Floats:
