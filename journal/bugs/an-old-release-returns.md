@@ -41,7 +41,7 @@ The tests with `emptied` in their names, in `tests/sim/test_moves_in_mid_upgrade
 
 ## What it cost
 
-A line that was moved for an emptied copy can be moved again for a whole one. The clock then runs ahead of the time served, which ages only sessions that no line served.
+A line that was moved for an emptied copy can be moved again for a whole one. The clock then runs ahead of the time served, which ages sessions from before the first line. A test of that is expected to fail.
 
 ## What is left
 

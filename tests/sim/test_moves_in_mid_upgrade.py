@@ -288,12 +288,8 @@ def test_an_emptied_copy_of_the_last_release_that_ran_on_ages_no_earlier_line(mo
     assert resumable(sim)
 
 
-@pytest.mark.parametrize("in_the_census", [False, True])
-@pytest.mark.parametrize("upgraded", [False, True])
-def test_an_emptied_copy_of_the_last_release_ages_no_reply_of_a_copy_that_was_given_up(
-    monkeypatch, in_the_census, upgraded
-):
-    """s1 has the only copy of a line. s2 followed that line, and no longer says so."""
+def after_a_copy_was_given_up(monkeypatch, in_the_census, upgraded):
+    """s1 has the only copy of a line. s2 followed it, and no longer says so. Also returns how far the clock went on."""
     on_the_last_release(monkeypatch, "s2", *([] if upgraded else ["s1"]))
     sim, start_newer = from_old_disks(servers=4)
     start_newer()
@@ -302,7 +298,7 @@ def test_an_emptied_copy_of_the_last_release_ages_no_reply_of_a_copy_that_was_gi
     sim.run_for(4)
     ask_and_leave(sim)
     sim.run_for(40)
-    start_whole = sim.faults.kill(sim.machines["s1"])
+    clock, start_whole = table_of(sim, "s1").clock, sim.faults.kill(sim.machines["s1"])
     starts = [sim.faults.wipe(sim.machines[name]) for name in ("s0", "s3")]
     start_emptied = empty_and_stop(sim, "s2")
     for start in starts:
@@ -317,8 +313,23 @@ def test_an_emptied_copy_of_the_last_release_ages_no_reply_of_a_copy_that_was_gi
     for start in [start_whole] if in_the_census else [start_emptied, start_whole]:
         start()
         sim.run_for(3)
+    return sim, table_of(sim, "s0").clock - clock
+
+
+@pytest.mark.parametrize("in_the_census", [False, True])
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_an_emptied_copy_of_the_last_release_ages_no_reply_of_a_copy_that_was_given_up(
+    monkeypatch, in_the_census, upgraded
+):
+    sim, went_on_s = after_a_copy_was_given_up(monkeypatch, in_the_census, upgraded)
+    assert upgraded or went_on_s < 15
     assert resumable(sim)
     assert resumable(sim, name="since")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upgraded copy repeats the move on its later clock")
+def test_a_line_that_moved_for_an_emptied_copy_takes_the_clock_no_further(monkeypatch):
+    assert after_a_copy_was_given_up(monkeypatch, in_the_census=False, upgraded=True)[1] < 15
 
 
 def after_an_emptied_copy_ran_on(monkeypatch, erased_by):

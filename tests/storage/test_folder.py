@@ -128,6 +128,7 @@ def salvaged(path, saved):
             return everything(copy), copy.table.clock
 
     left, clock = asyncio.run(load())
+    assert clock <= max(each.touched for each in saved)
     expected = {each.session: replace(each, touched=min(each.touched, clock)) for each in saved}
     assert left == {session: expected[session] for session in left}
     return left
@@ -141,21 +142,22 @@ def test_a_file_in_the_folders_place_gets_one_line(tmp_path):
 
 @pytest.mark.parametrize("name", [FILE_NAME, "sessions-*"])
 @pytest.mark.parametrize(
-    "damage",
+    ("damage", "sound"),  # of 120 sessions, half are in the log. Nothing is taken back if none of its entries is left.
     [
-        lambda data: data.replace(b"<prompt", b"<Prompt"),
-        lambda data: data.replace(b"<system>", b"<System>"),
-        lambda data: data[: len(data) // 2],
-        lambda data: b"not a database" * 100,
-        lambda data: data[:4096] + bytes(4096) + data[8192:],
+        (lambda data: data.replace(b"<prompt", b"<Prompt"), (0, 60)),
+        (lambda data: data.replace(b"<system>", b"<System>"), (60, 60)),
+        (lambda data: data[: len(data) // 2], (0, 89)),
+        (lambda data: b"not a database" * 100, (0, 60)),
+        (lambda data: data[:4096] + bytes(4096) + data[8192:], (120, 60)),
     ],
     ids=["a prompt", "a prefix", "cut short", "garbage", "a zeroed page"],
 )
-def test_a_corrupt_folder_is_moved_aside_and_loads_nothing_that_is_damaged(tmp_path, name, damage):
+def test_a_corrupt_folder_is_moved_aside_and_loads_nothing_that_is_damaged(tmp_path, name, damage, sound):
     fill(tmp_path, MIXED)
     (path,) = tmp_path.glob(name)
     path.write_bytes(damaged := damage(path.read_bytes()))
     left = salvaged(tmp_path, MIXED)
+    assert len(left) == sound[name != FILE_NAME]
     assert [path.read_bytes() for path in tmp_path.glob(f"corrupt-*/{name}")] == [damaged]
     fill(tmp_path, [more := piece(9999)])
     assert reopened(tmp_path) == left | {more.session: more}
@@ -163,8 +165,11 @@ def test_a_corrupt_folder_is_moved_aside_and_loads_nothing_that_is_damaged(tmp_p
 
 def test_a_missing_segment_is_corruption(tmp_path):
     fill(tmp_path, MIXED)
+    archived = sum(
+        each.head.request.prompt.encode() in next(tmp_path.glob("sessions-*")).read_bytes() for each in MIXED
+    )
     next(tmp_path.glob("sessions-*")).unlink()
-    assert 0 < len(salvaged(tmp_path, MIXED)) < len(MIXED)
+    assert len(salvaged(tmp_path, MIXED)) == len(MIXED) - archived
 
 
 def test_no_flipped_bit_changes_what_is_loaded(tmp_path, monkeypatch):
@@ -172,7 +177,7 @@ def test_no_flipped_bit_changes_what_is_loaded(tmp_path, monkeypatch):
     rng, good = random.Random(1), tmp_path / "good"
     pieces = [piece(n, stop=20 - n % 2, touched=n // 4, prefix=("<system>",)) for n in range(30)]
     fill(good, pieces, at_once=3)
-    expected, outcomes = {each.session: each for each in pieces}, set()
+    expected, outcomes, kept = {each.session: each for each in pieces}, set(), []
     data = (good / FILE_NAME).read_bytes()
     used = [place for place in range(64, len(data)) if data[place]]
     for place in [
@@ -186,10 +191,12 @@ def test_no_flipped_bit_changes_what_is_loaded(tmp_path, monkeypatch):
         loaded = reopened(path)
         assert loaded == expected or loaded == salvaged(path, pieces), place
         outcomes.add(loaded == expected)
+        kept += [len(loaded)] * bool(list(path.glob("corrupt-*")))
         fill(path, [more := piece(99, touched=9)])
         assert reopened(path) == loaded | {more.session: more}, place
         shutil.rmtree(path)
     assert outcomes == {True, False}
+    assert sorted(kept)[len(kept) // 2] > len(pieces) * 0.8  # a bit in the header or the schema costs all
 
 
 @pytest.mark.parametrize("number", [0, 3, 29])
