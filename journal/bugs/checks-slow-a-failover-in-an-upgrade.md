@@ -23,6 +23,7 @@ With lending, a server of 0.3.0 now [vouches for the engine](upgrade-settles-on-
 Each check prefills its prompt under a key of its own, and drops it. So a failover still waits if every standby is in its one check.
 With `lend = false` nobody vouches. Until 192 tokens have been reproduced, the standbys make no tokens while the dead server is still of 0.3.0, and a long prompt is prefilled for the check and again for its rider.
 If the cell has saved fewer, it waits until that server is back or has left the fleet file, as in the first row.
+So a crash of the last server of 0.3.0 in a quiet fleet without lending gives no failover. On real processes a rider waited 18.4 s, until that server was back.
 
 These are the longest waits in the simulator, with prompts of 13,000 bytes. The two standbys restart, and then the primary is killed, at the given intervals:
 
@@ -42,5 +43,5 @@ Both checkers of histories reject such a batch, and their rules would have to be
 ## The tests
 
 In `tests/sim/test_odd_engines.py`: `test_a_failover_in_an_upgrade_waits_for_no_check_of_many_short_replies` and `test_a_standby_that_the_last_release_vouches_for_checks_only_once`. These are expected to fail:
-`test_a_failover_while_every_standby_is_making_its_one_check_is_in_time`,
+`test_a_failover_while_every_standby_is_making_its_one_check_is_in_time`, `test_the_last_server_of_the_last_release_fails_over_in_a_quiet_upgrade_without_lending`,
 `test_a_failover_in_an_upgrade_prefills_a_long_prompt_once_for_its_check_and_its_rider` and `test_a_cold_standby_that_is_still_checking_short_replies_takes_over_long_prompts_in_time`.

@@ -55,12 +55,26 @@ In each, a changed and an unchanged engine get the same messages. And 0.3.0 goes
 The second was not built: the first upgraded server would have no standby, and no census could finish.
 
 So a server that nobody has vouched for, and that has not reproduced 192 tokens, now waits until it has heard the hash of every server of the fleet file. `status` names the first that is missing.
-A fleet's first hash is chosen under the same rule. A server with a new disk takes the hash from any that has it, and one that had the hash of an earlier engine has heard them all before. Neither waits for a dead server.
+A fleet's first hash is chosen under the same rule. A server with a new disk takes the hash from any that has it, and so waits for no dead server.
 
 That wait first made a failover without lending take over 20 s, since the standbys went through 200 replies of one token. A server that may make no tokens now takes no rest between checks, and picks the replies that show the most in a second.
 It also greets eight servers that it already knows, or one with no copy would never hear that another had settled.
 
 The old test of the third case failed only on a wait: a new fleet's founder asks every server anyway. It now starts from a fleet that 0.3.0 has founded.
+
+## What the first version of that wait got wrong
+
+The tester of this fix found three faults on real processes.
+
+- A server that had kept any hash was taken to have heard every server. But one server's word is enough to keep a hash. Two upgraded servers came back with a changed engine while the last of 0.3.0 was down, and settled on it.
+  After `recover --without` they made 230 tokens of a reply, and 0.3.0 later went on with it.
+- A quiet upgrade without lending ends with every server in doubt and no hash kept, so a restart forgot that all had been compared. With one of four servers dead, restarting the other three stopped the cell.
+- `recover --without` ran until its timeout in a new fleet that lacked a server, and no token was made.
+
+For the first two, a server now saves the hash that it has heard every server share, as a fact of its own. That engine waits for nobody again. Another engine skips the wait only if the folder had the fleet's hash as well, since the others may otherwise hold text that no hash guards.
+Meeting a server of 0.3.0 erases the fact.
+
+For the third, the command now ends at once, and says to take the server out of the fleet file. Letting it end the wait would bring back the first fault, since a silent server's release is unknown.
 
 ## The tests
 
@@ -68,6 +82,9 @@ In `tests/sim/test_odd_engines.py`: `test_an_upgrade_whose_first_two_servers_com
 Those of the last two cases are `test_an_odd_server_in_an_upgrade_with_no_saved_text_makes_no_token` and `test_an_odd_engine_that_gives_the_little_saved_text_does_not_go_on_with_it`.
 Both cases were also run on real processes, against 0.3.0 itself.
 The first of those also covers `lend = false`. The other two cases have `test_odd_servers_make_no_token_while_the_only_server_of_the_last_release_is_down` and `test_odd_servers_that_start_together_far_from_the_last_release_make_no_token`.
+
+The three later faults have `test_a_hash_kept_on_one_servers_word_lets_no_other_engine_go_on_without_a_silent_server` and `test_recover_without_a_server_whose_engine_was_never_compared_ends_and_says_what_to_do` in `tests/plugin`,
+and `test_servers_that_all_agreed_after_a_quiet_upgrade_wait_for_no_dead_one_when_they_restart`.
 
 Three tests had required a server to go on without an answer, which no safe rule allows. They now require that it names the server that it waits for, and serves once that one answers.
 
@@ -86,6 +103,9 @@ An upgrade with unchanged engines can now wait too, if no upgraded server holds 
 | `lend = false` | The last server is upgraded, or 0.3.0 has made 192 tokens in a cell that one of them holds. Meanwhile a cell is served only by a server of 0.3.0. |
 | `lend = false` and a dead server | It is back and upgraded, or has left the fleet file |
 | With lending, all of 0.3.0 died or hung before one was asked | One answers, or each is upgraded or has left the fleet file |
+
+So if the last server of 0.3.0 crashes in such an upgrade, [its cells do not fail over](checks-slow-a-failover-in-an-upgrade.md#what-is-left). After the upgrade, a server that has lost its disk still waits for a dead one, until some server has a hash to give it.
+A fleet that changes its fingerprint waits for a dead server too, if no running server had ever heard all the others.
 
 On real processes, the last server of an idle upgrade without lending took 25 s to stop, since no other could take its cell. With six riders, the longest wait was 0.36 s.
 Until a server has a hash, it dials every other at each start, and each second it greets those that it waits for. Built-in models have no hash, and do none of this.

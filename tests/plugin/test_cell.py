@@ -192,3 +192,17 @@ def test_the_fleets_hash_binds_a_folder_only_once_it_holds_text(tmp_path, monkey
             fleet.start(name)
         until(lambda: fleet.log("a").count("passed its trial") == 2 and fleet.log("a").count("listening for") == 2)
         assert ("other trial replies than the fleet's" in fleet.log("a")) == served
+
+
+def test_recover_without_a_server_whose_engine_was_never_compared_ends_and_says_what_to_do(tmp_path, monkeypatch):
+    monkeypatch.setenv("PLANTED_DRIVER", "")
+    with real_fleet(tmp_path, model=ModelSettings(name="plugin:planted:OnAnotherDriver", fixed_ms=10)) as fleet:
+        for name in "abc":
+            fleet.kill(name)
+        for path in tmp_path.rglob("engine-replies"):
+            path.unlink()
+        for name in "ab":
+            fleet.start(name)
+        until(lambda: fleet.run("status").stdout.count("compared with that of c:") >= 2)
+        done = fleet.run("recover", "--without", "c")
+        assert (done.returncode, "Take c out of the fleet file" in done.stderr) == (1, True)

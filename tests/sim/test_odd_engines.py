@@ -23,7 +23,7 @@ class Engines:
     """Each server's engine is the stand-in with some seed, which stands for the hash of its trial replies too."""
 
     def __init__(self, monkeypatch):
-        self.seeds, self.kept, self.last_release = {}, {}, set()
+        self.seeds, self.kept, self.agreed, self.last_release = {}, {}, {}, set()
         monkeypatch.setattr("draftcell.lab.sim.machine.Node", self._node)
 
     def _node(self, name, *ports):
@@ -32,7 +32,8 @@ class Engines:
         if name not in self.last_release:
             trials = [(request, target_reply(seed, request)) for request in REQUESTS]
             keep = partial(self.kept.__setitem__, name)
-            node.compare_engines(Agreement(seed, self.kept.get(name, 0), keep, trials))
+            agreed = {"agreed": self.agreed.get(name, 0), "keep_agreed": partial(self.agreed.__setitem__, name)}
+            node.compare_engines(Agreement(seed, self.kept.get(name, 0), keep, trials, **agreed))
         return node
 
     def change(self, sim, name, seed, new_disk=False):
@@ -40,6 +41,7 @@ class Engines:
         self.seeds[name] = seed
         if new_disk:
             self.kept.pop(name, None)
+            self.agreed.pop(name, None)
         start()
         sim.run_for(6)
 
@@ -309,6 +311,56 @@ def test_an_idle_upgrade_without_lending_waits_for_a_dead_server_until_the_opera
     sim.conclude(waits_from_s=sim.now_s)
 
 
+def quietly_upgraded_before_one_dies(engines):
+    """Without lending, and with one short reply saved. Six riders come at 60 s."""
+    engines.last_release = {"s0", "s1", "s2", "s3"}
+    short = {"count": 1, "reply_tokens": 10, "think_s": 500}
+    sim = running(LONG_REPLIES | {"join_s": 60}, short, servers=4)
+    for name in ("s0", "s1", "s2", "s3"):
+        engines.last_release.remove(name)
+        engines.change(sim, name, MODEL_SEED)
+    assert not any(engines.kept.values())
+    sim.faults.kill(sim.machines["s3"])
+    return sim
+
+
+def test_servers_that_all_agreed_after_a_quiet_upgrade_wait_for_no_dead_one_when_they_restart(engines):
+    sim = quietly_upgraded_before_one_dies(engines)
+    for name in ("s0", "s1", "s2"):
+        engines.change(sim, name, MODEL_SEED)
+        assert not waiting_for(sim, "s3")
+    sim.run_for(65 - sim.now_s)
+    assert len(flowing(sim, 2)) == 6
+    sim.conclude()
+
+
+@pytest.mark.parametrize("event", ["engine changed", "last release returned"])
+def test_that_all_agreed_holds_only_for_that_engine_and_until_the_last_release_returns(event):
+    saved = []
+    agreement = Agreement(1 + (event == "engine changed"), agreed=1, keep_agreed=saved.append)
+    agreement.holds_text, agreement.awaited = lambda: True, lambda: ["c"]
+    if event == "last release returned":
+        assert not agreement.objection
+        agreement.heard("c", None)
+        assert saved == [0]
+    assert "compared with that of c" in agreement.objection
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody has vouched, so the dead one is awaited")
+def test_the_last_server_of_the_last_release_fails_over_in_a_quiet_upgrade_without_lending(engines):
+    engines.last_release = {"s0", "s1", "s2"}
+    sim = running(LONG_REPLIES | {"count": 1, "join_s": 25})
+    for name in ("s0", "s1"):
+        engines.last_release.remove(name)
+        engines.change(sim, name, MODEL_SEED)
+    sim.run_for(26 - sim.now_s)
+    if sim.primary().name != "s2" or not flowing(sim):
+        pytest.fail("the server of the last release should be serving")
+    sim.faults.kill(sim.primary())
+    sim.run_for(5)
+    assert flowing(sim, 4)
+
+
 @pytest.mark.parametrize("lend", [True, False])
 def test_a_busy_upgrade_does_not_wait_for_a_dead_server(engines, lend):
     engines.last_release = {"s0", "s1", "s2", "s3"}
@@ -361,7 +413,7 @@ def test_a_new_disk_in_an_idle_fleet_does_not_wait_for_a_dead_server(engines):
 @pytest.mark.parametrize("had_hash", [False, True])
 def test_a_fleets_first_hash_waits_for_every_server_and_that_of_a_later_engine_does_not(had_hash):
     kept = []
-    agreement = Agreement(1, 0, kept.append, had_hash=had_hash)
+    agreement = Agreement(1, 0, kept.append, had_hash=had_hash, agreed=2)
     agreement.awaited = lambda: ["c"]
     agreement.heard("b", Replies(1, 0))
     assert (kept, not agreement.objection) == ([1] * had_hash, had_hash)
@@ -572,6 +624,7 @@ def test_a_server_that_has_lost_its_hash_and_first_meets_two_odd_ones_with_no_te
     spares = [name for name, machine in sim.machines.items() if not any(c.table for c in machine.node.copies.values())]
     starts = {name: sim.faults.kill(machine) for name, machine in sim.machines.items()}
     del engines.kept["s0"]
+    engines.agreed.pop("s0", None)
     for name in spares:
         engines.seeds[name] = engines.kept[name] = ODD
     for name in [*spares, "s0"]:

@@ -11,6 +11,8 @@ reproduced saved replies (`audit`), or another server has *vouched* for it: one 
 last release that gives the same trial replies (`canvass`). Until then, it makes tokens only if it has heard every
 server of the fleet file, and none's differ. A silent one may be of the last release, which would go on with any reply.
 For the same reason, the fleet's first hash is chosen only by a server that has heard them all.
+Once all have *agreed* with its engine, it saves that, and that engine waits for none again unless the last release
+returns. A kept hash shows no such thing, since one server's word is enough for it.
 
 A server with another hash makes no tokens, but still holds its copies, so that no recovery has to wait for it. Text
 passes only between servers that have settled on the same hash, so no reply is continued by an engine that differs.
@@ -29,6 +31,12 @@ OTHER_REPLIES = "its engine gives other trial replies than {}, with the same mod
 UNCOMPARED = "its engine makes no tokens until it is compared with that of {}: start, upgrade or remove any such server"
 
 
+def awaits(problem: str, name: str) -> bool:
+    """Whether those words of `status` say that an engine waits to be compared with that server's."""
+    words = UNCOMPARED.partition("{}")[0] + name
+    return f"{words}:" in problem or f"{words} and " in problem
+
+
 class Agreement:
     """Owns the fleet's hash, and what the other servers last said of their own."""
 
@@ -39,10 +47,13 @@ class Agreement:
         keep: Callable[[int], object] = lambda fleet: None,
         trials: Sequence[tuple[Request, list[int]]] = (),
         had_hash: bool = False,
+        agreed: int = 0,
+        keep_agreed: Callable[[int], object] = lambda agreed: None,
     ) -> None:
         """0 is no hash, as of a built-in model. `keep` saves the fleet's for the next start. `own` is of `trials`.
 
-        If the fleet `had_hash` of an earlier engine, its servers have all been heard before.
+        `agreed` is the last hash that every server was heard to share, and `keep_agreed` saves it. None of them is of
+        the last release, so if the fleet also `had_hash`, which guards its text, a later engine need not hear them all.
         """
         self.trials = trials
         self.holds_text: Callable[[], bool] = bool
@@ -53,7 +64,8 @@ class Agreement:
         self.last_release: dict[str, bool] = {}  # its servers, and whether each has given other trial replies
         self._replies = Replies(own, fleet) if own else None
         self._keep = keep
-        self._all_heard = had_hash
+        self._agreed, self._keep_agreed = agreed, keep_agreed
+        self._all_heard = bool(agreed) and (had_hash or agreed == own)
         self._others: dict[str, Replies] = {}
 
     @property
@@ -87,7 +99,7 @@ class Agreement:
             return ""
         if disputed := self.disputed():
             return OTHER_REPLIES.format(f"that of {', '.join(disputed)}")
-        if self.asking and (awaited := self.awaited()):
+        if self.asking and self._agreed != ours.own and (awaited := self.awaited()):
             return UNCOMPARED.format(awaited[0] + f" and {len(awaited) - 1} more" * (len(awaited) > 1))
         return ""
 
@@ -116,6 +128,8 @@ class Agreement:
 
     def review(self, in_fleet: Callable[[str], object]) -> None:
         """Call often. Its own text comes before another server's word, which may rest on other text or on none."""
+        if self.asking:
+            self._note_if_all_agree()
         if self.in_doubt:
             self._others = {name: theirs for name, theirs in self._others.items() if in_fleet(name)}
             self.last_release = {name: differs for name, differs in self.last_release.items() if in_fleet(name)}
@@ -137,6 +151,9 @@ class Agreement:
         before = self._others.pop(name, None)
         if theirs is None:
             self.last_release.setdefault(name, False)
+            if self._agreed:
+                self._agreed = 0
+                self._keep_agreed(0)
             return True
         self.last_release.pop(name, None)
         if theirs.own not in (before and before.own, ours.own):
@@ -144,6 +161,8 @@ class Agreement:
         shared = theirs.fleet or theirs.own in (ours.own, *(other.own for other in self._others.values()))
         offered = theirs.fleet or theirs.own
         self._others[name] = theirs
+        if theirs != before:
+            self._note_if_all_agree()
         if not theirs.fleet and self.asking and self.awaited():
             return True
         if theirs.firm and not ours.firm:
@@ -155,6 +174,11 @@ class Agreement:
         elif shared and not ours.fleet and (offered == ours.own or not self.holds_text()):
             ours = self._settle(replace(ours, fleet=offered))
         return ours.doubt or theirs.doubt or theirs.fleet in (0, ours.fleet)
+
+    def _note_if_all_agree(self) -> None:
+        if (ours := self._replies) is not None and self._agreed != ours.own and not (self.awaited() or self.disputed()):
+            self._agreed = ours.own
+            self._keep_agreed(ours.own)
 
     def _settle(self, ours: Replies) -> Replies:
         self._replies = ours

@@ -6,6 +6,7 @@ At every start the engine gives its trial replies, by which it is compared with 
 import logging
 import zlib
 from contextlib import suppress
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
@@ -40,10 +41,11 @@ class KeptReplies(Struct):
     model: str  # its fingerprint
     own: list[list[int]] = []  # at the last start. They only make the next one quicker.
     fleet: int = 0  # the hash of those that the saved text goes with
+    agreed: int = 0  # the last hash that every server of the fleet file was heard to share
     crc: int = 0  # since a flipped bit would otherwise set this server apart from the fleet for good
 
     def checksum(self) -> int:
-        return zlib.crc32(msgspec.json.encode((self.model, self.fleet)))
+        return zlib.crc32(msgspec.json.encode((self.model, self.fleet, self.agreed)))
 
     def sealed(self) -> bytes:
         return msgspec.json.encode(replace(self, crc=self.checksum()))
@@ -87,9 +89,9 @@ class TrialRecord:
         if found is not None and (kept is None or kept.crc != kept.checksum()):
             log.warning("%s is damaged, so the fleet's hash is learnt again", self._folder / REPLIES_FILE_NAME)
             kept = None
-        had_hash = bool(kept and kept.fleet)
+        had_hash, agreed = (bool(kept.fleet), kept.agreed) if kept else (False, 0)
         if kept is None or kept.model != verifier.fingerprint:
-            kept = KeptReplies(verifier.fingerprint)
+            kept = KeptReplies(verifier.fingerprint, agreed=agreed)
         try:
             kept.own = await verifier.rehearse(kept.own)
         except EngineError as error:
@@ -100,12 +102,15 @@ class TrialRecord:
         if (content := kept.sealed()) != found:
             self._unsaved[REPLIES_FILE_NAME] = content
 
-        def keep(fleet: int) -> None:
-            kept.fleet = fleet
+        def keep(field: str, value: int) -> None:
+            setattr(kept, field, value)
             self._unsaved[REPLIES_FILE_NAME] = kept.sealed()
             self.save()
 
-        self.agreement = Agreement(own, kept.fleet, keep, list(zip(REQUESTS, kept.own, strict=True)), had_hash)
+        trials = list(zip(REQUESTS, kept.own, strict=True))
+        self.agreement = Agreement(
+            own, kept.fleet, partial(keep, "fleet"), trials, had_hash, agreed, partial(keep, "agreed")
+        )
 
     def _read(self, name: str) -> bytes | None:
         with suppress(OSError):
