@@ -22,7 +22,7 @@ A time limit on the call would be simpler, but a function that is always slower 
 
 ## The tests
 
-The last four in `tests/client/test_token_failures.py`, and "a token function that hangs is called again" in `clients/js/test/phone.test.js`.
+Those on calls that hang in `tests/client/test_token_failures.py`, and "a token function that hangs is called again" in `clients/js/test/phone.test.js`.
 
 ## What it cost
 

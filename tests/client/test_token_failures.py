@@ -114,3 +114,26 @@ def test_no_call_is_repeated_for_a_link_that_is_gone():
     world.phone.close()
     world.wait(5000)
     assert len(calls) == 1
+
+
+def test_a_token_for_a_link_that_is_gone_goes_to_every_link_that_waits():
+    world, _, calls = hanging([A])
+    world.move([A, B], 2)
+    world.close(A, "refused")
+    world.wait(4000)
+    world.sent.clear()
+    calls[0][0]("ada")
+    for done, _ in calls[1:]:
+        done("bob")
+    hellos = sorted((message["url"], message["cell"], message["credential"]) for message in world.sent)
+    assert hellos == [(A, 2, "ada"), (B, 2, "ada")]
+
+
+def test_a_token_that_no_link_waited_for_is_not_kept():
+    world, _, calls = hanging([A])
+    world.close(A, "refused")
+    world.sent.clear()
+    calls[0][0]("old")
+    world.wait(600)
+    calls[1][0]("new")
+    assert [message["credential"] for message in world.sent] == ["new"]

@@ -70,7 +70,10 @@ export class Links {
   /** By server, why it closed its last link, until it is heard from again or there is a switch. */
   #reasons = new Map();
 
-  /** `options` has `servers`, `hello`, `WebSocket`, and `begun`, `onSwitch`, `onMessage`, `onDenied` and `afterEvent`. */
+  /**
+   * `options` has `servers`, `hello`, `WebSocket`, and `begun`, `onToken`, `onSwitch`, `onMessage`, `onDenied` and
+   * `afterEvent`.
+   */
   constructor(options) {
     this.#options = options;
   }
@@ -156,6 +159,11 @@ export class Links {
     link.relayAskedAt = now;
     this.#relayAt = now + Math.min(missedMs, LONGEST_RELAY_GAP_MS);
     link.socket.send(encode({ ...ALIVE, lost: true }));
+  }
+
+  /** A token goes to every link that waits, since a slow function may answer only after the asker is gone. */
+  greetWith(token) {
+    return Promise.all([...this.#links.values()].map((link) => link.greet?.(token)));
   }
 
   forgetDenials() {
@@ -257,29 +265,31 @@ export class Links {
       return;
     }
     const opened = new Promise((resolve) => (socket.onopen = resolve));
-    const waits = () => link.fetch && this.#links.get(url) === link;
-    link.fetch = async () => {
-      link.fetchedAt = this.#now();
-      const token = checkToken(await hello.credential());
-      if (!waits()) return;
-      link.fetch = null;
+    link.greet = async (token) => {
+      link.greet = null;
       await opened;
       if (this.#links.get(url) === link) send(token);
     };
     try {
-      await link.fetch();
+      await this.#fetch(link);
     } catch (error) {
-      if (!waits()) return;
+      if (!link.greet || this.#links.get(url) !== link) return;
       this.#drop(link, REDIAL_MS.other);
       this.#note(url, `denied: the token could not be fetched: ${error?.message ?? error}`);
       this.#deny(url, this.#reasons.get(url), !this.#options.begun());
     }
   }
 
+  async #fetch(link) {
+    const { hello, onToken } = this.#options;
+    link.fetchedAt = this.#now();
+    await onToken(checkToken(await hello.credential()));
+  }
+
   /** A call may hang, or only be slow. So it is not given up, and those that are made beside it cannot fail the link. */
   #fetchAgain(now) {
     for (const link of this.#links.values()) {
-      if (link.fetch && now - link.fetchedAt >= REDIAL_MS.other) link.fetch().catch(() => {});
+      if (link.greet && now - link.fetchedAt >= REDIAL_MS.other) this.#fetch(link).catch(() => {});
     }
   }
 

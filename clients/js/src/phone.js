@@ -103,6 +103,7 @@ export class Phone {
       hello: this.#hello,
       WebSocket: this.#WebSocket,
       begun: () => Boolean(this.#running?.admitted),
+      onToken: (token) => this.#links.greetWith(token),
       onSwitch: () => this.#running?.ask(),
       onMessage: (message, fromPrimary) => this.#receive(message, fromPrimary),
       onDenied: (reason) => this.#fail(new PhoneError("denied", reason)),

@@ -373,6 +373,24 @@ for (const winner of [0, 1]) {
   });
 }
 
+test("a token for a link that is gone goes to every link that waits", async (t) => {
+  let token = () => "ada";
+  const calls = [];
+  const script = new Script(t, undefined, () => token());
+  await script.run(ASK, status(A), admit(A), ack(A, 0, [10]));
+  token = () => new Promise((resolve) => calls.push(resolve));
+  script.phone.move({ servers: [A], cell: 1 });
+  script.phone.move({ servers: [A, B], cell: 2 });
+  await script.run({ do: "close", url: A, reason: "" }, wait(6000));
+  for (const [index, resolve] of calls.entries()) resolve(index === 0 ? "first" : "later");
+  await settle();
+  for (const url of [A, B]) {
+    const { cell, credential } = script.sockets.get(url).hello;
+    assert.deepEqual([cell, credential], [2, "first"]);
+  }
+  await script.run(status(B), sent({ type: "Ask" }, { type: "Leave" }, { url: B, type: "Resume" }));
+});
+
 test("a phone can ask again after an ask that threw", async (t) => {
   const script = new Script(t);
   await script.run(...admitted(), { do: "cancel" }, sent({ type: "Leave" }));

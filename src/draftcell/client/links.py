@@ -73,6 +73,7 @@ class Line:
         self.dialled_at = self.heard_at = now
         self.listed_at = now  # when its server was last known to be a member
         self.relay_asked_at = -inf
+        self.greeted = False
         self._links = links
         self.dialled_in = links.known_epoch
         self.link = network.dial(url, self)
@@ -138,6 +139,10 @@ class Links:
     def all_deny(self) -> bool:
         """Any number of servers may have a wrong date or an old secret, so one that is silent may yet serve."""
         return {*self._members, *self._seeds} <= self._denied_by
+
+    @property
+    def ungreeted(self) -> list[Line]:
+        return [line for line in self._lines.values() if not (line.greeted or self._stopped)]
 
     def holds(self, line: Line) -> bool:
         return not self._stopped and self._lines.get(line.url) is line

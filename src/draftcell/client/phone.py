@@ -132,31 +132,32 @@ class Phone:
         """A call of the app's function may hang, or only be slow. So it is not given up, but a reply that waits for it
         makes further calls beside it. The first token to come is sent, and only the first call can fail the link.
         """
-        cell, credential, greeted = self.cell, self._credential, False
-
-        def greet_with(token: str) -> None:
-            nonlocal greeted
-            if not greeted:
-                greeted, version = True, self.quoter.prefixes.version
-                line.link.send(encode(Hello(VERSION, cell, token, self._drafter.tokenizer, version, True)))
+        credential = self._credential
 
         def lacks_token(reason: str) -> None:
-            if not greeted:
+            if not line.greeted:
                 if self.links.primary is None:
                     self._deny(reason, not self._begun)
                 give_up(reason)
 
         def fetch_again(source: Renewable) -> None:
-            if not greeted and self.links.holds(line):
+            if line in self.links.ungreeted:
                 self._clock.call_at(self._clock.time() + REDIAL_S, partial(fetch_again, source))
                 if self._begun and self.links.primary is None:
-                    source.fetch(greet_with, lambda _: None)
+                    source.fetch(self._greet_with, lambda _: None)
 
         if isinstance(credential, str):
-            greet_with(credential)
+            self._greet_with(credential)
         else:
             self._clock.call_at(self._clock.time() + REDIAL_S, partial(fetch_again, credential))
-            credential.fetch(greet_with, lacks_token)
+            credential.fetch(self._greet_with, lacks_token)
+
+    def _greet_with(self, token: str) -> None:
+        """A token goes to every link that waits, since a slow function may answer only after the asker is gone."""
+        hello = encode(Hello(VERSION, self.cell, token, self._drafter.tokenizer, self.quoter.prefixes.version, True))
+        for line in self.links.ungreeted:
+            line.greeted = True
+            line.link.send(hello)
 
     def offered(self, prefixes: Prefixes) -> None:
         self.quoter.prefixes = prefixes
