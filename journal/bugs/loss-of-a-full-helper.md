@@ -41,6 +41,9 @@ The last in `tests/core/test_busy_helpers.py`, and `test_a_random_fleet_of_four_
 
 In the simulator `rush-hour` has 6,328 tokens a second as before, and `helper-lost` has 4,010.
 
+**The preference for home made some failovers late.** With 300 ms batches no turn has time for a loan, so a failover's sessions all prefer the new primary. The fleet of seed 9183, whose verifier hangs, was run with other seeds.
+It resumed up to 1 s after the 5 s in 5 of 23, and in none of them before. Preferring the home only where `may_host` holds took a later commit from 8 of 40 to 3, but a return home in `tests/sim/test_tight_moves.py` then took over 60 s.
+
 ## What failed or was guessed wrong
 
 With a smaller preference for home and no second copies, 3 of the 30 were late. Leaving out the newcomers did not change that count.

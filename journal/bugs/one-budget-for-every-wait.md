@@ -15,7 +15,7 @@ All with caches, and mostly with batches of 100 ms or more or with verifiers nea
 | A primary is lost just after crowds have come to its heirs | 6.3 s | Fixed |
 | A helper is lost 3 s after a failover, as in `helper-lost` with jitter | 2.8 s | Fixed while caches have room for second copies |
 | A helper with 300 ms batches is lost | 2.7 s | Fixed for sessions that it had by choice |
-| A planned move home with 300 ms batches | 2.0 to 2.6 s | [Fixed](planned-moves-over-budget.md) |
+| A planned move home with 300 ms batches | 2.0 to 2.6 s | [Partly fixed](planned-moves-over-budget.md) |
 | A cell of long replies loses its primary | 6.9 s, on real processes | [Partly fixed](full-cell-shuts-its-heir.md) |
 | A verifier hangs just after a crowd has come to the only warm standby (seed 7107) | 7.8 s | Fixed |
 | A cell returns to a home that is measuring its verifier (seed 7132) | 2.36 s | Fixed |
@@ -86,7 +86,7 @@ Busy fleets with slow verifiers seat fewer phones, and fill more slowly.
 ## What is left
 
 - **Two of 300 fresh random fleets,** from seed 8200 at 71c26b6, each had one late wait. [The drain in seed 8286](late-turns-on-a-busy-helper.md) is mended, and [the paused standby in seed 8443](loss-of-a-full-helper.md) is partly.
-  After that, 56 fleets from seed 9000 kept every promise. They had before it too, and are too few to show a rate of 2 in 300.
+  After that, one of 231 fleets from seed 9000 broke a promise, [in a return home](planned-moves-over-budget.md).
 - **A second loss before the copies are made.** A failover or a drain must put sessions on helpers, whatever the budget says. With batches of over about 100 ms, the loss of such a helper can take over 2 s however warm the text:
   at 300 ms the turn has waited up to 1.4 s there, noticing takes 0.4 s, and the next verifier needs 1.1 s. In a narrow pool whose caches have no room for second copies, new sessions are not refused on that account.
   With four full servers and 300 ms batches, a second loss 3 or 5 s after the first broke a time on six seeds of six: waits of up to 2.9 s, and resumes of up to 7.1 s. `tests/sim/test_open_waits.py` has one, which is expected to fail.

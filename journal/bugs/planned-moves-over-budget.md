@@ -1,6 +1,6 @@
 # Planned moves and drains left terms out of the budget
 
-State: fixed
+State: partly fixed
 
 Found by: the review of 0.3.0
 
@@ -50,7 +50,8 @@ Only one of the three was traced to that cause. Another had lending, and may pas
 
 ## What is left
 
-No fleet is known that still breaks the 2 s. None is known that needs the ninth change either, so only a table tests it, and its cost was not measured by itself.
+Seed 9183 of `benchmarks/random_fleets.py`, with 300 ms batches, waited 2.18 s in a return home at f51281e, and 2.02 s before the ninth change. A text that a helper had checked took two batches of prefill at home, and its turn a third.
+That seed now passes by chance, and no test shows it. No fleet is known that needs the ninth change, so only a table tests it, and its cost was not measured by itself.
 The rounds of other helpers are not in the budget. [Their turns take the slots of prefill](late-turns-on-a-busy-helper.md) instead.
 
 ## What failed or was guessed wrong
