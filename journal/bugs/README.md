@@ -12,7 +12,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
-| [A few phones with no spare link can hold up a planned move](oldest-seats-hold-a-move.md) | open | [the check of the promises](../promise-checks.md), in which two returns home took 45 and 55 s |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
 | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | open | `chaos`, seed 3000060 at e9e9f17 |
 | [A returning server of 0.3.0 expired every fresh reply](an-old-release-returns.md) | partly fixed | reading the code, in the fix of [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md) |
@@ -24,40 +23,46 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
 | [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | partly fixed | the tester of expiry |
 | [Files that were overwritten in place killed a server before it had saved its memory](files-overwritten-in-place.md) | partly fixed | the tester of the operator's procedures |
-| [A cell of long replies outgrew its budget, and shut the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget. What is left was found by the tester of that fix. |
+| [A cell of long replies outgrew its budget, and shut the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget. More was found by the tester of that fix. |
 | [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | partly fixed | the third tester of the operator's tools |
 | [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | partly fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | partly fixed | the review of 0.3.0 |
+| [The loss of a full helper can take over 2 s](loss-of-a-full-helper.md) | partly fixed | `benchmarks/random_fleets.py`, seed 8443 at 71c26b6 |
+| [One bad byte made a server discard every session](one-bad-byte-costs-a-folder.md) | partly fixed | the fourth tester of the core |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
-| [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
+| [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | partly fixed | the fourth testers of the core and of the operator's tools |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
 | [One sick helper ended good replies](sick-helper-ends-good-replies.md) | partly fixed | the tester of expiry, and the tester of the clients |
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
 | [An upgrade stopped a cell that 0.3.0 had recovered without a dead server](upgrade-after-a-guess.md) | partly fixed | the second tester of the operator's tools |
-| [An upgrade that also changes the engine on its first two servers settled on the wrong hash](upgrade-settles-on-a-changed-engine.md) | partly fixed | the tester of the lines |
 | [A client waited for ever, or gave up on one server's word](a-client-waits-or-gives-up-wrongly.md) | fixed | the review of 0.3.0 |
 | [A phone whose token function failed for a moment waited 10 s](a-link-with-no-token.md) | fixed | the third tester of the clients |
 | [A rider with a very long prompt waited 5.6 s for each move](a-move-charged-twice.md) | fixed | the third tester of the clients |
 | [A file named `corrupt-*` stopped the sweep, and so every erasure](a-stray-file-stops-the-sweep.md) | fixed | the tester of the operator's procedures |
+| [A stalled etcd came back to thousands of abandoned dials](abandoned-dials-slow-etcd.md) | fixed | the tester of the fix of [distant-etcd-never-reached](distant-etcd-never-reached.md) |
 | [Admitted phones lost their place to newcomers](admitted-phones-lose-their-place.md) | fixed | the review of 0.3.0 |
 | [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | fixed | [the last check of the promises](../promise-checks.md) |
 | [Adopting a store from an outdated folder brought back the old model](adopting-from-an-outdated-folder.md) | fixed | the review of 0.3.0 |
 | [`status` advised a command that was refused](advice-that-recover-refused.md) | fixed | the tester of the operator's tools |
 | [The gateway logged its API key](api-key-in-the-log.md) | fixed | the review of 0.3.0 |
+| [An ask that raised left the phone busy for good](ask-that-raises.md) | fixed | the third tester of the clients |
 | [A fleet file could choose a policy that broke the 2 s](baseline-policy-drops-the-deadlines.md) | fixed | the review of 0.3.0 |
 | [A busy gateway left new callers waiting for ten seconds](busy-gateway-accepts-slowly.md) | fixed | a search for siblings of the bench's slow shaper |
+| [A busy gateway gave up dials that had been accepted](busy-gateway-gives-up-live-servers.md) | fixed | the last tester of the clients |
 | [Moving a line's sessions stalled the cell](carry-stalls-the-cell.md) | fixed | the tester of expiry |
 | [A catch-up passed as whole though a damaged index hid a session from it](catch-up-passes-over-a-hidden-row.md) | fixed | the tester of the data folder |
 | [A new cell left its home while the verifier there was being measured](cell-leaves-a-verifier-that-is-starting.md) | fixed | the test of `slow-verifier`, after the fix that takes a cell from a verifier that never starts |
 | [A cell that was put back waited for a dead spare](cell-put-back-awaited-a-spare.md) | fixed | `chaos`, where it was first taken for a false alarm, and then the tester of seats and scheduling |
+| [Each census kept a spare's expired text for another retention](census-restarts-a-spares-timer.md) | fixed | the fourth tester of the core |
 | [`chat` dropped its history when an engine failed](chat-forgot-when-an-engine-failed.md) | fixed | a reading of the fix of [a reply that `chat` hid](chat-hid-a-failed-reply.md) |
 | [`chat` joined a second reply to one that had failed](chat-hid-a-failed-reply.md) | fixed | the tester of the clients |
 | [The checker could not see a second commit, or some missing shares](checker-could-not-see-once.md) | fixed | the review of 0.3.0 |
 | [Settings of a checkpoint that change its tokens were ignored](checkpoint-settings-ignored.md) | fixed | the review of 0.3.0 |
 | [A returning copy expired fresh replies, and a stale one revived expired ones](clocks-that-meet.md) | fixed | the review of 0.3.0 |
 | [A control character in a schema was left out of the reply](control-characters-in-a-schema.md) | fixed | the third tester of the clients |
+| [A helper's longer copy counted as a gap of less than nothing](copy-longer-than-its-reply.md) | fixed | a warning from NumPy, of a division by zero in `engine/recovery/copies.py` |
 | [Cutting only the index of SQLite's log set sound files aside](cut-index-sets-sound-files-aside.md) | fixed | the tester of the data folder |
 | [Damage during a write went unnoticed](damage-during-a-write.md) | fixed | the tester of the operator's procedures |
 | [Damage to a running server's index hid a session](damaged-index-hides-a-session.md) | fixed | the tester of the operator's procedures |
@@ -94,7 +99,10 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A hasty move broke the 2 s in a pool that was keeping them](hasty-move-in-a-full-pool.md) | fixed | runs of the scenario with four full heirs on real processes, on a quiet machine |
 | [Phones with heavy trees lost their seats when a crowd came](heavy-tree-loses-its-seat.md) | fixed | the review of 0.3.0 |
 | [A cell stayed away from a home that had become quick](home-too-slow-for-the-move.md) | fixed | `chaos`, seeds 5000542, 5001009, 5001436 and 5001927 at 81bb549 |
+| [A key in place of a secret stopped every server at a reload](key-in-place-of-a-secret.md) | fixed | the fourth tester of the operator's tools |
 | [A move's resume that arrived late replaced a reply that had been shown](late-move-replaces-a-text.md) | fixed | the second tester of the core |
+| [Turns were late on a busy helper after a drain](late-turns-on-a-busy-helper.md) | fixed | `benchmarks/random_fleets.py`, seed 8286 at 71c26b6 |
+| [A late write put an erased prompt on a server whose copy was empty](late-write-after-an-erasure.md) | fixed | the fourth tester of the operator's tools |
 | [A phone that lied about its wait got four times the tokens](lie-about-a-wait.md) | fixed | the tester of the core's promises |
 | [The live page showed figures that were not the cell's](live-page-shows-old-figures.md) | fixed | the review of 0.3.0 |
 | [With a long retention, a replaced disk never caught up](long-retention-stalls-catch-up.md) | fixed | the review of 0.3.0 |
@@ -113,6 +121,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [After a restore, the servers that could recover a cell took themselves for spares](nobody-ran-the-election.md) | fixed | `chaos`, seeds 3000904 and 3100088 at e081892 |
 | [A drafter's NumPy ids stalled its reply, and the cell got the blame](odd-ids-from-a-drafter.md) | fixed | the third tester of the clients |
 | [With SQLite, an old server's write made every cell doubt the store](old-servers-write-breaks-every-cell.md) | fixed | the second tester of the operator's tools |
+| [A few phones with no spare link could hold up a planned move](oldest-seats-hold-a-move.md) | fixed | [the check of the promises](../promise-checks.md), in which two returns home took 45 and 55 s |
 | [One dead name, silent address or wrong address kept servers apart](one-name-stops-all-dials.md) | fixed | the review of 0.3.0 |
 | [One request froze the gateway](one-request-freezes-the-gateway.md) | fixed | the review of 0.3.0 |
 | [One revoked token made the gateway fail every request](one-revoked-token-stops-the-gateway.md) | fixed | the tester of the clients |
@@ -125,7 +134,9 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A well-signed value could stop a server](outside-values-raise-in-the-core.md) | fixed | the review of 0.3.0 |
 | [Packets passed the enforcer's classes by, or were all dropped](packets-pass-the-enforcer-by.md) | fixed | the tester of the clients |
 | [Past epochs stayed in a server's memory](past-epochs-stayed-in-memory.md) | fixed | an hour's soak near 1,000 seats |
+| [One schema's pattern froze the gateway](pattern-freezes-the-gateway.md) | fixed | the last tester of the clients |
 | [A phone that asked for no relay got nothing while it was cut from the primary](phone-that-asks-for-no-relay.md) | fixed | the review of 0.3.0 |
+| [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | fixed | the review of 0.3.0 |
 | [A poll made a lender forget the turns that it was about to check](poll-forgets-a-queued-loan.md) | fixed | the review of 0.3.0 |
 | [A JavaScript phone got the reply to a text with a mark that it had not sent](prefix-with-a-byte-order-mark.md) | fixed | the tester of the clients |
 | [An admitted prompt never got a token](prompt-that-fits-no-batch.md) | fixed | the review of 0.3.0 |
@@ -163,17 +174,21 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A cell waited where the manual said that it serves](standbys-restart-while-the-store-is-down.md) | fixed | the review of 0.3.0 |
 | [A stop string cut a tool call, which then looked whole](stop-string-cuts-a-call.md) | fixed | the review of 0.3.0 |
 | [A server that cannot hand over stopped just after its 25 s](stop-takes-over-25-s.md) | fixed | both [checks of the promises](../promise-checks.md) |
+| [A cell that had lost its primary and every standby named no way on](stopped-cell-named-no-way-on.md) | fixed | the tester of the record store's fixes |
 | [A grammar's process that was stopped was awaited for ever](stopped-grammar-process.md) | fixed | the tester of the clients |
 | [After a hiccup of etcd, a server never called the store again](store-call-that-never-ended.md) | fixed | the tester of the failover rules |
 | [An error of the system left a server running with half-changed state](swallowed-system-errors.md) | fixed | the review of 0.3.0 |
 | [The table of what stops a cell left out five waits](table-of-stops-promised-too-much.md) | fixed | the tester of the failover rules |
 | [Frames with a VLAN tag passed the enforcer by](tagged-frames-pass-the-enforcer-by.md) | fixed | the tester of the gateway and the enforcer |
+| [A chat template that deletes text could make a marker of a rider's typing](template-joins-a-marker.md) | fixed | the last tester of the clients |
 | [A test dialled a server before its phone port had opened](test-dialled-before-the-port-opened.md) | fixed | a run of the tests at a load average of 50 |
 | [A second loop skipped text, and chat cut replies short](text-skipped-or-cut-short.md) | fixed | the review of 0.3.0 |
+| [A token function that hung held a reply up for 12 s](token-function-hangs.md) | fixed | reading the code, in the fix of [a-link-with-no-token](a-link-with-no-token.md) |
 | [A restored record store allowed two primaries](two-primaries-after-a-restore.md) | fixed | the review of 0.3.0 |
 | [A relay that was not asked for closed a spare link](unasked-relay-closed-a-spare-link.md) | fixed | a tester of the links to phones |
 | [After an upgrade, a cell that was founded again lost its fresh replies to an older disk or snapshot](unnamed-lines-cover-new-ones.md) | fixed | the tester of operations |
 | [In a mixed fleet, one crash stopped a cell](unsure-for-good-in-a-mixed-fleet.md) | fixed | the tester of the operator's tools |
+| [An upgrade that also changes the engine on its first two servers settled on the wrong hash](upgrade-settles-on-a-changed-engine.md) | fixed | the tester of the lines |
 | [A log that nobody read stopped a server](waiting-for-the-log.md) | fixed | the review of 0.3.0 |
 | [A warm copy kept a rider who had moved from its turns](warm-copy-kept-a-rider-from-its-turns.md) | fixed | random trains in the simulator |
 | [The simulator's watch judged acks by a record that nothing remembered](watch-keeps-a-forgotten-record.md) | fixed | `chaos`, seed 5001153 at 81bb549 |

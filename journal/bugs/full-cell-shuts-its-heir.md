@@ -88,7 +88,7 @@ A narrow pool with crowded caches and slow prefill seats fewer long replies, and
 ## What is left
 
 - **The room for copies is an estimate.** In two runs of the crowded fleet for 200 s, a recovery rose to 2.9 and 3.1 s against a bound of 2.8 s, and crashes at their ends resumed within 3 s. It is not kept during a drain or for 14 s after it, and a helper on 0.3.0 does not say how much it needs.
-- **An heir's own cell still refuses while the inherited text is being copied,** which took about 15 s in the test. After that its riders share what the inherited cell leaves, and some are refused.
+- **An heir's own cell still refuses while the inherited text is being copied,** which took about 15 s in the test. After that its riders share what the inherited cell leaves, and some are refused. A test of that is expected to fail.
 - **A drain to a busy successor with 300 ms batches** can still wait for replies to end, without lending: 10 s on one seed, and 70 s on another that took 50 s before.
 
 ## What failed or was guessed wrong

@@ -1,5 +1,6 @@
 """Long replies with one standby or crowded caches, and what they leave for the riders of their heir."""
 
+import pytest
 from simulated import epochs, events, fleet
 
 from draftcell.engine.prefill.budget import CacheBudget
@@ -29,14 +30,23 @@ def test_a_crowd_leaves_a_single_standby_the_time_to_prefill():
     sim.conclude()
 
 
-def test_an_heir_admits_its_own_riders_after_a_failover():
+def after_a_failover_to_a_busy_heir():
     verifier = {"max_batch": 64, "fixed_ms": 35, "per_token_ms": 4, "prefill_token_ms": 3, "cache_tokens": 200_000}
     few = [FEW | {"cell": cell, "prompt_bytes": [60, 100], "think_s": 2} for cell in (1, 2, 3)]
     sim = fleet(verifier, LONG | {"count": 110}, *few, servers=4)
     sim.run_for(25)
     sim.faults.inject("kill")
     sim.run_for(35)
-    assert {row["phone"] for row in events(sim, "admit", 35)} >= set(range(110, 116))
+    return sim
+
+
+def test_an_heir_admits_its_own_riders_after_a_failover():
+    assert {row["phone"] for row in events(after_a_failover_to_a_busy_heir(), "admit", 35)} >= set(range(110, 116))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the inherited text is copied first")
+def test_an_heir_refuses_none_of_its_own_riders_once_the_failover_is_over():
+    assert not {row["phone"] for row in events(after_a_failover_to_a_busy_heir(), "refuse", 30)} & set(range(110, 116))
 
 
 def test_riders_of_an_heir_are_admitted_beside_hurried_copies():
