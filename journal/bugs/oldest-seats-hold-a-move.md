@@ -33,3 +33,11 @@ Neither of these was built.
 
 - A sample that is evenly spread over the seats changes whenever a seat does, and a phone must stay in it until it has answered a ping.
 - The successor could judge only the phones that have a link to it. Links of idle phones could then hide that the seated ones do not reach it, and the move would break their 2 s.
+
+## A regression from this fix
+
+The tester of the budget found it. The new sample included newcomers that wait for prefill, and a client opens no spare link before its first tokens. Once they were over half of the seats, the move waited for as long as their queue lasted.
+On real processes a drain took 16.1 s where it had taken 2.9 s, and a cell that had been home at 19 s was not home at 70 s.
+
+Such newcomers are now in the sample only if no other seated phone has a link. After the move they must dial the new primary, as they did before.
+The test is `test_newcomers_that_wait_for_prefill_do_not_hold_up_a_drain`, in the same file.

@@ -31,3 +31,14 @@ def test_a_few_early_phones_with_no_spare_link_do_not_hold_up_a_drain(monkeypatc
     sim.run_for(10)
     (old := sim.primary()).node.drain()
     sim.run_until(lambda: sim.primary() is not old, 10, "the handover")
+
+
+def test_newcomers_that_wait_for_prefill_do_not_hold_up_a_drain():
+    """They are most of the seats, and open no spare link before their first tokens."""
+    verifier = {"max_batch": 16, "fixed_ms": 40, "prefill_token_ms": 1, "cache_tokens": 400_000}
+    newcomers = {"count": 20, "join_s": [8, 9], "prompt_bytes": 14_000, "reply_tokens": 30, "think_s": 500}
+    sim = fleet(verifier, {"count": 10, "prompt_bytes": 80, "reply_tokens": 4000}, newcomers, lend=False)
+    sim.run_for(12)
+    (old := sim.primary()).node.drain()
+    sim.run_until(lambda: sim.primary() is not old, 10, "the handover")
+    sim.run_for(3)

@@ -27,6 +27,7 @@ from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer
 from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
 from draftcell.engine.seating.migration import Migrations
+from draftcell.engine.seating.seat import Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
@@ -226,8 +227,8 @@ class Service:
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
         return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled)
 
-    def _seated(self) -> Iterable[str]:
-        return (phone for phone, seat in self.scheduler.seats.by_phone.items() if seat.interrupted or seat.connection)
+    def _seated(self) -> Iterable[Seat]:
+        return (seat for seat in self.scheduler.seats.by_phone.values() if seat.interrupted or seat.connection)
 
     def _drafting_s(self, phone: str) -> float | None:
         """How long a padded draft may keep it silent, if it is owed tokens."""

@@ -14,7 +14,7 @@ from math import inf
 from zlib import crc32
 
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.engine.seating.seat import Seat
+from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S
 
@@ -51,7 +51,7 @@ class Reach:
     def __init__(
         self,
         links: Links,
-        seated: Callable[[], Iterable[str]],
+        seated: Callable[[], Iterable[Seat]],
         drafting_s: Callable[[str], float | None],
         asking_s: Callable[[], float],
         now: float,
@@ -75,13 +75,16 @@ class Reach:
         """A sample for a planned move, which cannot lose the others, such as riders who left and still have seats.
 
         It goes by a hash of their names, so it is blind to who came first, and changes little as seats do.
+        Newcomers open no spare links before their first tokens, so they count only if nobody else does.
         """
-        phones = (phone for phone in list(self._seated()) or self.sample if phone in self._links)
+        seats, links = list(self._seated()), self._links
+        begun = [seat.phone for seat in seats if seat.phone in links and (seat.state is not STARTING or seat.sent)]
+        phones = (phone for phone in begun or [seat.phone for seat in seats] or self.sample if phone in links)
         return nsmallest(PLANNED_PHONES, phones, key=lambda phone: crc32(phone.encode()))
 
     def cut_off(self, now: float, phones_there: int) -> bool:
         """The phones may only have gone, which a standby's pings will show. One has links to `phones_there`."""
-        links, phones = self._links, list(islice(self._seated(), SAMPLE_PHONES))
+        links, phones = self._links, [seat.phone for seat in islice(self._seated(), SAMPLE_PHONES)]
         quiet_s = ANSWER_S if phones else PROMISED_WAIT_S
         heard = listen(links, phones or islice(links, SAMPLE_PHONES), now - quiet_s)
         self.sample = {phone: max(at, self.sample.get(phone, now)) for phone, at in heard.items()}
