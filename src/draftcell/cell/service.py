@@ -200,7 +200,8 @@ class Service:
         self.handover.consider(now, own, self._plight(now, relays))
         deadlines, handover = self.scheduler.deadlines, self.handover
         deadlines.leaving = handover.leaving
-        deadlines.tight = (handover.tight and self._resources.prefill.needed) or self.guard.outgrown
+        deadlines.outgrown = self.guard.outgrown
+        deadlines.tight = (handover.tight and self._resources.prefill.needed) or deadlines.outgrown
 
     def _plight(self, now: float, relays: list[str]) -> Plight:
         """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""

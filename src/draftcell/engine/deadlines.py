@@ -45,6 +45,7 @@ class Deadlines:
     def __init__(self, controller: Controller, binding: Callable[[], bool]) -> None:
         self.leaving = False  # a planned handover is about to add to every wait, so the pace is the quickest possible
         self.tight = False  # only due turns are given, with no drafts, so that copies catch up with the texts
+        self.outgrown = False  # so it is on helpers too. Not for a tight move, which may be waiting for replies to end
         self._controller = controller
         self._binding = binding  # says when even a baseline must keep them
         self._excused_s: dict[int, float] = {}

@@ -104,7 +104,7 @@ class Borrower:
         placement = self._scheduler.placement
         cached = helper.lendable | placement.hosted_on(helper) if placement.prefill.needed else None
         room, prefill = Room(offer.slots, helper.number, offer.drafted_tokens, cached), placement.prefill
-        if cached is not None and self._scheduler.deadlines.tight:  # spare slots would let replies outrun their copies
+        if cached is not None and self._scheduler.deadlines.outgrown:  # spare slots would let replies outrun copies
             after_s, _ = hosting(prefill.pace.batch_s, prefill.pace.chunk_s)
             room.seats, room.drafted_tokens = cached & (self._scheduler.controller.waits_s(now) > after_s), 0
         noticing_s = _patience_s(offer) + TICK_S
@@ -140,7 +140,7 @@ class Borrower:
             if waits_s[hosted].max() <= pace_s:
                 continue
             seats = hosted & (waits_s > pace_s - after_s / 2)
-            bare = helper.stock.urgent_tokens or self._scheduler.deadlines.tight
+            bare = helper.stock.urgent_tokens or self._scheduler.deadlines.outgrown
             room = Room(most, helper.number, 0 if bare else NO_LIMIT, seats, due=True)
             for _ in range(0, int(np.count_nonzero(seats)) * helper.up, most):
                 self._lend(helper, room, now)
