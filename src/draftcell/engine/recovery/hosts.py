@@ -70,9 +70,6 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     if cold[0, loose].sum() <= MOVE_S / 2 * holdings.rates[0] and not (holdings.leaving[0] or holdings.urgent[0]):
         favour[0] -= 1 + queued[0] / holdings.rates[0] + WORK_WEIGHT * MOVE_S / 2 * ~drawn  # not worth a loan
     favour[0, passed_on] = np.inf  # it is still the first of equals, if no other may check them
-    # A helper must be sent an order and then a loan, and each waits out a batch. So those with no time go home first.
-    loan_s, waits_s = HEARTBEAT_S + 2 * (pace.batch_s + pace.chunk_s), placement.waits_s(seats, now)
-    favour[1:, holdings.admitted & (waits_s > most_waited_s(loan_s, pace.batch_s, pace.chunk_s))] += loan_s
     room, chosen = holdings.room.copy(), np.flatnonzero(loose)
     # Newcomers last. Otherwise by deadline, then those that are warm somewhere, then the longest.
     keys = -holdings.whole, nearest > holdings.whole // 2, deadlines, ~holdings.admitted
