@@ -60,6 +60,10 @@ def test_a_random_fleet_of_four_slots_keeps_the_2_s(name, tmp_path):
     assert simulate(late_fleet(name), ControlSettings(), tmp_path).held
 
 
+def test_replies_resume_in_time_after_a_hang_among_slow_verifiers_with_prompts_waiting():
+    assert simulate(late_fleet("hung-verifier"), ControlSettings()).held
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full helper's guests then queue on its heir")
 def test_turns_go_on_when_a_full_helpers_guests_go_to_its_heir():
     scenario = late_fleet("paused-standby")

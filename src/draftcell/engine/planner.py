@@ -15,7 +15,7 @@ from draftcell.engine.lending.lender import Guests, Lender
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import PRESSING, Prefill
 from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import MOVE_S
+from draftcell.engine.recovery.bounds import MOVE_S, may_host
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.engine.seating.capacity import MARGIN_S
 from draftcell.models.base import NO_LIMIT, Job, Verifier
@@ -176,9 +176,10 @@ class BatchPlanner:
             spare_s = min(spare_s, pace.unhurried_s(space.now))
         tokens = min(pace.chunk(spare_s), max(space.tokens - kept, space.tokens // 4, 1))
         jobs: list[Job] = []
+        sharing = may_host(pace.batch_s, pace.chunk_s)  # with longer batches, a failover has no slack to give prompts
         for rank in PRESSING if slots > 0 else ():
             if queue.waiting[rank]:
-                jobs += queue.take(rank, tokens - sum(job.prefill for job in jobs), slots - len(jobs), space)
+                jobs += queue.take(rank, tokens - sum(job.prefill for job in jobs), slots - len(jobs), space, sharing)
         pace.spare_s = spare_s - sum(job.prefill for job in jobs) * self._cost.prefill_token_s
         return jobs
 

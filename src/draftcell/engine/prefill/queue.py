@@ -49,13 +49,14 @@ class PrefillQueue:
                 break
         return own + shared
 
-    def take(self, rank: Rank, most_tokens: int, most_slots: int, space: Space) -> list[Job]:
+    def take(self, rank: Rank, most_tokens: int, most_slots: int, space: Space, sharing: bool = False) -> list[Job]:
+        """With `sharing`, prompts that hurried copies have held up go first now and then."""
         waiting, unstarted = self.waiting[rank], (text for text in self.waiting[Rank.NEEDED] if not text.tokens)
         overdue = [text for text in islice(unstarted, int(rank != Rank.URGENT)) if text.deadline < space.now]
         if rank < Rank.NEEDED:
             texts = sorted([*waiting, *overdue], key=attrgetter("deadline"))
             self._takes += rank == Rank.NEW
-            if rank == Rank.NEW and not self._takes % HELD_EVERY and space.now > self.moving_until:
+            if sharing and rank == Rank.NEW and not self._takes % HELD_EVERY and space.now > self.moving_until:
                 texts.sort(key=lambda text: text.deadline == AT_ONCE or text.deadline > space.now - HELD_S)
         else:
             texts = sorted(waiting, key=lambda text: (text not in overdue, -text.own_missing()))
