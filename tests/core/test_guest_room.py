@@ -5,9 +5,10 @@ from draftcell.engine.lending.guests import MOST_TEXTS, GuestTexts
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import Rank
 from draftcell.lab.sim.world import World
+from draftcell.models.base import Verdict
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol.peer import Excerpt
-from draftcell.protocol.phone import Request
+from draftcell.protocol.phone import Finish, Request
 from draftcell.settings import ModelSettings
 
 
@@ -22,3 +23,15 @@ def test_the_oldest_lent_text_gives_way_and_warm_or_hosted_ones_stay():
     extend(1, request).live_until = 11.0
     assert all(extend(number, request) for number in range(2, MOST_TEXTS + 2))
     assert [number for number in range(MOST_TEXTS + 2) if extend(number) is None] == [2, 3]
+
+
+def test_a_text_outlasts_its_last_verdict_for_long_enough_to_be_asked_again():
+    guests = GuestTexts(Prefill(HashVerifier(ModelSettings(), World(1)), VerifierCost(64)))
+    text = guests.extend(0, Excerpt(b"last", Request("Next train?", 1, 1), 0, b""), 10.0)
+    text.live_until = 13.0
+    guests.checked(0, text, 0, Verdict([7], Finish.LENGTH))
+    kept = []
+    for now in (10.0, 11.0, 12.0):
+        guests.tick(now)
+        kept.append(b"last" in guests.cells[0].texts)
+    assert kept == [True, True, False] and not guests.live(10.0)

@@ -13,6 +13,7 @@ from draftcell.sessions.running_hash import hash_at, hash_of
 from draftcell.sessions.table import TOKEN_BYTES
 
 KEPT_SWEEPS = 20  # with no poll and no loan. They are counted, since a pause or a jump of the clock says nothing.
+FINISHED_SWEEPS = 3  # the last verdict is asked for again if its primary hands over or is lost before saving it
 LIVE_S = 3.0  # after a turn that only this verifier could give
 MOST_TEXTS = 3 * MAX_SEATS  # for one cell
 POLLS = 3  # until a primary has acted on an answer
@@ -50,6 +51,7 @@ class GuestTexts:
         self._prefill = prefill
         self._queue = prefill.queue
         self._sweeps, self._sweep_at = 0, 0.0
+        self._finished: dict[tuple[int, bytes], int] = {}  # with the sweep at which each is forgotten
 
     def extend(self, cell: int, excerpt: Excerpt, now: float) -> CachedText | None:
         """None if the excerpt does not join on to what is here. A text that is not the primary's is forgotten."""
@@ -65,6 +67,7 @@ class GuestTexts:
                 return None  # the primary sees that it is not here, and sends it again
             text = texts[excerpt.session] = self._prefill.cache.open(excerpt.session, excerpt.request)
         text.swept = self._sweeps
+        self._finished.pop((cell, excerpt.session), None)
         if (overlap := len(text.tokens) - excerpt.start) < 0:
             return None
         text.tokens.frombytes(excerpt.tokens[overlap * TOKEN_BYTES :])
@@ -73,10 +76,12 @@ class GuestTexts:
             return None
         return text
 
-    def checked(self, cell: int, text: CachedText, position: int, verdict: Verdict, now: float) -> None:
+    def checked(self, cell: int, text: CachedText, position: int, verdict: Verdict) -> None:
         """A verdict joins only the text that it was computed from, which may have been forgotten during its batch."""
         if verdict.finish:
-            self.forget(cell, text.entry.key, now)
+            self._queue.remove(text)
+            text.rank, text.live_until = Rank.NONE, 0.0
+            self._finished[cell, text.entry.key] = self._sweeps + FINISHED_SWEEPS
         else:
             text.tokens.extend(verdict.tokens[len(text.tokens) - position :])
 
@@ -112,6 +117,7 @@ class GuestTexts:
             kept.rank = Rank.NEEDED
 
     def forget(self, cell: int, session: bytes, now: float) -> None:
+        self._finished.pop((cell, session), None)
         if (text := self.cells[cell].texts.pop(session, None)) is not None:
             self._prefill.close(text, now)
 
@@ -128,6 +134,8 @@ class GuestTexts:
         if now < self._sweep_at:
             return
         self._sweeps, self._sweep_at = self._sweeps + 1, now + STATUS_EVERY_S
+        for finished in [key for key, sweep in self._finished.items() if sweep <= self._sweeps]:
+            self.forget(*finished, now)
         for cell, guest in self.cells.items():
             if guest.swept < (oldest := self._sweeps - KEPT_SWEEPS):
                 guest.poll = guest.sessions = 0

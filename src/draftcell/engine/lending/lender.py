@@ -153,7 +153,6 @@ class Lender:
         return self._take(self._offered, slots, slots, space)
 
     def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
-        now = self._clock.time()
         for group in guests:
             lent = Lent(group.cell, group.serial, [], [])
             for loan in group.loans:
@@ -169,7 +168,7 @@ class Lender:
                     lent.spent_s[job.session] = verdict.spent_s
                 if not verdict.tokens:
                     lent.objections[job.session] = self._prefill.objection(job.request)
-                self.texts.checked(group.cell, text, job.position, verdict, now)
+                self.texts.checked(group.cell, text, job.position, verdict)
             self._send(group.server, lent)
 
     def _take(self, waiting: deque[Guests], enough: int, slots: int, space: Space) -> list[Guests]:
