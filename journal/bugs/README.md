@@ -30,6 +30,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [The loss of a full helper can take over 2 s](loss-of-a-full-helper.md) | partly fixed | `benchmarks/random_fleets.py`, seed 8443 at 71c26b6 |
 | [One bad byte made a server discard every session](one-bad-byte-costs-a-folder.md) | partly fixed | the fourth tester of the core |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
+| [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | partly fixed | the fourth testers of the core and of the operator's tools |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
 | [One sick helper ended good replies](sick-helper-ends-good-replies.md) | partly fixed | the tester of expiry, and the tester of the clients |
@@ -136,7 +137,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Past epochs stayed in a server's memory](past-epochs-stayed-in-memory.md) | fixed | an hour's soak near 1,000 seats |
 | [One schema's pattern froze the gateway](pattern-freezes-the-gateway.md) | fixed | the last tester of the clients |
 | [A phone that asked for no relay got nothing while it was cut from the primary](phone-that-asks-for-no-relay.md) | fixed | the review of 0.3.0 |
-| [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | fixed | the review of 0.3.0 |
 | [A poll made a lender forget the turns that it was about to check](poll-forgets-a-queued-loan.md) | fixed | the review of 0.3.0 |
 | [A JavaScript phone got the reply to a text with a mark that it had not sent](prefix-with-a-byte-order-mark.md) | fixed | the tester of the clients |
 | [An admitted prompt never got a token](prompt-that-fits-no-batch.md) | fixed | the review of 0.3.0 |
@@ -166,6 +166,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A restored slow backup lacked sessions, and passed for whole](slow-backup-lacks-sessions.md) | fixed | the tester of the operator's procedures |
 | [A slow helper starved its sessions](slow-helper-starves-its-sessions.md) | fixed | the review of 0.3.0 |
 | [A verifier that had been slow was taken to be slow for minutes](slow-spell-was-remembered.md) | fixed | `chaos`, once it drew slow verifiers that outlast a storm |
+| [A slow token function kept a reply from resuming](slow-token-function.md) | fixed | the tester of the clients' fixes |
 | [Without lending, admission counted on a spare server that could not take the cell](spare-server-that-is-no-standby.md) | fixed | `benchmarks/random_fleets.py` |
 | [While etcd was down, every server said that phones were not served](spares-cried-outage.md) | fixed | the third tester of the operator's tools |
 | [A model with sparse attention was served as if it were dense](sparse-attention-served-as-dense.md) | fixed | the tester of the clients |

@@ -29,7 +29,13 @@ The tester of the first version, 09f1162, broke it three ways.
 
 - A crash in the middle lost every cell that had not been reached, since only the start that found the damage took a cell's standing. Hence the note.
 - Memory can know a line that the files have yet to record, so they passed for another copy's. It is now enough that memory has all of their lines.
-- A bad entry could hide a line while later ones kept its clock. The primary took that copy for one that had run on, and aged the whole cell's replies. The copy now says that it may have followed any line up to its epoch, and no session of it is later than its log.
+- A bad entry could hide a line while later ones kept its clock. The primary took that copy for one that had run on, and aged the whole cell's replies. The copy now says that it may have followed any line up to its epoch.
+
+The tester of the second version, 0ab3fb2, found three more.
+
+- It gave no session a later second than the log's. Behind a bad page of the log, fresh replies then expired early. They keep their seconds now, and the copy says that it may have followed any line at all by then.
+- A crash while the files were being moved split them over two folders, so neither had both the index and the sessions. The next start finishes that move.
+- A line that had moved in memory alone made the files look foreign again. Their sessions now move as they are taken back.
 
 ## The tests
 

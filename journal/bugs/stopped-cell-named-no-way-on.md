@@ -24,3 +24,8 @@ If the primary is silent and all that answer are reserves or spares, `status` it
 ## What it cost
 
 Nothing. In the first case the advice is only in `status`, and not in a server's log.
+
+## After a power cut
+
+The tester of this fix found that a restarted reserve calls itself catching up, so the advice was still missing. It is now given unless a standby answers.
+`test_so_does_one_whose_primary_and_standbys_do_not_return_from_a_power_cut` shows that. With one server left, the command that it names still needs a second.

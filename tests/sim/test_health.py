@@ -211,6 +211,14 @@ def test_a_cell_that_has_lost_too_many_servers_names_them_and_the_way_on(standby
     assert len(flowing(sim)) == 6 and state(sim).serving
 
 
+def test_so_does_one_whose_primary_and_standbys_do_not_return_from_a_power_cut():
+    sim = running(servers=5, for_s=3)
+    for start in [sim.faults.kill(machine) for machine in sim.machines.values()][3:]:
+        start()
+    sim.run_for(3)
+    assert "`draftcell recover --without s0 s1 s2`" in state(sim).note
+
+
 def test_no_recovery_is_advised_while_a_standby_can_take_over():
     sim = shared(running)
     sim.faults.inject("pause")

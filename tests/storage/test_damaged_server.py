@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import signal
 
 import pytest
 from folders import opened, piece, synced, take
@@ -60,3 +61,15 @@ def test_a_reply_outlasts_the_same_accident_to_every_folder_and_then_a_power_cut
         fleet.settled("a")
         until(lambda: fleet.log("a").count("listening for phones") == (2 if accident == "deleted" else 3))
         assert seen + asyncio.run(resumed(fleet, "a", "rider", request, len(seen))) == target_reply(1, request)
+
+
+def test_a_server_that_finds_damage_after_sigterm_stops(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        asyncio.run(first_tokens(fleet, Request("Next train to Harrow?", 2, 2000)))
+        fleet.kill("b")
+        fleet.kill("c")  # so that its drain lasts
+        fleet.servers["a"].process.send_signal(signal.SIGTERM)
+        until(lambda: "draining" in fleet.log("a"))
+        os.truncate(tmp_path / "a" / "entries.sqlite-wal", 0)
+        until(lambda: not fleet.servers["a"].running, within_s=40)
+        assert "moved its files to" in fleet.log("a")

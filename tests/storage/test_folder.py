@@ -12,7 +12,6 @@ from functools import partial
 
 import pytest
 from folders import everything, files_bytes, fill, no_restart, opened, piece, reopened, swept, synced, take
-from msgspec.structs import replace
 
 from draftcell.errors import BrokenPromiseError, UserError
 from draftcell.storage import contents
@@ -119,8 +118,7 @@ def test_a_newer_format_is_refused_and_left_alone(tmp_path):
 
 
 def salvaged(path, saved):
-    """The sessions that are left. Each is as it was saved, or as old as the log that is left, and
-    the copy does not pass for a whole one."""
+    """The sessions that are left. Each is as it was saved, and the copy does not pass for a whole one."""
 
     async def load():
         async with opened(path) as (_, copy):
@@ -129,7 +127,7 @@ def salvaged(path, saved):
 
     left, clock = asyncio.run(load())
     assert clock <= max(each.touched for each in saved)
-    expected = {each.session: replace(each, touched=min(each.touched, clock)) for each in saved}
+    expected = {each.session: each for each in saved}
     assert left == {session: expected[session] for session in left}
     return left
 

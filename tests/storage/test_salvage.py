@@ -16,7 +16,7 @@ from draftcell.sessions import lines
 from draftcell.sessions.table import owner
 from draftcell.storage import salvage
 from draftcell.storage.contents import Contents
-from draftcell.storage.damaged import last_set_aside
+from draftcell.storage.damaged import last_set_aside, set_aside
 from draftcell.storage.entries import FILE_NAME, CorruptError
 from draftcell.storage.folder import DataFolder
 from draftcell.storage.full_folder import FullFolder
@@ -137,6 +137,28 @@ def test_a_copy_that_lost_the_entry_of_a_line_does_not_seem_to_have_run_on(path)
     left = change(path, lambda copy: None).table
     assert left.clock == 150 and not left.lines.keys() & known.lines.keys()
     assert lines.behind(known, left, serving=known) is None
+
+
+def test_a_move_that_only_memory_knew_of_is_made_as_the_sessions_are_taken_back(path):
+    change(path, lambda copy: lines.join(copy.table, {"7.1": 60}))
+    found_while_running(path, lambda copy: lines.carry(copy.table, lines.Summary({"7.1": 1060}, 0, {}), copy.erase))
+    assert {each.touched for each in reopened(path).values()} == {0, 1060, 1120}
+
+
+def test_a_crash_while_the_files_are_set_aside_loses_nothing(path):
+    spoil(path)
+    set_aside(path, [path / FILE_NAME])
+    assert reopened(path) == SOUND
+
+
+def test_sessions_that_are_later_than_what_is_left_of_the_log_keep_their_age(path, monkeypatch):
+    spoil(path)
+    read = salvage.sound_entries
+    monkeypatch.setattr(salvage, "sound_entries", lambda db: {0: read(db)[0][:1]})
+    left = reopened(path).values()
+    assert all(each in PIECES for each in left) and max(each.touched for each in left) == 60
+    later_line = lines.Summary({"1008.1": 30}, 62, {})
+    assert lines.behind(later_line, change(path, lambda copy: None).table, serving=later_line) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server answers nobody until it has taken all back")

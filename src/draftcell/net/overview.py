@@ -67,7 +67,7 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
         named = next((report.primary for report in current.values() if report.primary), None)
         silent = f"its primary, {named}, does not answer" if named else "none of its servers answers"
         # Only the primary and the standbys run an election, so with all of them lost no server says what is needed.
-        if named in down and all(report.role in ("reserve", "spare") for report in reports.values()):
+        if named in down and all(report.role != "standby" for report in reports.values()):
             silent += f", nor does any standby, so recovery needs {lacking(down)}"
         view.note = next((f"waiting: {r.waiting_for}" for r in current.values() if r.waiting_for), silent)
         return view

@@ -88,12 +88,13 @@ async def run_server(launch: Launch) -> None:
         raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
     asyncio.get_running_loop().set_exception_handler(crash)
     early = {signal.SIGHUP: stop_signal(signal.SIGHUP)}  # signals that are kept until the start is over
+    ending = asyncio.Event()
     async with contextlib.AsyncExitStack() as stack:
         clock = Wheel(CLOCK_SLOT_S)
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(fleet)
         phones = PhonePort(clock, partial(_phone_options, host, server.port, most_bytes))
         stack.push_async_callback(phones.close)
-        node, store, binding = await _build_node(launch, fleet, security, clock, stack)
+        node, store, binding = await _build_node(launch, fleet, security, clock, stack, ending)
         corpus, checks = CorpusLoader(launch.name, node.resources), node.host_concerns
         node.host_concerns = lambda: (*checks(), *corpus.concerns())
         stack.callback(asyncio.create_task(corpus.start()).cancel)
@@ -111,7 +112,7 @@ async def run_server(launch: Launch) -> None:
             await stack.enter_async_context(admin_port(app, host, server.admin_port, security))
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
         _tune_interpreter()
-        await _until_stopped(node, reloader, binding, [number for number in early if early[number].is_set()])
+        await _until_stopped(node, reloader, binding, ending, [number for number in early if early[number].is_set()])
 
 
 @contextlib.contextmanager
@@ -123,7 +124,12 @@ def _listening_on(host: str) -> Iterator[None]:
 
 
 async def _build_node(
-    launch: Launch, fleet: Fleet, security: Security, clock: RealClock, stack: contextlib.AsyncExitStack
+    launch: Launch,
+    fleet: Fleet,
+    security: Security,
+    clock: RealClock,
+    stack: contextlib.AsyncExitStack,
+    ending: asyncio.Event,
 ) -> tuple[Node, Store, Binding]:
     trial = TrialRecord(launch.data)
     verifier = await trial.load_verifier(fleet.model, clock, launch.name)
@@ -132,7 +138,7 @@ async def _build_node(
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
     await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
-    disk = open_folder(launch.data, fleet.retention_s, _start_again)
+    disk = open_folder(launch.data, fleet.retention_s, partial(_start_again, ending))
     stack.callback(disk.close)
     trial.save()
     headers = partial(security.credentials.headers, "peer", launch.name)
@@ -183,9 +189,11 @@ def _record_batch(
         history.flush()
 
 
-def _start_again() -> None:
-    """Become a new process start, as a supervisor would make after a crash."""
+def _start_again(ending: asyncio.Event) -> None:
+    """Become a new process start, as a supervisor would make after a crash. That would forget a SIGTERM."""
     finish_log()
+    if ending.is_set():
+        os._exit(0)
     os.execv(sys.executable, sys.orig_argv)
 
 
@@ -202,7 +210,9 @@ def _collect() -> None:
     asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
 
 
-async def _until_stopped(node: Node, reloader: Reloader, binding: Binding, missed: list[signal.Signals]) -> None:
+async def _until_stopped(
+    node: Node, reloader: Reloader, binding: Binding, ending: asyncio.Event, missed: list[signal.Signals]
+) -> None:
     """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once.
 
     After a switch of the model there is nothing to drain, and no server that could take it.
@@ -222,6 +232,7 @@ async def _until_stopped(node: Node, reloader: Reloader, binding: Binding, misse
         if stopping is not None:
             stop.set()
         stopping = Stopping(node, loop.time())
+        ending.set()
         node.drain()
         watches.append(loop.create_task(binding.until_superseded()))
         watches[-1].add_done_callback(lambda _: stop.set())

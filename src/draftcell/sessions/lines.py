@@ -112,6 +112,12 @@ def within(ours: Lines, theirs: Lines) -> bool:
     return _named(ours).items() <= theirs.items()
 
 
+def carried(second: int, then: Lines, now: Lines) -> int:
+    """Where that second is, once its line has moved as it has since."""
+    began = [(since, line) for line, since in _named(then).items() if since <= second]
+    return second + now[max(began)[1]] - max(began)[0] if began else second
+
+
 def crossed(ours: Lines, theirs: Lines | None) -> bool:
     return bool(theirs and _lacking(_named(ours), theirs) and _lacking(_named(theirs), ours))
 

@@ -16,7 +16,10 @@ UNSALVAGED = "not-yet-taken-back"
 
 def set_aside(folder: Path, files: Iterable[Path], kind: str = "") -> Path:
     """`kind` begins the new folder's name, unless the files failed their checks."""
-    aside = _new(folder, kind)
+    files = list(files)
+    # A crash may have cut the last move short, and an index must stay with its sessions.
+    begun = (each for each in unsalvaged(folder)[:1] if not kind and not any((each / f.name).exists() for f in files))
+    aside = next(begun, None) or _new(folder, kind)
     if not kind:
         (aside / UNSALVAGED).touch(0o600)
     for file in files:

@@ -32,6 +32,7 @@ from draftcell.storage.watch import WAL
 log = logging.getLogger(__name__)
 
 SAVED_AT_ONCE = 500
+ANY_EPOCH = 2**62
 
 
 def salvage(aside: Path, folder_file: int, retention_s: int) -> None:
@@ -51,12 +52,14 @@ def salvage(aside: Path, folder_file: int, retention_s: int) -> None:
                 copy = SessionLog(cell, disk, RealClock(), loaded.get(cell, Stored([])), retention_s)
                 if cell not in loaded:
                     _take_standing(copy, old)
-                # Otherwise it has been emptied since, or the files were another copy's, with other seconds.
-                if copy.in_step_epoch >= old.in_step_epoch and lines.within(old.table.lines, copy.table.lines):
-                    logged = [session.piece(0) for session in old.table.sessions.values()]
-                    archived = _archived(db, segments, aside, cell, old.table.archive.moves)
-                    count = _take(copy, disk, chain(logged, archived))
-                    log.warning("cell %d: took %d sound sessions back from %s", cell, count, aside.name)
+                then, now = old.table.lines, copy.table.lines
+                if copy.in_step_epoch < old.in_step_epoch or not (lines.within(then, now) or lines.earlier(then, now)):
+                    log.warning("cell %d: %s holds another copy, or one that was emptied since", cell, aside.name)
+                    continue
+                logged = [session.piece(0) for session in old.table.sessions.values()]
+                pieces = chain(logged, _archived(db, segments, aside, cell, old.table.archive.moves))
+                count = _take(copy, disk, (replace(p, touched=lines.carried(p.touched, then, now)) for p in pieces))
+                log.warning("cell %d: took %d sound sessions back from %s", cell, count, aside.name)
     (aside / UNSALVAGED).unlink()
     sync(aside)
 
@@ -72,10 +75,12 @@ def _take_standing(copy: SessionLog, old: SessionLog) -> None:
 
 def _take(copy: SessionLog, disk: WaitingDisk, pieces: Iterator[Piece]) -> int:
     table, count = copy.table, 0
-    # A later second may be in a line of which nothing is left.
-    live = (replace(each, touched=min(each.touched, table.clock)) for each in pieces if each.touched >= table.mark)
+    live = (each for each in pieces if each.touched >= table.mark)
     while True:
         page = list(islice(live, SAVED_AT_ONCE))
+        if (latest := max((each.touched for each in page), default=0)) > table.clock:  # the log's end is lost
+            table.clock = latest
+            lines.followed_unnamed(table, ANY_EPOCH)
         taken = [each for each in page if table.merge(each) and each.session in table.sessions]
         copy.save(taken)
         disk.finish()
