@@ -26,6 +26,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A cell of long replies outgrew its budget, and shut the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget. More was found by the tester of that fix. |
 | [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | partly fixed | the third tester of the operator's tools |
 | [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | partly fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
+| [A drain made a rider wait for the last token of a reply](last-verdict-lost-in-a-handover.md) | partly fixed | the second tester of the budget |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | partly fixed | the review of 0.3.0 |
 | [The loss of a full helper can take over 2 s](loss-of-a-full-helper.md) | partly fixed | `benchmarks/random_fleets.py`, seed 8443 at 71c26b6 |
 | [One bad byte made a server discard every session](one-bad-byte-costs-a-folder.md) | partly fixed | the fourth tester of the core |
@@ -148,6 +149,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A cell that recovers on a slow verifier stayed there](recovery-on-a-slow-verifier.md) | fixed | `chaos`, seed 700015 at 906c325 |
 | [A reload overloaded etcd with logins, and a new URL counted as a break](reload-upset-etcd.md) | fixed | the third tester of the operator's tools |
 | [A reserve deleted the last copy](reserve-deleted-the-last-copy.md) | fixed | the review of 0.3.0 |
+| [A server that found damage after SIGTERM started again](restart-forgets-sigterm.md) | fixed | the tester of the fixes to the store and the folder |
 | [After the SQLite store's folder was restored, restarted servers were refused](restored-folder-of-the-records.md) | fixed | the second tester of the operator's tools |
 | [A resume that an ask followed at once did not renew its session](resume-did-not-renew.md) | fixed | the review of 0.3.0 |
 | [Resumes were refused although the pool had room](resume-refused-with-room-in-the-pool.md) | fixed | the review of 0.3.0 |
