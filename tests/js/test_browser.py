@@ -1,5 +1,6 @@
 """The example page in real Chromium, against a real cell. The checks use no code of either client."""
 
+import asyncio
 import contextlib
 import functools
 import hashlib
@@ -20,8 +21,9 @@ import pytest
 from msgspec.structs import replace
 from tools import need
 
-from draftcell.lab.cluster.fleet import FLEET_FILE
+from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
 from draftcell.lab.cluster.local_cell import prepare_fleet
+from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.settings import save_fleet
 
 pytestmark = [pytest.mark.cluster, pytest.mark.timeout(120)]
@@ -59,18 +61,34 @@ def running(*command, cwd):
 
 @pytest.fixture
 def cell(tmp_path):
-    """Each server's address and process id, the primary's first.
-
-    Its turns are slow enough for drafts. Those of the default verifier overtake a browser's on a busy machine.
-    """
-    fleet = prepare_fleet(tmp_path, None, None, ten_free_ports())
-    save_fleet(tmp_path / FLEET_FILE, replace(fleet, model=replace(fleet.model, fixed_ms=150)))
-    options = "--data", tmp_path
+    """Each server's address and process id, the primary's first."""
+    options = "--port", ten_free_ports()
     with running(sys.executable, "-um", "draftcell", "up", *options, cwd=tmp_path) as up:
         rows = (re.search(r"(primary|standby) +(ws://\S+) +pid (\d+)", line) for line in up.stdout)
         found = sorted(row.groups() for _, row in zip(range(3), filter(None, rows), strict=False))
         assert [role for role, _, _ in found] == ["primary", "standby", "standby"]
         yield {url: int(pid) for _, url, pid in found}
+
+
+@pytest.fixture
+def slow_cell(tmp_path):
+    """Like `cell`, but a killed server stays down, and a turn lasts as long as the page needs to draft nine tokens.
+
+    In a default turn it drafts under two, so there the machine's load decides how many drafts are in time.
+    """
+    fleet = prepare_fleet(tmp_path, None, None, ten_free_ports())
+    save_fleet(tmp_path / FLEET_FILE, replace(fleet, model=replace(fleet.model, fixed_ms=150)))
+
+    async def start(children, ports):
+        cluster = Cluster(tmp_path, children, ports)
+        async with cluster.admin:
+            await cluster.start()
+            (lead,) = (await cluster.look()).values()
+        servers = sorted(fleet.servers, key=lambda server: server.name != lead.server)
+        return {fleet.phone_url(server): cluster.servers[server.name].process.pid for server in servers}
+
+    with contextlib.closing(Ports()) as ports, contextlib.closing(Children(tmp_path / "logs")) as children:
+        yield asyncio.run(start(children, ports))
 
 
 @pytest.fixture
@@ -117,17 +135,18 @@ def accepted(messages, server):
     return count
 
 
-def test_a_reply_in_chromium_survives_the_primarys_death(js_client, page_url, cell):
+def check_failover(js_client, page_url, cell, length, kill_at):
+    """Kill the primary in the middle of a reply. Gives the messages, the old primary and the new one."""
     old, *standbys = cell
     # The phone is given one standby, so it has to learn the other addresses. The seed needs all 64 bits.
-    form = {"servers": standbys[0], "prompt": PROMPT, "seed": str(2**64 - 1), "maxTokens": 300, "agreement": 0.9}
+    form = {"servers": standbys[0], "prompt": PROMPT, "seed": str(2**64 - 1), "maxTokens": length, "agreement": 0.9}
     wrong_drafter = {"seed": str(2**40), "maxTokens": 30, "agreement": 0}
     killed_at = []
 
     def kill_once_the_spares_are_open(messages):
         ms, _, fields = messages[-1]
         linked = {url for _, url, _ in having(STATUS, messages)}
-        if not killed_at and fields[0] == ACK and fields[2] >= 100 and linked == set(cell):
+        if not killed_at and fields[0] == ACK and fields[2] >= kill_at and linked == set(cell):
             os.kill(cell[old], signal.SIGKILL)
             killed_at.append(ms)
 
@@ -137,7 +156,7 @@ def test_a_reply_in_chromium_survives_the_primarys_death(js_client, page_url, ce
         _, shown_despite_wrong_drafts = watch(browser)
         assert browser.wait() == 0
 
-    assert shown == target(2**64 - 1, 300)
+    assert shown == target(2**64 - 1, length)
     assert shown_despite_wrong_drafts == target(2**40, 30)
 
     assert killed_at, "the phone did not open both spares"
@@ -151,5 +170,14 @@ def test_a_reply_in_chromium_survives_the_primarys_death(js_client, page_url, ce
         f"resumed in {resumed_at - killed_at[0]:.0f} ms; accepted {accepted(messages, old)} + {accepted(messages, new)}"
     )
     assert resumed_at - killed_at[0] < 5000
+    return messages, old, new
+
+
+def test_a_reply_in_chromium_survives_the_primarys_death(js_client, page_url, cell):
+    check_failover(js_client, page_url, cell, length=300, kill_at=100)
+
+
+def test_the_old_and_the_new_primary_both_accept_drafts_from_chromium(js_client, page_url, slow_cell):
+    messages, old, new = check_failover(js_client, page_url, slow_cell, length=120, kill_at=60)
     assert accepted(messages, old) >= 5
     assert accepted(messages, new) >= 5
