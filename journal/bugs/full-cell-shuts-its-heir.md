@@ -58,7 +58,7 @@ The figures are from real processes, unless they say otherwise. The tests are in
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| An heir's riders had neither admission nor refusal for 60 s, with no fault | A neighbour's hurried copies took all of its prefill | A prompt that has been held up for 3 s goes first in one batch of four. A newcomer that gets no nearer to admission for 20 s is refused, whatever holds it. |
+| An heir's riders had neither admission nor refusal for 60 s, with no fault | A neighbour's hurried copies took all of its prefill | A prompt that has been held up for 3 s goes first in one batch of four, if batches are short. A newcomer that gets no nearer to admission for 20 s is refused, whatever holds it. |
 | Long replies in crowded caches resumed 7.6 to 8.4 s after one crash | A session that started on a helper was not held to the heirs' room, and nothing kept room for copies: 110 were admitted where the survivors could hold about 80 | Both are checked at admission (`bounds.most_peak`). `Stock` has a new last field for that, which 0.3.0 ignores. |
 | The same | Replies grew freely on helpers, and in the slots that helpers offered | They are counted and slowed with the rest |
 | The same, in the simulator: 7.9 s with an estimate of 1.2 s | A new primary counted twice the texts that it had checked as a helper, took its cache for full, and sent warm texts to be prefilled whole elsewhere | It counts again before it shares them out |
@@ -84,6 +84,16 @@ These fixes cost the following, in single runs in the simulator. The later figur
 | The full cell beside an heir's riders | Not measured | 109 to 100 |
 
 A narrow pool with crowded caches and slow prefill seats fewer long replies, and refuses the rest. Fleets with no cache, such as `rush-hour`, are not affected.
+
+## Two regressions from those fixes
+
+Both came with 38f1ac8, and were found in the simulator by taking its parts out one at a time.
+
+- **The prompts' share made failovers late.** With 300 ms batches, the fleet of seed 9183 in `benchmarks/random_fleets.py` resumed late on 3 of 40 other seeds, by up to 0.29 s, and on none without the share.
+  Prompts now have it only with batches of up to about 100 ms (`may_host`). With longer ones, an heir's riders wait behind hurried copies, and may be refused after 20 s. No fleet with short batches was measured for late resumes with and without the share.
+  The test is `test_replies_resume_in_time_after_a_hang_among_slow_verifiers_with_prompts_waiting` in `tests/sim/test_open_waits.py`.
+- **A tight move slowed the replies on helpers,** though it may be waiting for replies to end. On four seeds of `test_a_return_home_allows_for_the_homes_running_batch` in `tests/sim/test_tight_moves.py`, the cell went home after 32 s once, and not within 60 s three times.
+  Replies on helpers are now slowed only when they outgrow their copies, and those returns take 12 to 30 s.
 
 ## What is left
 

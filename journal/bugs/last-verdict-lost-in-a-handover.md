@@ -27,4 +27,4 @@ A little of a helper's cache, while nothing else wants it.
 ## What is left
 
 The same tester saw waits in mid-reply just after a drain, with caches that were over 85% full: up to 7 s in the simulator, and 2.01 s once in eight real runs. They are older than this fix, and were not traced.
-No test shows them, since they come and go with the seed and with any change to scheduling.
+`test_turns_go_on_after_a_drain_among_nearly_full_caches` in `tests/sim/test_open_waits.py` is expected to fail. It is one seed, and seven others of that fleet keep the 2 s, so a change to scheduling may make it pass without mending anything.

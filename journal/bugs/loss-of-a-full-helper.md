@@ -18,17 +18,17 @@ The text that only it held was still allowed the whole time for prefill. After t
 
 - `hosting` in `engine/recovery/bounds.py` takes the helper's round, and what that adds comes out of the time for prefill. So a full helper's texts get second copies.
 - Newcomers that wait on the helper no longer count towards that round.
-- A turn with no time left for an order and a loan prefers its home verifier (`engine/recovery/hosts.py`).
 
 | Runs of that fleet | Late | Over 1.85 s | Mean of the longest waits | Goodput | Seats |
 | --- | --- | --- | --- | --- | --- |
 | 30, before | 7 | 13 | 1.84 s | 476 | 114 |
-| The same, after | 1, by 0.003 s | 3 | 1.69 s | 475 | 113 |
-| 30 fresh ones, after | 1, by 0.15 s | 6 | 1.73 s | 483 | 113 |
+| The same, after (84593db) | 2, by up to 0.28 s | 11 | 1.79 s | 475 | 113 |
+| The same, with a preference for home that was undone (3149161) | 1, by 0.003 s | 3 | 1.69 s | 475 | 113 |
+| 30 fresh ones, with that preference | 1, by 0.15 s | 6 | 1.73 s | 483 | 113 |
 
 ## What is left
 
-A helper admits its own riders until a round takes 1.3 s, whatever guests it has. If it is lost just as a guest has waited that long, noticing takes 0.4 s more, and little is left. In one late run the text was cold.
+A helper admits its own riders until a round takes 1.3 s, whatever guests it has. If it is lost just as a guest has waited that long, noticing takes 0.4 s more, and little is left. Two late runs were traced, both with the preference for home. In one the text was cold.
 In the other it was warm on the helper's heir, where the turn queued for 0.35 s behind other guests.
 Keeping such a helper's round to what the budget allows would refuse its own riders for the sake of guests. That was not built.
 
@@ -39,12 +39,13 @@ The last in `tests/core/test_busy_helpers.py`, and `test_a_random_fleet_of_four_
 
 ## What it cost
 
-In the simulator `rush-hour` has 6,328 tokens a second as before, and `helper-lost` has 4,010.
-
-**The preference for home made some failovers late.** With 300 ms batches no turn has time for a loan, so a failover's sessions all prefer the new primary. The fleet of seed 9183, whose verifier hangs, was run with other seeds.
-It resumed up to 1 s after the 5 s in 5 of 23, and in none of them before. Preferring the home only where `may_host` holds took a later commit from 8 of 40 to 3, but a return home in `tests/sim/test_tight_moves.py` then took over 60 s.
+At 3149161, in the simulator, `rush-hour` had 6,328 tokens a second as before, and `helper-lost` had 4,010.
 
 ## What failed or was guessed wrong
+
+**A preference for home was undone.** In 3149161, a turn with no time left for an order and a loan preferred its home verifier. With 300 ms batches no turn has that time, so a failover's sessions all preferred the new primary.
+The fleet of seed 9183, whose verifier hangs, then resumed late on 8 of 40 other seeds, after up to 6.0 s. That was worse than the waits that it mended. Without it 3 were late, and the same 3 with all of 3149161 taken out.
+Those had [another cause](full-cell-shuts-its-heir.md#two-regressions-from-those-fixes), and now none of the 40 is late.
 
 With a smaller preference for home and no second copies, 3 of the 30 were late. Leaving out the newcomers did not change that count.
 
