@@ -2,14 +2,221 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been six checks. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13 and the sixth 11. Each came after fixes, and they did not all try the same cases.
+There have been eight checks. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
 
-The sixth check ran at 71c26b6, and lasted about 20 minutes. In its runs under load no token was wrong or lost. One thing broke a promise about text, under rare faults: in mid-upgrade, [an emptied copy of 0.3.0 that returns late](bugs/an-old-release-returns.md) expired fresh replies.
-The other broken rows are known waits and stops. Of the fifth check's new bugs, none came back, though a recovery with a distant etcd still takes over 5 s.
+The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
+[one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
+The other broken rows are waits, a stop, a share that came late and a slow SIGTERM.
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
 
 ## Verdicts
+
+Three testers made the seventh check, and a row is broken if any of them found it so.
+
+| | Seventh check, at c6dd04a | Eighth check, at 0b6d48c |
+| --- | --- | --- |
+| P1 | Held | Held, also in an upgrade that changes the engine |
+| P2 | Held | Held |
+| P3 | Held, also with a wavering engine | Held, also with a wavering engine |
+| P4 | Held. The record has no batches. | Held. The record has no batches. |
+| P5 | Held | Held |
+| P6 | Held | Held |
+| P7 | **Broken**: [a model's stop string gave the wrong `finish`](bugs/stop-string-cuts-a-call.md) | Held, also for that stop string |
+| P8 | Held, also across a reload of prefixes | Held, also across a reload of prefixes |
+| P9 | Held | Held |
+| P10 | **Broken** by [old disks](bugs/record-without-a-mark.md), [one bad byte](bugs/one-bad-byte-costs-a-folder.md) and [an emptied copy of 0.3.0](bugs/an-old-release-returns.md) | **Broken**: [old disks](bugs/record-without-a-mark.md) served an expired session, and [a damaged folder](bugs/one-bad-byte-costs-a-folder.md) gave `unknown_session` for true resumes |
+| P11 | Held | Held |
+| P12 | Held | Held |
+| P13 | Held. An upgrade that changes the engine was left out. | Held, also for [a changed engine](bugs/upgrade-settles-on-a-changed-engine.md) |
+| P14 | Held | Held |
+| P15 | **Broken** by [a template that joins a marker](bugs/template-joins-a-marker.md), and by [that `finish`](bugs/stop-string-cuts-a-call.md) | Held for schemas and typed markers. Tool calls held on a tiny real model. |
+| P16 | Held | Held |
+| P17 | Held. A missing sync would not show. | Held. A missing sync would not show. |
+| P18 | **Broken** by [one bad byte](bugs/one-bad-byte-costs-a-folder.md) and [an emptied copy of 0.3.0](bugs/an-old-release-returns.md) | **Broken** by [one bad byte](bugs/one-bad-byte-costs-a-folder.md) in a cell that had been through 258 power cuts. Held in younger cells. |
+| P19 | Held | Held |
+| P20 | **Broken**: after [one bad byte on each disk](bugs/one-bad-byte-costs-a-folder.md), the cell served with no sessions | **Broken** in P18's case: the cell served with no sessions. Held for wiped and old disks. |
+| P21 | **Broken**: up to 5.6 s late after `recover --without`, with [cold caches](bugs/cold-caches-after-a-power-cut.md). Nothing was lost. | Held, also after `recover --without`. Power cuts are counted under P31. |
+| P22 | Held, also for a clock that was wrong at boot | Held, also for a clock that was wrong at boot |
+| P23 | Held | Held |
+| P24 | Held. The loss is counted under P18. | Held. The loss is counted under P18. |
+| P25 | **Broken** by [an emptied copy of 0.3.0](bugs/an-old-release-returns.md) | Held, also for that copy. P18's loss is counted there. |
+| P26 | **Broken** by [an emptied copy of 0.3.0](bugs/an-old-release-returns.md) | Held, also for that copy |
+| P27 | Held. Crowded caches were left out. | Held. Failovers in crowded caches were left out. |
+| P28 | Held | Held |
+| P29 | Held | Held. Resumes after a power cut are counted under P31. |
+| P30 | Held | Held |
+| P31 | **Broken** by [cold caches](bugs/cold-caches-after-a-power-cut.md), [a distant etcd](bugs/failover-among-far-stations.md) and [a busy gateway](bugs/busy-gateway-gives-up-live-servers.md) | **Broken**: up to 6.3 s late with [a plug-in and cold caches](bugs/cold-caches-after-a-power-cut.md), and 9.6 s in all with [a distant etcd](bugs/failover-among-far-stations.md). Held for a busy gateway. |
+| P32 | Held. The 300 who join in a minute were left out. | Held. The 300 who join in a minute were not run as a case. |
+| P33 | Held | Held |
+| P34 | Held | Held. The loss of a full helper was left out. |
+| P35 | Held | Held |
+| P36 | **Broken** by [SIGTERM to a primary of 0.3.0](bugs/upgrade-after-a-guess.md) that had recovered without a dead server | **Broken** by [the same](bugs/upgrade-after-a-guess.md). [The waits just after a drain](bugs/last-verdict-lost-in-a-handover.md) were not met in two drains with lending. |
+| P37 | **Broken**: 5.7 s when [a request crashes an engine](bugs/calls-into-a-plug-in.md), and 23 s for [one schema in a gateway](bugs/pattern-freezes-the-gateway.md) | **Broken**: 6.9 s when [a request crashes an engine](bugs/calls-into-a-plug-in.md). Held for floods, garbage and that schema. |
+| P38 | Held | Held |
+| P39 | Held. Slow uploads were left out. | Held. Slow uploads were left out. |
+| P40 | Held | Held |
+| P41 | **Broken** by [a key in place of a secret](bugs/key-in-place-of-a-secret.md) | **Broken**: with lending and long prompts, three SIGTERMs took 27 s or more. No server stopped by itself. |
+| P42 | Held | Held |
+| P43 | **Broken**: two phones had no share for up to 0.23 s in [a cell of 1,000](bugs/train-into-a-full-cell.md) | **Broken** in [the same way](bugs/train-into-a-full-cell.md), for up to 0.17 s |
+| P44 | Held. The riders of an heir were left out. | Held. The riders of an heir were left out. |
+| P45 | Held for greedy phones. Liars and `enforce` were left out. | Held for greedy phones. Liars and `enforce` were left out. |
+| P46 | Held | Held |
+| P47 | Held | Held |
+| P48 | Held | Held |
+| P49 | Held | Held |
+| P50 | Held | Held |
+| P51 | Held | Held |
+| P52 | Not checked | Held on disks and in memory, with and without lending |
+| P53 | Held for ack sizes and guesses. The cache was left out. | Held for ack sizes and guesses. The cache was left out. |
+| P54 | Held | Held |
+| P55 | **Broken** by [a late write](bugs/late-write-after-an-erasure.md) | **Broken**: [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider. Held for the late write. |
+| P56 | **Broken** by [old disks](bugs/record-without-a-mark.md), [a late write](bugs/late-write-after-an-erasure.md) and [time out of the fleet file](bugs/copies-that-nobody-expired.md) | **Broken** by [old disks](bugs/record-without-a-mark.md) and [that bad page](bugs/one-bad-byte-costs-a-folder.md) |
+| P57 | **Broken** by [old disks](bugs/record-without-a-mark.md), [a spare's timer](bugs/census-restarts-a-spares-timer.md) and [time out of the fleet file](bugs/copies-that-nobody-expired.md) | **Broken** by [old disks](bugs/record-without-a-mark.md). Held for the spare. |
+| P58 | Held | Held |
+| P59 | Held | Held |
+| P60 | Held. `check` passes the same three unclear plants. | Held. `check` passes the same three unclear plants. |
+
+## What the eighth check found
+
+Three bugs were not among the known issues at 0b6d48c. The first two were found by the tester of [the damaged folder's fix](bugs/one-bad-byte-costs-a-folder.md), and this check repeated them with that tester's scripts. Their causes are that tester's, too.
+
+- **Lost replies.** Two servers had been through 258 power cuts. One byte then went bad on one, and the other's disk was replaced. All 20 replies were lost, where a new fleet loses only the spoiled one. The table of lines was full, so the files that had been set aside passed for another copy's.
+- **An erased rider.** Two servers go back to old disks and go on without the third, whose log has a bad page. A rider is erased, and the third returns. The rider can resume the reply, even if `erase` exited with 0. This came with 7863975.
+- **A slow SIGTERM with lending.** With caches and long prompts, a primary stopped 27.4 and 27.7 s after the signal, and once had not after 30 s. The manual lets a server wait for a handover that would break the 2 s, but P41 does not.
+  The known issues named only [such a drain without lending](bugs/full-cell-shuts-its-heir.md). It was not traced. Another tester's runs at c6dd04a took 24, 29 and over 30 s, so no later fix caused it.
+
+The check did not try the known issues of mid-upgrade recoveries on old disks, full disks, far stations, floods of links, large damaged folders or an heir's riders.
+
+## The eighth check's runs
+
+The numbered runs use the driver of [the second check](#the-second-checks-runs-under-load), and "late" means the same. Each had four cores to itself, while the machine's load average reached 72. A run may end before it has played all of its faults, so runs 1011 and 1013 name those that 1001 and 1012 had left out.
+
+| Run | Servers; phones | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1001 | 4; 80 in two cells | 14 | Held | 364,017 | 226 / 104 / 157 |
+| 1002 | 5; 50 in two cells, wavering | - | No verdict: it named a fault that had not been switched on | - | - |
+| 1003 | 4; 170 in three cells, caches, lending | 8 | Held | 266,084 | 340 / 0 / 0 |
+| 1005 | 4; 60, TLS, 30 s retention | 8 | Held | 134,695 | 510 / 0 / 110 |
+| 1006 | 3; 120, a corpus | 3 | Held | 215,571 | 188 / 0 / 345 |
+| 1009 | 3; 1,100 | 5 | **Broken**: two phones had no share for up to 0.17 s. Resumes were up to 1.9 s late after the power cut, with the generator late by more. | 196,619 | 807 / 0 / 224 |
+| 1011 | 4; 80 in two cells | 10 | Held | 225,496 | 151 / 0 / 0 |
+| 1012 | 5; 50 in two cells, wavering | 9 | **Broken**: resumes up to 6.3 s late after power cuts, with [cold caches](bugs/cold-caches-after-a-power-cut.md). The generator's lags in that wait came to 1.9 s. | 112,665 | 1414 / 394 / 342 |
+| 1013 | The same | 5 | **Broken** in the same way, by up to 2.4 s, against lags of 1.8 s | 60,998 | 1071 / 665 / 587 |
+
+These are runs of `full-pool` in [the independent check](../tests/independent/README.md), with an upgrade from 0.3.0 and fewer phones. Six servers, etcd and the generator shared four cores. An earlier run with all 380 phones had lagged by up to 5.2 s in one wait.
+The generator still lags while all six servers start at once, so these runs cannot judge P31: each ended as broken, but every late resume was excused by those lags. At a quarter of the size it otherwise lagged 0.5 s at most, and the cells still refuse some riders.
+
+| Phones; seed | Faults | Result | Tokens | Phones / wires late, ms |
+| --- | --- | --- | --- | --- |
+| 190; 7 | 12 | Held, but for 332 resumes that were up to 2.1 s late around three power cuts. The generator's lags in the worst waits came to over 3 s. | 101,907 | 940 / 114 |
+| 95; 7 | 12 | Held, but for 19 resumes that were up to 1.1 s late after two power cuts, against lags of 1.7 s | 78,904 | 761 / 112 |
+| 95; 8 | 12 | Held, but for 24 resumes that were up to 0.5 s late after the power cut, against lags of 1.5 s | 96,603 | 470 / 107 |
+
+These are runs of `draftcell bench`, each with caches and one SIGTERM of the primary.
+
+| Fleet | Result | Phones late at p99 / at most, ms |
+| --- | --- | --- |
+| Three servers, no lending, 20 newcomers who wait for prefill | Held; handed over in 2.4 s | 2 / 4 |
+| Six servers, lending, long prompts; seed 6 | **Broken**: not stopped after 30 s. After the forced restart, a rider had waited 4.4 s when the run ended. | 3 / 11 |
+| The same; seed 7 | **Broken**: stopped after 27.4 s. The waits held. | 3 / 23 |
+| Five servers, lending, nearly full caches | **Broken**: stopped after 27.7 s. The waits held. | 3 / 32 |
+
+Up to five single cases ran at once on four cores. Most are earlier testers' scripts, and do not measure their own lateness.
+
+| Case | Each run |
+| --- | --- |
+| Where text lies: eight servers, a packed cell, a crash, a return and a drain | Held (2 runs). With lending, three servers that only lent had the prompts in memory, and not on disk. Without it, they had them in neither. |
+| One bad byte after 258 power cuts, and the other disk replaced | **Broken**: 20 of 20 replies lost. The control in a new fleet held. [The bug.](bugs/one-bad-byte-costs-a-folder.md) |
+| A bad page in the log of a server that was away during an erasure | **Broken** (2 runs), once after `erase` had exited with 0. [The bug.](bugs/one-bad-byte-costs-a-folder.md) |
+| One bad bit on each of three disks | Held |
+| One bad byte on one of two servers, and the other disk replaced | Held. The script fails on the one reply whose only copy was spoiled. |
+| A crash while damaged files are set aside, or while sessions are taken back | Held (both) |
+| A cut log after a recovery, or after a line has moved; a bad entry; a bad page; a missing log | Held (each) |
+| Damage that is found after SIGTERM; random faults with damaged folders | Held (both) |
+| An expired reply, when every disk that is left is old | **Broken** (2 runs). [The bug.](bugs/record-without-a-mark.md) |
+| An erased reply in a backup, after etcd was replaced; a spare's expired text | Held (both) |
+| A late write after an erasure | Held (2 runs) |
+| Short absences of a cell from the fleet file | Not counted. The script fails, since [that time does not count](bugs/copies-that-nobody-expired.md), as the manual now says. |
+| An emptied copy of 0.3.0 returns after a recovery | Held |
+| An upgrade after 0.3.0 recovered without a dead server | **Broken**: a wait of 37 s, until `recover --without`. [The bug.](bugs/upgrade-after-a-guess.md) |
+| Rolling upgrade, downgrade and upgrade | Held, with waits of up to 0.8 s. An earlier run on crowded cores was cut off after 190 s, with nothing lost and a wait of 3.0 s that was not traced. |
+| Random faults in a mixed fleet | Held |
+| A changed engine while the last server of 0.3.0 is down | Held: it made no token. The script fails on the 6.5 s that a new rider waited for that server. |
+| A plug-in without lending: an upgrade, a death and restarts | Held |
+| A request crashes the engine | **Broken**: others waited 6.9 s. [The bug.](bugs/calls-into-a-plug-in.md) |
+| Power cuts with etcd 120 and 200 ms away | **Broken**: served after 9.5 and 9.0 s, with the load 0.11 s late. [The bug.](bugs/failover-among-far-stations.md) |
+| `erase` with old disks | Held. An earlier run on crowded cores was cut off after 190 s, with no text found until then. |
+| `switch-model` | Held. An earlier run on crowded cores ran `recover` before the servers had started. |
+| A short copy, shown text, the reserve's last copy, a restored etcd, a holder that does not answer, `erase` for a rider who moves | Held (each) |
+| Access; credentials; protocol errors; another phone's session; relays; a wrong model; the gateway's key; a key in place of a secret | Held (each) |
+| A silent phone's seat; reports; advice when the primary and every standby are gone; SIGTERM to all; a wrong clock at boot; greedy phones | Held (each) |
+| A gateway with 256 callers on a TLS cell: five restarts of all servers, a kill, a pause and a SIGTERM | Held: 4.7 s at most in 4,476 requests, with the generator 0.14 s late. A new stream took up to 5.1 s to begin. |
+| Python and JavaScript phones on a plug-in under cuts, kills, pauses and SIGTERM | Held, for 492 replies |
+| Calls, JSON and sampled text from a tiny real model, under a kill and a pause | Held: none of 1,497 replies was invalid |
+| A model's own stop string; a grammar that outgrows its limits; a template that joins a marker; control characters; seven schemas; a costly pattern | Held (each) |
+| How streams end; a slow token function | Held (both) |
+| `bench` and `check` on planted violations | Held. The script fails on the three unclear plants. |
+
+## The seventh check's runs
+
+The runs under load had four cores each, while the machine's load average reached 134. Two earlier starts of run 902 left no verdict.
+
+| Run | Servers; phones | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- |
+| 901 | 4; 80 in two cells | 15 | Held | 395,167 | 471 / 141 / 105 |
+| 902 | 5; 50 in two cells, wavering | 10 | **Broken**: resumes up to 5.6 s late after power cuts and `recover --without`, with [cold caches](bugs/cold-caches-after-a-power-cut.md) | 96,550 | 852 / 0 / 328 |
+| 903 | 4; 170 in three cells, caches, lending | 10 | Held | 229,820 | 457 / 0 / 114 |
+| 905 | 4; 60, TLS, 30 s retention | 9 | Held | 188,716 | 506 / 0 / 159 |
+| 906 | 3; 120, a corpus | 4 | Held | 169,353 | 152 / 0 / 567 |
+| 909 | 3; 1,100 | 4 | **Broken**: two phones had no share for up to 0.23 s | 211,914 | 946 / 0 / 129 |
+| 911 | 4; 80 in two cells | 9 | Held | 224,166 | 228 / 0 / 0 |
+
+Most single cases shared their cores, at a load average of 50 to 130. The gateway's generator ran up to 0.75 s late.
+
+| Case | Each run |
+| --- | --- |
+| One bad byte on each of three disks | **Broken** (2 runs). With two disks, one run held, and in one a link was closed by a handover. [The bug.](bugs/one-bad-byte-costs-a-folder.md) |
+| One bad byte, and another disk replaced | **Broken** (4 runs); three others held. [The bug.](bugs/one-bad-byte-costs-a-folder.md) |
+| Old disks or a backup bring back an expired or erased reply | **Broken** (8 runs); three controls held. [The bug.](bugs/record-without-a-mark.md) |
+| A spare's expired text across restarts | **Broken** (2 runs); the control held. [The bug.](bugs/census-restarts-a-spares-timer.md) |
+| Short absences of a cell from the fleet file | **Broken** by the manual's words at that commit (4 runs); four others held. [The bug.](bugs/copies-that-nobody-expired.md) |
+| A late write after an erasure | **Broken** (5 runs); the controls held. [The bug.](bugs/late-write-after-an-erasure.md) |
+| A key in place of a secret | **Broken** by SIGHUP; `reload` and the control held. [The bug.](bugs/key-in-place-of-a-secret.md) |
+| Slips in the fleet file | Three runs were **broken**, by [such keys](bugs/key-in-place-of-a-secret.md) and by a floor of 1e-320; one held |
+| An emptied copy of 0.3.0 returns after a recovery | **Broken**. [The bug.](bugs/an-old-release-returns.md) |
+| An upgrade after 0.3.0 recovered without a dead server | **Broken**. [The bug.](bugs/upgrade-after-a-guess.md) |
+| Power cuts with a distant etcd | **Broken**. [The bug.](bugs/failover-among-far-stations.md) |
+| A request crashes the engine | **Broken**: others waited 5.7 s. [The bug.](bugs/calls-into-a-plug-in.md) |
+| Random asks, moves and erasures under overlapping faults | Held (16 runs). Six more, which went on without the only current disk, saw replies go back. That gives up tokens, and they were not counted. |
+| All disks but one spoiled, with a large archive | Held (2 runs) |
+| Random commands under faults, some in mixed fleets | Held (8 runs); one more failed in the script |
+| Random removals of a cell | Held (6 runs) |
+| Random edits of the fleet | Nothing was lost. The script fails on a cell that waited for `recover` after an old snapshot. |
+| Planned moves with slow batches, one slot or caches | Held (each), with waits of up to 1.44 s. Two earlier runs timed out while waiting for a whole cell, and in one `drain` was refused for want of other servers. |
+| Upgrades: rolling, in place, with the same session, and with a reserve that returns | Held (7 runs); one more failed in the script |
+| SQLite to etcd and back | Held. An earlier run timed out while waiting for a whole cell. |
+| Outside tools on a running server's files | Held (3 runs) |
+| Large reloads | Held. An earlier run had a malformed corpus, which was refused. |
+| A replaced server that boots again; a first start of ten servers; odd names in `erase` | Held (each) |
+| `switch-model`; credentials; protocol errors; relays; how streams end | Held (2 runs each) |
+| `erase`; access; seats; greedy phones; reports; SIGTERM to all; a wrong model; a flipped bit; seven schemas; control characters; the gateway's key | Held (each) |
+| Ten other reproducers of earlier bugs | Held (each) |
+| `bench` and `check` on planted violations | Held. The script fails on the three unclear plants. |
+| A gateway with 256 callers on a TLS cell, as all servers restart | **Broken** (5 runs). Held with longer dials, with 64 callers and on 0.3.0. [The bug.](bugs/busy-gateway-gives-up-live-servers.md) |
+| A gateway with 24 to 600 callers under other faults | Seven runs held. One with a plug-in had waits of up to 7.5 s after a restart, which were not traced, and one did not start. |
+| A model's own stop string; a grammar that outgrows its limits | **Broken** (both). The controls held, as did both at 5a09c64. [The bug.](bugs/stop-string-cuts-a-call.md) |
+| A template that joins a marker | **Broken** (2 runs), also on 0.3.0. The control held, as did a run at 5a09c64. One run did not start. [The bug.](bugs/template-joins-a-marker.md) |
+| A costly pattern in a schema | **Broken** (2 runs). Three others held, as did one on 0.3.0 and two at 5a09c64. [The bug.](bugs/pattern-freezes-the-gateway.md) |
+| Python and JavaScript phones; a real model under faults (2 runs); random bodies; uneven prefills; long chats; classes in patterns | Held (each) |
+| Dials at a server's first answer | Held (2 runs, one at 5a09c64). The first script expected another exit code. |
+
+## The fifth and sixth checks
+
+The sixth check ran at 71c26b6, and lasted about 20 minutes. In its runs under load no token was wrong or lost. One thing broke a promise about text, under rare faults: in mid-upgrade, [an emptied copy of 0.3.0 that returns late](bugs/an-old-release-returns.md) expired fresh replies.
+The other broken rows are known waits and stops. Of the fifth check's new bugs, none came back, though a recovery with a distant etcd still takes over 5 s.
+
+## Verdicts of the fifth and sixth checks
 
 Three testers made the fifth check, and a row is broken if any of them found it so.
 
