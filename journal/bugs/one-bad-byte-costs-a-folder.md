@@ -33,9 +33,14 @@ The tester of the first version, 09f1162, broke it three ways.
 
 The tester of the second version, 0ab3fb2, found three more.
 
-- It gave no session a later second than the log's. Behind a bad page of the log, fresh replies then expired early. They keep their seconds now, and the copy says that it may have followed any line at all by then.
+- It gave no session a later second than the log's. Behind a bad page of the log, fresh replies then expired early. They keep their seconds now, and the copy says that it may have followed later epochs too.
 - A crash while the files were being moved split them over two folders, so neither had both the index and the sessions. The next start finishes that move.
 - A line that had moved in memory alone made the files look foreign again. Their sessions now move as they are taken back.
+
+The tester of the third version, 7863975, found two more.
+
+- The copy said that it may have followed any epoch at all. A recovery that had given it up then did not move past it, and an erased rider came back. It now claims less than such a recovery's leap.
+- A cell keeps only its last 256 lines. With that many, the copy dropped one that the files still had, so they looked foreign once more. Lines that may have been dropped are left out of the comparison.
 
 ## The tests
 

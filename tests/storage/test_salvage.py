@@ -157,8 +157,16 @@ def test_sessions_that_are_later_than_what_is_left_of_the_log_keep_their_age(pat
     monkeypatch.setattr(salvage, "sound_entries", lambda db: {0: read(db)[0][:1]})
     left = reopened(path).values()
     assert all(each in PIECES for each in left) and max(each.touched for each in left) == 60
-    later_line = lines.Summary({"1008.1": 30}, 62, {})
+    later_line = lines.Summary({"9.1": 30}, 62, {})
     assert lines.behind(later_line, change(path, lambda copy: None).table, serving=later_line) is None
+    gave_it_up = lines.Summary({"1008.1": 30}, 62, {})
+    assert lines.behind(gave_it_up, change(path, lambda copy: None).table, serving=gave_it_up)
+
+
+def test_a_cell_with_as_many_lines_as_are_kept_takes_its_sessions_back(path):
+    change(path, lambda copy: [lines.begin(copy.table, epoch, 1) for epoch in range(lines.MOST_LINES + 2)])
+    spoil(path)
+    assert reopened(path) == SOUND
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server answers nobody until it has taken all back")

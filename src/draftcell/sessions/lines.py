@@ -112,6 +112,12 @@ def within(ours: Lines, theirs: Lines) -> bool:
     return _named(ours).items() <= theirs.items()
 
 
+def remembered(ours: Lines, theirs: Lines) -> Lines:
+    """Without those that the other may have dropped to make room."""
+    oldest = min(theirs.values()) if len(theirs) >= MOST_LINES else -1
+    return {line: since for line, since in ours.items() if line in theirs or since > oldest}
+
+
 def carried(second: int, then: Lines, now: Lines) -> int:
     """Where that second is, once its line has moved as it has since."""
     began = [(since, line) for line, since in _named(then).items() if since <= second]

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from draftcell.net.clock import RealClock
 from draftcell.ports import Stored
 from draftcell.protocol.peer import Piece
+from draftcell.replication.claims import EPOCH_LEAP
 from draftcell.replication.session_log import SessionLog
 from draftcell.sessions import lines
 from draftcell.sessions.moves import Moves
@@ -32,7 +33,6 @@ from draftcell.storage.watch import WAL
 log = logging.getLogger(__name__)
 
 SAVED_AT_ONCE = 500
-ANY_EPOCH = 2**62
 
 
 def salvage(aside: Path, folder_file: int, retention_s: int) -> None:
@@ -52,7 +52,7 @@ def salvage(aside: Path, folder_file: int, retention_s: int) -> None:
                 copy = SessionLog(cell, disk, RealClock(), loaded.get(cell, Stored([])), retention_s)
                 if cell not in loaded:
                     _take_standing(copy, old)
-                then, now = old.table.lines, copy.table.lines
+                then = lines.remembered(old.table.lines, now := copy.table.lines)
                 if copy.in_step_epoch < old.in_step_epoch or not (lines.within(then, now) or lines.earlier(then, now)):
                     log.warning("cell %d: %s holds another copy, or one that was emptied since", cell, aside.name)
                     continue
@@ -80,7 +80,8 @@ def _take(copy: SessionLog, disk: WaitingDisk, pieces: Iterator[Piece]) -> int:
         page = list(islice(live, SAVED_AT_ONCE))
         if (latest := max((each.touched for each in page), default=0)) > table.clock:  # the log's end is lost
             table.clock = latest
-            lines.followed_unnamed(table, ANY_EPOCH)
+            # It may have followed later epochs, but a line that gave this copy up must still move past it.
+            lines.followed_unnamed(table, (copy.record.epoch if copy.record else 0) + EPOCH_LEAP // 2)
         taken = [each for each in page if table.merge(each) and each.session in table.sessions]
         copy.save(taken)
         disk.finish()
