@@ -35,3 +35,15 @@ def test_a_text_outlasts_its_last_verdict_for_long_enough_to_be_asked_again():
         guests.tick(now)
         kept.append(b"last" in guests.cells[0].texts)
     assert kept == [True, True, False] and not guests.live(10.0)
+
+
+def test_a_second_verdict_drops_what_only_a_lost_one_had_added():
+    guests = GuestTexts(Prefill(HashVerifier(ModelSettings(), World(1)), VerifierCost(64)))
+    text = guests.extend(0, Excerpt(b"lost", Request("Next train?", 1, 50), 0, b""), 10.0)
+    guests.checked(0, text, 0, Verdict([1, 2, 3, 4], Finish.NOT_YET))
+    planned = text.tokens
+    guests.extend(0, Excerpt(b"lost", None, 0, planned[:2].tobytes()), 10.0)
+    guests.checked(0, text, 0, Verdict([1], Finish.NOT_YET))
+    assert (list(text.tokens), list(planned)) == ([1, 2], [1, 2, 3, 4])
+    guests.checked(0, text, 4, Verdict([5, 6, 7], Finish.NOT_YET))
+    assert list(text.tokens) == [1, 2]

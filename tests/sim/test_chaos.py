@@ -87,3 +87,8 @@ def test_a_script_catches_a_planted_bug_that_few_seeds_reach(bug, script):
     script()
     with planted(bug), pytest.raises(ViolationError, match="lacks tokens"):
         script()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each recovery begins in a second of its own")
+def test_many_recoveries_in_a_fleets_first_seconds_keep_its_clock_behind_its_age():
+    assert run_seed(9202027, only="first").failure == ""

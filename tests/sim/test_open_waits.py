@@ -71,6 +71,5 @@ def test_turns_go_on_when_a_full_helpers_guests_go_to_its_heir():
     assert simulate(replace(scenario, seed=844334, duration_s=15.5, faults=faults), ControlSettings()).held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a session is prefilled again from far back")
 def test_turns_go_on_after_a_drain_among_nearly_full_caches():
     assert simulate(late_fleet("full-caches"), ControlSettings()).held

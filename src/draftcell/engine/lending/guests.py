@@ -71,7 +71,8 @@ class GuestTexts:
         if (overlap := len(text.tokens) - excerpt.start) < 0:
             return None
         text.tokens.frombytes(excerpt.tokens[overlap * TOKEN_BYTES :])
-        if excerpt.whole not in (None, hash_at(text.tokens, excerpt.start + len(excerpt.tokens) // TOKEN_BYTES)):
+        text.told = max(text.told, length := excerpt.start + len(excerpt.tokens) // TOKEN_BYTES)
+        if excerpt.whole not in (None, hash_at(text.tokens, length)):
             self.forget(cell, excerpt.session, now)
             return None
         return text
@@ -82,8 +83,11 @@ class GuestTexts:
             self._queue.remove(text)
             text.rank, text.live_until = Rank.NONE, 0.0
             self._finished[cell, text.entry.key] = self._sweeps + FINISHED_SWEEPS
-        else:
+        elif position <= len(text.tokens):
             text.tokens.extend(verdict.tokens[len(text.tokens) - position :])
+            # The rest of a longer verdict that was lost is no longer cached, and the text must not seem to lack it.
+            if len(text.tokens) > (length := max(text.told, position + len(verdict.tokens))):
+                text.tokens = text.tokens[:length]  # a new array, as other loans refer to the old
 
     def warm(self, warm: Warm, now: float) -> dict[bytes, tuple[int, int, int]]:
         """Take the primary's orders. Returns each text's reply length, missing tokens and rank in the queue."""

@@ -3,10 +3,12 @@
 A lender commits nothing and keeps nothing but text that the borrower also has, so losing it costs only time.
 """
 
+from array import array
 from collections import deque
 from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass
 from math import inf
+from typing import cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -163,7 +165,7 @@ class Lender:
                 verdict, (text, job) = next(verdicts), loan
                 self.sequences += 1
                 lent.verdicts.append((verdict.tokens, verdict.finish))
-                lent.hashes.append(hash_at(text.tokens, job.position))
+                lent.hashes.append(hash_at(cast("array[int]", job.tokens), job.position))
                 if verdict.spent_s:
                     lent.spent_s[job.session] = verdict.spent_s
                 if not verdict.tokens:

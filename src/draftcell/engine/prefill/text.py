@@ -54,6 +54,7 @@ class CachedText:
     prefilled: Callable[[], object] | None = None  # told when the queue has cached all of it
     live_until: float = 0.0  # it is checked on this verifier
     swept: int = 0  # a guest's: the count of sweeps when its cell last sent any of it
+    told: int = 0  # a guest's: how much of the reply its cell has sent
     checked_at: float = 0.0  # 0 if it has had no turn since it was last dropped
 
     def own_missing(self) -> int:
