@@ -7,6 +7,7 @@ There have been eight checks. A bug's file that names "the last check" means the
 The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
 The other broken rows are waits, a stop, a share that came late and a slow SIGTERM.
+The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
 

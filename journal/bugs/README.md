@@ -10,9 +10,11 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A cell that is added can wait for a dead server that is none of its candidates](added-cell-waits-for-a-far-server.md) | open | the tester of the fix of [founded-again-at-a-far-home](founded-again-at-a-far-home.md), which caused it |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | open | the review of 0.3.0 |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
+| [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | open | measuring what the fixes cost |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
+| [With lending and long prompts, SIGTERM can take over 25 s](slow-drain-with-long-prompts.md) | open | [the check of the promises](../promise-checks.md) |
 | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | open | `chaos`, seed 3000060 at e9e9f17 |
 | [A returning server of 0.3.0 expired every fresh reply](an-old-release-returns.md) | partly fixed | reading the code, in the fix of [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md) |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |

@@ -60,3 +60,17 @@ Six scenarios near the limits, on a quiet machine of 32 cores, with a fresh seed
 | A crowd asks | 1.32, 1.34, 1.32; 988 | 1.32, 1.31, 1.33; 931 | 1.34, 1.31, 1.32; 959 | 1.32, 1.33, 1.31; 909 |
 
 The runs in bold broke the 2 s, and all the others kept every promise. The one at 077bdb7 led to [a fix](hasty-move-in-a-full-pool.md).
+
+## Large fleets
+
+At 31d00d6, by `benchmarks/goodput.py`, two scenarios at a time on 16 cores each. Each entry is three runs' goodput, and then their longest waits outside failovers. Bold runs broke a promise. `network`'s goodput is that of its packed cell.
+
+| Scenario | b130ed3 | 31d00d6 |
+| --- | --- | --- |
+| `rush-hour` | 6,271, 6,267, 6,271; 0.84, 0.83, 0.83 | 6,262, 6,262, 6,255; 0.83, 0.83, 0.83 |
+| `helper-lost` | 2,700, 2,692, 2,754; **2.33**, 1.89, **2.22** | 2,472, 2,415, 2,480; 1.90, 1.69, 1.53 |
+| `assistant-fleet` | 21,569, 18,549, 27,233; **6.23**, **5.12**, 1.59 | 18,983, 20,201, 17,036; **3.36**, 1.77, **3.33** |
+| `network` | 2,619, 2,677, 3,412; **7.32**, **3.71**, 1.70 | 1,795, 1,985, 1,788; **3.93**, **5.30**, **3.15** |
+| Seconds that the virtual cores waited for their host, in all | 336, 186, 11 | 180, 68, 158 |
+
+The last two scenarios [were short of CPU or late for another reason](large-fleets-on-few-cores.md), so their figures are a poor measure of the fixes.

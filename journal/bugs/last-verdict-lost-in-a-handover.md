@@ -24,7 +24,15 @@ A helper keeps such a text for two or three seconds more. It holds no turn meanw
 
 A little of a helper's cache, while nothing else wants it.
 
+## A long verdict that is lost
+
+That tester also saw waits of up to 7 s in mid-reply, and put them down to nearly full caches. That guess was wrong: the tester of this fix had waits of 4.2 to 9.3 s on real processes, with caches that were almost empty.
+
+The helper had added a lost verdict of 14 tokens to its text. Asked again, it gave one token and cut its cache back, but not the text. It then seemed to lack 13 tokens, refused the loans, and the text was prefilled elsewhere.
+It now drops what no primary has sent it and its last verdict does not cover. Cutting the array in place was tried first, but a loan that is already planned refers to it.
+
+`test_a_second_verdict_drops_what_only_a_lost_one_had_added` shows the rule, and `test_turns_go_on_after_a_drain_among_nearly_full_caches` in `tests/sim/test_open_waits.py` one such fleet.
+
 ## What is left
 
-The same tester saw waits in mid-reply just after a drain, with caches that were over 85% full: up to 7 s in the simulator, and 2.01 s once in eight real runs. They are older than this fix, and were not traced.
-`test_turns_go_on_after_a_drain_among_nearly_full_caches` in `tests/sim/test_open_waits.py` is expected to fail. It is one seed, and seven others of that fleet keep the 2 s, so a change to scheduling may make it pass without mending anything.
+In one real run another session waited 2.1 and 5.25 s after a drain, with no lost verdict. That was not traced, and no test shows it.

@@ -52,7 +52,6 @@ Only one of the three was traced to that cause. Another had lending, and may pas
 
 Seed 9183 of `benchmarks/random_fleets.py`, with 300 ms batches, waited 2.18 s in a return home at f51281e, and 2.02 s before the ninth change. A text that a helper had checked took two batches of prefill at home, and its turn a third.
 That was not mended, but no move took over 2 s in that fleet at 84593db, on its own seed or on 40 others, so no test shows it.
-A drain among nearly full caches [can still cost a wait of 7 s](last-verdict-lost-in-a-handover.md#what-is-left). `test_turns_go_on_after_a_drain_among_nearly_full_caches` in `tests/sim/test_open_waits.py` shows that, and is expected to fail.
 
 No fleet is known that needs the ninth change, so only a table tests it, and its cost was not measured by itself.
 The rounds of other helpers are not in the budget. [Their turns take the slots of prefill](late-turns-on-a-busy-helper.md) instead.

@@ -1,5 +1,6 @@
 """Waits that are still too long. Each has its file in journal/bugs, and its mark goes when it is mended."""
 
+import json
 from pathlib import Path
 
 import pytest
@@ -73,3 +74,10 @@ def test_turns_go_on_when_a_full_helpers_guests_go_to_its_heir():
 
 def test_turns_go_on_after_a_drain_among_nearly_full_caches():
     assert simulate(late_fleet("full-caches"), ControlSettings()).held
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no successor is ready in time")
+def test_a_primary_with_long_prompts_hands_over_within_25_s(tmp_path):
+    simulate(late_fleet("long-prompts"), ControlSettings(), tmp_path)  # it ends 25 s after the drain begins
+    rows = map(json.loads, (tmp_path / "history.jsonl").read_text().splitlines())
+    assert any(row["event"] == "shares" and row["cell"] == 0 and row["epoch"] > 1 and row["t"] < 45 for row in rows)
