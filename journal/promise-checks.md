@@ -78,6 +78,20 @@ Three testers made the seventh check, and a row is broken if any of them found i
 | P59 | Held | Held |
 | P60 | Held. `check` passes the same three unclear plants. | Held. `check` passes the same three unclear plants. |
 
+## After the last fixes
+
+A short check at 3c30dc4, which has the final source, had no wrong or lost token. It gave no verdict for each row.
+
+| Run | Result | The generator's lateness, at most |
+| --- | --- | --- |
+| One drain with lending and long prompts, four runs | Held | 0.03 s |
+| Four drains of such a fleet, three runs | **Broken**: waits of 2.7, 3.3 and 3.1 s. Those that were read followed a second SIGTERM to [a server that was still draining](bugs/slow-drain-with-long-prompts.md). | 0.03 s |
+| A plug-in with a cache and lending, under drains, kills and pauses, twice | Held: 154,617 tokens, and waits of up to 1.65 s | 0.13 s |
+| `cache-network` with half of its phones, twice | **Broken**: 6 and 86 late resumes, of 11.2 s or more at worst. The check lagged by 2 to 4 s, so the cause is unknown. | 0.8 s |
+| `wavering-network` | No verdict: it timed out when a damaged server refused the engine, which is not deterministic | Not measured |
+| Damaged folders under load | Held: 3,856 replies, through 29 damaged starts | Not measured |
+| The eighth check's two cases of a damaged folder | Held | Not measured |
+
 ## What the eighth check found
 
 Three bugs were not among the known issues at 0b6d48c. The first two were found by the tester of [the damaged folder's fix](bugs/one-bad-byte-costs-a-folder.md), and this check repeated them with that tester's scripts. Their causes are that tester's, too.
