@@ -7,13 +7,13 @@ from draftcell.engine.planner import BatchPlanner
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import hosting
-from draftcell.protocol import peer
+from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan
 from draftcell.protocol.phone import Request
 
 
 def borrow(cell, epoch, session, waited_s=0.0):
-    loan = peer.Loan(peer.Excerpt(session, REQUEST, 0, b""), [], [])
-    return peer.Borrow(cell, (epoch << 32) + 1, None, [loan], waited_s)
+    loan = Loan(Excerpt(session, REQUEST, 0, b""), [], [])
+    return Borrow(cell, (epoch << 32) + 1, None, [loan], waited_s)
 
 
 @pytest.mark.parametrize(
@@ -35,7 +35,7 @@ def test_a_new_primarys_turns_do_not_wait_behind_the_last_ones():
         desk.lender.borrowed(server, borrow(cell, epoch, bytes([cell, epoch, desk.lender.due, len(desk.sent)])))
     taken = desk.lender.take_due(8, Space(desk.world.now, 8, 1000))
     assert [(each.server, each.cell) for each in taken] == [("s0", 1), ("s1", 0), ("s1", 0)]
-    assert desk.sent == [peer.Lent(0, (1 << 32) + 1, [], [])]
+    assert desk.sent == [Lent(0, (1 << 32) + 1, [], [])]
 
 
 def test_a_late_loan_of_the_last_primary_sends_back_none_of_the_new_ones():

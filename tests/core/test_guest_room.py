@@ -7,7 +7,7 @@ from draftcell.engine.prefill.text import Rank
 from draftcell.lab.sim.world import World
 from draftcell.models.base import Verdict
 from draftcell.models.standin.hashed import HashVerifier
-from draftcell.protocol.peer import Excerpt
+from draftcell.protocol.lending import Excerpt
 from draftcell.protocol.phone import Finish, Request
 from draftcell.settings import ModelSettings
 

@@ -15,7 +15,7 @@ from draftcell.engine.prefill.text import Rank
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.sim.world import World
 from draftcell.models.standin.hashed import HashVerifier
-from draftcell.protocol import peer
+from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan, Warm
 from draftcell.protocol.phone import Finish, Request
 from draftcell.settings import ModelSettings
 
@@ -34,7 +34,7 @@ class Desk:
 
     def begin(self, excerpt, draft=(), cell=0):
         """Start a batch with one loan. Returns the call that ends it, and gives the answer."""
-        self.lender.borrowed("s0", peer.Borrow(cell, 1, None, [peer.Loan(excerpt, list(draft), range(-1, len(draft)))]))
+        self.lender.borrowed("s0", Borrow(cell, 1, None, [Loan(excerpt, list(draft), range(-1, len(draft)))]))
         space, done = Space(self.world.now, 8, 1000), []
         guests = self.lender.take_due(8, space)
         if jobs := [loan[1] for group in guests for loan in group.loans if loan]:
@@ -52,7 +52,7 @@ class Desk:
 
 
 def excerpt(reply, start, end, *hashed):
-    return peer.Excerpt(b"a", None if start else REQUEST, start, array("I", reply[start:end]).tobytes(), *hashed)
+    return Excerpt(b"a", None if start else REQUEST, start, array("I", reply[start:end]).tobytes(), *hashed)
 
 
 def hashed(reply, start, end):
@@ -62,7 +62,7 @@ def hashed(reply, start, end):
 def test_a_text_that_is_reopened_shorter_during_a_batch_takes_nothing_from_that_batch():
     desk = Desk()
     end = desk.begin(excerpt(REPLY, 0, 10), REPLY[10:12])
-    desk.lender.texts.warm(peer.Warm(0, 1, [(excerpt(REPLY, 0, 8), 2, 0.0)], [b"a"], 0, False), 0.0)
+    desk.lender.texts.warm(Warm(0, 1, [(excerpt(REPLY, 0, 8), 2, 0.0)], [b"a"], 0, False), 0.0)
     end()
     assert desk.begin(excerpt(REPLY, 8, 10))().verdicts == [(REPLY[10:11], Finish.NOT_YET)]
 
@@ -89,13 +89,13 @@ def test_two_cells_share_a_sessions_cache_only_if_their_replies_agree(first, cac
     ids=["the same text", "another text", "no hash"],
 )
 def test_a_primary_believes_only_a_verdict_on_its_own_text(hashes, tokens):
-    verdicts = borrower.believed([crc32(array("I", REPLY[:6]))], peer.Lent(0, 1, [([7], Finish.NOT_YET)], hashes))
+    verdicts = borrower.believed([crc32(array("I", REPLY[:6]))], Lent(0, 1, [([7], Finish.NOT_YET)], hashes))
     assert [verdict.tokens for verdict in verdicts] == tokens
 
 
 def test_a_text_that_lacks_only_a_short_prefix_is_prefilled_at_once_though_nobody_ordered_it():
     desk = Desk()
-    lent = peer.Excerpt(b"a", Request("Next train?", 2, 40, prefix=("Be brief.",)), 0, b"")
+    lent = Excerpt(b"a", Request("Next train?", 2, 40, prefix=("Be brief.",)), 0, b"")
     assert desk.begin(lent)().verdicts == [([], Finish.NOT_YET)]
     assert desk.prefill.queue.take(Rank.URGENT, 100, 8, Space(desk.world.now, 8, 1000))
     assert not desk.lender.texts.cells[0].texts[b"a"].missing()

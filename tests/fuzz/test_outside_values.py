@@ -27,6 +27,8 @@ from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.machine import Hardware
 from draftcell.net.credentials import Credentials
 from draftcell.protocol import peer
+from draftcell.protocol.greeting import VERSION, Greeting
+from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan, Need, Offer, Stock, Warm
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.protocol.phone import Finish, Request, session_id
 from draftcell.protocol.shaper import Applied, Shares
@@ -36,7 +38,7 @@ from draftcell.uplink.control_port import ControlPort
 SECRET = b"a secret that only this test signs with"
 REQUEST = Request("Next train?", 1, 5)
 SESSION = bytes(12)
-EXCERPT = peer.Excerpt(SESSION, REQUEST, 0, b"")
+EXCERPT = Excerpt(SESSION, REQUEST, 0, b"")
 
 texts = st.text(st.characters(exclude_categories=()), max_size=70) | st.text("a\ud83d\ude87\0", max_size=4)
 anything = st.recursive(st.none() | st.booleans() | st.integers() | st.floats() | texts, st.lists, max_leaves=4)
@@ -67,11 +69,11 @@ def test_a_signed_token_is_refused_or_gives_a_name_that_can_be_sent_and_saved(cr
         peer.Filled(0, 1, 1, [peer.Piece(SESSION, 2**63, 0, b"", Finish.NOT_YET, None)]),
         peer.Holdings(0, 1, 1, True, 0, 0, [], {}, True, {}),
         peer.Decline(0, 1, 1, peer.Record(2**64 - 1, 1, peer.Member("s0", 1), ())),
-        peer.Lent(0, 1, [([-1], Finish.NOT_YET)]),
-        peer.Offer(0, 2**40, 0, 0.1, 0.0),
-        peer.Stock(0, 1, {}, float("nan")),
-        peer.Warm(0, 1, [(EXCERPT, 65, 0.0)], [], 0, False),
-        peer.Borrow(0, 1, None, [peer.Loan(EXCERPT, [1, 2], [1, 0])]),
+        Lent(0, 1, [([-1], Finish.NOT_YET)]),
+        Offer(0, 2**40, 0, 0.1, 0.0),
+        Stock(0, 1, {}, float("nan")),
+        Warm(0, 1, [(EXCERPT, 65, 0.0)], [], 0, False),
+        Borrow(0, 1, None, [Loan(EXCERPT, [1, 2], [1, 0])]),
         peer.FromRelay(0, [(1, Event.OPEN, b"\xc1")]),
         peer.ToRelay(0, [(1, Event.CLOSE, b"\xff")]),
     ],
@@ -80,7 +82,7 @@ def test_a_signed_token_is_refused_or_gives_a_name_that_can_be_sent_and_saved(cr
 def test_an_impossible_message_from_a_peer_closes_its_link(message):
     machine = crowded_cell("flow", 1).primary()
     wire = Wire(machine, machine.node.accept_peer)
-    wire.tell(peer.encode(peer.Greeting(peer.VERSION, peer.Member("broken", 1), machine.verifier.fingerprint)))
+    wire.tell(peer.encode(Greeting(VERSION, peer.Member("broken", 1), machine.verifier.fingerprint)))
     wire.tell(peer.encode(message))
     assert str(wire.reason).startswith("not a message between servers")
 
@@ -98,8 +100,8 @@ KINDS = {
     "writes": (peer.Write, peer.Confirm),
     "catching up": (peer.Lead, peer.Join, peer.Compare, peer.Holdings, peer.Fill, peer.Filled, peer.Decline),
     "elections": (peer.PreVote, peer.Witness, peer.Handover, *get_args(peer.AboutHandover)),
-    "loans": (peer.Need, peer.Offer, peer.Borrow, peer.Lent),
-    "polls": (peer.Warm, peer.Stock),
+    "loans": (Need, Offer, Borrow, Lent),
+    "polls": (Warm, Stock),
 }
 
 

@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from draftcell.lab.shaper.uplink import Uplink
 from draftcell.lab.sim.world import World
 from draftcell.protocol import peer
+from draftcell.protocol.greeting import VERSION, Greeting, greetings
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.protocol.shaper import Applied, Shares, applied_decoder, shares_decoder
 from draftcell.settings import CellSettings
@@ -58,9 +59,9 @@ def test_a_malformed_message_from_a_peer_closes_only_its_link(seed):
     for _ in range(1000):
         machine, _, data = rng.choice(rng.choice(list(heard.values())))
         wire = Wire(machine, machine.node.accept_peer)
-        greeting = peer.Greeting(peer.VERSION, peer.Member("broken", 1), machine.verifier.fingerprint)
+        greeting = Greeting(VERSION, peer.Member("broken", 1), machine.verifier.fingerprint)
         if rng.random() < 0.2:
-            wire.tell(malformed(rng, greeting, peer.greetings))
+            wire.tell(malformed(rng, greeting, greetings))
         else:
             wire.tell(peer.encode(greeting))
             wire.tell(malformed(rng, peer.messages.decode(data), peer.messages))

@@ -32,8 +32,8 @@ from draftcell.models.plugin.splits import Splits
 from draftcell.models.plugin.verifier import BLAMED, UNREADABLE, PluginVerifier
 from draftcell.models.text import reply_text
 from draftcell.net.clock import RealClock
+from draftcell.protocol.lending import Excerpt
 from draftcell.protocol.limits import PROMISED_WAIT_S
-from draftcell.protocol.peer import Excerpt
 from draftcell.protocol.phone import Decoding, Finish, Layout, Request
 from draftcell.settings import ModelSettings
 

@@ -10,7 +10,7 @@ from draftcell.models.base import Job
 from draftcell.models.conformance import verify
 from draftcell.models.plugin.verifier import PluginVerifier
 from draftcell.net.clock import RealClock
-from draftcell.protocol.peer import Replies
+from draftcell.protocol.greeting import Replies
 from draftcell.protocol.phone import Request
 from draftcell.server.trial import FILE_NAME, KeptReplies, TrialRecord
 from draftcell.settings import ModelSettings

@@ -13,7 +13,7 @@ from draftcell.cell.node import Node
 from draftcell.lab.check.target import target_reply
 from draftcell.models.plugin.rehearsal import REQUESTS
 from draftcell.models.standin.hashed import HashVerifier
-from draftcell.protocol.peer import Replies
+from draftcell.protocol.greeting import Replies
 
 ODD, ODDER = MODEL_SEED + 1, MODEL_SEED + 2
 LONG_REPLIES = {"count": 6, "reply_tokens": [2000, 3000]}

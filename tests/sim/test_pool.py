@@ -8,8 +8,8 @@ from simulated import Probe, events, running
 from warm import shared
 
 from draftcell.cell.peers import Peers
-from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
+from draftcell.protocol.lending import Warm
 
 FEW = 5  # riders, which fill a batch of four
 GROUP = {"join_s": [0, 4], "draft_tokens_s": [3, 10], "reply_tokens": [300, 500]}
@@ -104,7 +104,7 @@ def test_a_calm_primary_polls_no_more_in_a_larger_fleet(monkeypatch):
     polls, send = Counter(), Peers.send
 
     def counted(peers, name, message, **keys):
-        if isinstance(message, peer.Warm) and message.cell == 0:
+        if isinstance(message, Warm) and message.cell == 0:
             polls[name] += 1
         send(peers, name, message, **keys)
 

@@ -22,7 +22,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import Replies
+from draftcell.protocol.greeting import Replies
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import logger
 

@@ -11,8 +11,8 @@ from itertools import filterfalse, islice
 
 from draftcell.cell.peers import Peers
 from draftcell.engine.lending.borrower import believed
+from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan
 from draftcell.protocol.limits import PROMISED_WAIT_S
-from draftcell.protocol.peer import Borrow, Excerpt, Lent, Loan
 from draftcell.protocol.phone import SESSION_ID_BYTES
 from draftcell.replication.timing import ABSENT_S, LATE_S
 from draftcell.sessions.running_hash import hash_of

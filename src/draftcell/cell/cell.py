@@ -17,6 +17,7 @@ from draftcell.engine.recovery.bounds import MOVE_S
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role
+from draftcell.protocol.lending import Lent, Offer, Stock
 from draftcell.protocol.limits import LINKS_PER_PHONE, PRIMARY_PINGS, SPARE_PINGS, STATUS_EVERY_S
 from draftcell.protocol.peer import Condition, Member
 from draftcell.protocol.phone import Alive, FromPhone, Status, encode
@@ -188,13 +189,13 @@ class Cell:
             self._prepare(sender, message, now)
         elif service is not None and isinstance(message, peer.Prepared):
             service.handover.successors.prepared(sender.name, message, now)
-        elif service is not None and isinstance(message, peer.Offer):
+        elif service is not None and isinstance(message, Offer):
             service.borrower.offered(sender.name, message, now)
-        elif service is not None and isinstance(message, peer.Lent):
+        elif service is not None and isinstance(message, Lent):
             service.borrower.lent(message)
             for session in filter(None, map(self.context.copy.table.get, message.spent_s)):
                 self._resources.listener.accounts.followed(session.head.phone, message.spent_s[session.id], now)
-        elif service is not None and isinstance(message, peer.Stock):
+        elif service is not None and isinstance(message, Stock):
             service.scheduler.placement.stocked(sender.name, message)
         elif service is not None and isinstance(message, peer.Fetched):
             if message.host not in ("", self.context.me.name):

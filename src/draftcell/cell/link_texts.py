@@ -6,7 +6,8 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from draftcell.protocol import peer
-from draftcell.protocol.peer import Excerpt, PeerMessage, Piece
+from draftcell.protocol.lending import Borrow, Excerpt, Warm
+from draftcell.protocol.peer import PeerMessage, Piece
 from draftcell.protocol.phone import Request
 
 PACKED = b"\xc1"  # starts a message whose requests are packed; MessagePack never uses it
@@ -85,8 +86,8 @@ def _map_requests(message: PeerMessage, change: Callable[[Request], Request]) ->
         return replace(message, pieces=[changed(piece) if piece.head else piece for piece in message.pieces])
     if isinstance(message, peer.Fetched) and message.piece is not None:
         return replace(message, piece=changed(message.piece))
-    if isinstance(message, peer.Borrow) and any(loan.excerpt.request for loan in message.loans):
+    if isinstance(message, Borrow) and any(loan.excerpt.request for loan in message.loans):
         return replace(message, loans=[replace(loan, excerpt=excerpted(loan.excerpt)) for loan in message.loans])
-    if isinstance(message, peer.Warm):
+    if isinstance(message, Warm):
         return replace(message, orders=[(excerpted(excerpt), rank, s) for excerpt, rank, s in message.orders])
     return message

@@ -29,6 +29,8 @@ from draftcell.ports import Clock, Disk, Network, Records
 from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
+from draftcell.protocol.greeting import VERSION, Greeting
+from draftcell.protocol.lending import Borrow, Lent, Need, Offer, Warm
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.phone import Request
@@ -69,7 +71,7 @@ class Node:
         self._former = former or FormerCandidates()
         self._stored: dict[int, StoredRecord] = {}  # kept while a cell is out of the fleet file, which is no break
         self.copies = Copies(disk, clock, fleet.retention_s)
-        greeting = peer.Greeting(peer.VERSION, self.me, verifier.fingerprint)
+        greeting = Greeting(VERSION, self.me, verifier.fingerprint)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
         self._canvass = Canvass(self._peers, verifier.max_batch_tokens)
         self._removals = Removals(name, self.copies, self._peers)
@@ -278,21 +280,21 @@ class Node:
         resources = self.resources
         if self._stopped:
             return
-        if isinstance(message, peer.Need):
+        if isinstance(message, Need):
             if (resources.prefill.needed or (resources.fleet.lend and not resources.draining)) and self._may_help():
                 self.lender.offers.needed(sender.name, message.cell)
-        elif isinstance(message, peer.Borrow):
+        elif isinstance(message, Borrow):
             self.lender.borrowed(sender.name, message, None if resources.fleet.lend else self._own(message.cell))
             resources.loop.wake()
-        elif isinstance(message, peer.Warm):
+        elif isinstance(message, Warm):
             stock = self.lender.stock(message, resources.checked(), self._may_help(), resources.draining)
             stock.starting = resources.starting()
             self._send(sender.name, stock)
             resources.loop.wake()
-        elif isinstance(message, peer.Lent) and message.serial < SERIALS:
+        elif isinstance(message, Lent) and message.serial < SERIALS:
             self._canvass.lent(sender.name, message, self._clock.time())
         elif (cell := self.cells.get(message.cell)) is not None:
-            if isinstance(message, peer.Offer | peer.Lent):
+            if isinstance(message, Offer | Lent):
                 resources.loop.catch_up()
             elif isinstance(message, peer.Witness) and not message.poll and cell.replica.spare:
                 self._former.served(message.cell, message.clock, resources.fleet.retention_s)

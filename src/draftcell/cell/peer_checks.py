@@ -5,6 +5,7 @@ A server that holds the secret is still believed about what it saw and computed.
 
 from draftcell.cell.relay import Event, openings
 from draftcell.protocol import peer
+from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan, Warm
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_REPLY_TOKENS
 from draftcell.protocol.phone import SESSION_ID_BYTES, Request
 from draftcell.sessions.table import TOKEN_BYTES
@@ -15,13 +16,13 @@ def sound(message: peer.PeerMessage) -> peer.PeerMessage:
     if isinstance(message, (peer.Write, peer.Fill, peer.Filled)):
         for piece in message.pieces:
             _check_text(piece, piece.head.request if piece.head else None)
-    elif isinstance(message, peer.Borrow):
+    elif isinstance(message, Borrow):
         for loan in message.loans:
             _check_loan(loan)
-    elif isinstance(message, peer.Warm):
+    elif isinstance(message, Warm):
         for excerpt, _, _ in message.orders:
             _check_text(excerpt, excerpt.request)
-    elif isinstance(message, peer.Lent):
+    elif isinstance(message, Lent):
         if any(len(tokens) > MAX_DRAFT_TOKENS + 1 for tokens, _ in message.verdicts):
             raise ValueError("a verdict is longer than any draft")
     elif isinstance(message, peer.FromRelay):
@@ -36,7 +37,7 @@ def sound(message: peer.PeerMessage) -> peer.PeerMessage:
     return message
 
 
-def _check_text(text: peer.Piece | peer.Excerpt, request: Request | None) -> None:
+def _check_text(text: peer.Piece | Excerpt, request: Request | None) -> None:
     tokens, odd_bytes = divmod(len(text.tokens), TOKEN_BYTES)
     if odd_bytes or text.start + tokens > MAX_REPLY_TOKENS or len(text.session) != SESSION_ID_BYTES:
         raise ValueError("a session's id or its tokens have an impossible length")
@@ -45,7 +46,7 @@ def _check_text(text: peer.Piece | peer.Excerpt, request: Request | None) -> Non
         raise ValueError("a request's max_tokens is out of range")
 
 
-def _check_loan(loan: peer.Loan) -> None:
+def _check_loan(loan: Loan) -> None:
     _check_text(loan.excerpt, loan.excerpt.request)
     if len(loan.draft) > MAX_DRAFT_TOKENS or len(loan.parents) != len(loan.draft):
         raise ValueError("a draft is too long, or has not one parent for each token")

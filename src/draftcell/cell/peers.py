@@ -15,6 +15,7 @@ from draftcell.cell.link_texts import LinkTexts
 from draftcell.cell.peer_checks import sound
 from draftcell.ports import Clock, Link, Network
 from draftcell.protocol import peer
+from draftcell.protocol.greeting import Echo, Greeting, Replies, echoes, greetings
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.context import logger
 from draftcell.replication.timing import GIVE_UP_S, HEARTBEAT_S, LATE_S
@@ -46,7 +47,7 @@ class Peers:
 
     def __init__(
         self,
-        greeting: peer.Greeting,
+        greeting: Greeting,
         fleet: Fleet,
         clock: Clock,
         network: Network,
@@ -86,7 +87,7 @@ class Peers:
         """That part of its fleet file is the same as here, by the last echo on a link that is still open."""
         return name in self.outbound and self.outbound[name].settings.get(part) == self.settings[part]
 
-    def objection(self, theirs: peer.Greeting) -> tuple[str, str] | None:
+    def objection(self, theirs: Greeting) -> tuple[str, str] | None:
         """Why a server is refused, and the two sides."""
         ours, sender = self.greeting, theirs.sender
         if theirs.to not in ("", ours.sender.name):
@@ -104,7 +105,7 @@ class Peers:
             return OTHER_REPLIES, "its data folder and this one's were settled on different replies of the same model"
         return None
 
-    def heard(self, name: str, theirs: peer.Replies | None) -> bool:
+    def heard(self, name: str, theirs: Replies | None) -> bool:
         """Like `Agreement.heard`. Once this server gives up its hash, the links that rested on it are closed."""
         before = self.agreement.replies
         agreed = self.agreement.heard(name, theirs)
@@ -184,7 +185,7 @@ class Outbound:
         self.expecting, self.quiet_s = False, 0.0
         peers.failures.pop(self._name, None)
         try:
-            echo = peer.echoes.decode(data)
+            echo = echoes.decode(data)
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             return
         if echo is None or not 0 < echo.received - self._echoed <= len(self._sent_at):
@@ -215,7 +216,7 @@ class Inbound:
         self._received = 0
         self._texts = LinkTexts()
         self._told: dict[str, int] | None = None
-        self._told_replies: peer.Replies | None = None
+        self._told_replies: Replies | None = None
 
     def received(self, data: bytes) -> None:
         peers = self._peers
@@ -223,11 +224,11 @@ class Inbound:
         self.poke_at = now + POKE_AFTER_S
         self._received += 1
         try:
-            message = sound(self._texts.decode(data)) if self._sender else peer.greetings.decode(data)
+            message = sound(self._texts.decode(data)) if self._sender else greetings.decode(data)
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             self.link.close(f"not a message between servers: {error}")
             return
-        if isinstance(message, peer.Greeting):
+        if isinstance(message, Greeting):
             self._greeted(message)
         if self._sender is None:
             return
@@ -236,8 +237,8 @@ class Inbound:
             self._echo_at = now + (HEARTBEAT_S / 10 if now > self._echo_at + LATE_S else LATE_S)
             news, self._told = None if self._told is peers.settings else peers.settings, peers.settings
             replies = self._told_replies = peers.agreement.replies
-            self.link.send(peer.encode(peer.Echo(self._received, news, peers.greeting.sender.start, replies)))
-        if not isinstance(message, peer.Greeting):
+            self.link.send(peer.encode(Echo(self._received, news, peers.greeting.sender.start, replies)))
+        if not isinstance(message, Greeting):
             peers.receive(self._sender, message)
 
     def closed(self, reason: str) -> None:
@@ -246,7 +247,7 @@ class Inbound:
             del peers.inbound[sender.name]
             peers.lost(sender.name)
 
-    def _greeted(self, greeting: peer.Greeting) -> None:
+    def _greeted(self, greeting: Greeting) -> None:
         peers, sender = self._peers, greeting.sender
         if (objection := peers.objection(greeting)) is not None:
             self.link.close(objection[0])

@@ -1,14 +1,15 @@
 """Messages between servers. Any may be lost, so each exchange is numbered and can start again."""
 
-from collections.abc import Sequence
+# ruff: noqa: RUF012 (msgspec copies an empty default for each message)
 
 import msgspec
 from msgspec import Struct
 
+from draftcell.protocol.lending import AboutLending
+from draftcell.protocol.message import Message
 from draftcell.protocol.phone import Count, Finish, Request
-from draftcell.protocol.ranges import Amount, Hash, RankCode, Rate, Seconds, Serial, Slots
+from draftcell.protocol.ranges import Amount, Hash, Seconds, Serial
 
-VERSION = 1
 STALLED_S = 1.0  # of a disk, after which its server gives its copy without syncing
 NO_PROCESS = 0  # a start that names a disk and no running process
 
@@ -103,40 +104,6 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     def rank(self, sessions: int, home: bool = False) -> tuple[int, ...]:
         """Among the heirs to a cell, the least is best."""
         return not self.willing, self.cold, self.lacks(sessions), not home, self.cells, self.seats
-
-
-class Replies(Struct, array_like=True, frozen=True, gc=False):
-    """Hashes of a plug-in engine's trial replies."""
-
-    own: int
-    fleet: int  # 0 until two servers have been seen to share one
-    firm: bool = False  # `fleet` goes with saved text, on this server or on one that it has heard
-    doubt: bool = False  # it may hold text that no hash goes with, so `fleet` is only a guess
-
-
-class Greeting(Struct, array_like=True):
-    """The first message on a link."""
-
-    version: int
-    sender: Member
-    model: str
-    link: int = 0  # counts the sender's links, so that one that opens late cannot displace a newer one
-    fleet: str = ""  # its id and record store, if the sender knows them
-    to: str = ""  # the server that it means to reach; the last release does not say
-    replies: Replies | None = None
-
-
-class Echo(Struct, array_like=True, gc=False):
-    """All that goes back along a link."""
-
-    received: int  # messages, so that the sender can time the last of them
-    settings: dict[str, int] | None  # checksums of the fleet file's parts, whenever they have changed
-    start: int = 0  # of the process that answers
-    replies: Replies | None = None
-
-
-class Message(Struct, array_like=True, tag=True, gc=False):
-    cell: Count
 
 
 class Step(Message):
@@ -253,7 +220,7 @@ class Prepare(Step):
 class Prepared(Step):
     reached: bool  # most of those phones have just answered it
     waiting_for: str  # what it lacks for a planned handover, if anything
-    batch_s: Seconds = 0.0  # on its verifier; the last release does not say
+    batch_s: Seconds = 0.0  # on its verifier
     running_s: Seconds = 0.0  # the longest batch that the cell's first turns could find running there
     round_s: Seconds = 0.0  # for one turn each, of the sessions that it checks already
 
@@ -308,94 +275,13 @@ class Fetched(Message):
     onward: tuple[str, Count] | None = None  # the server and the cell to which a standby should carry it
 
 
-class Need(Message):
-    """The cell has more waiting than its own verifier can take."""
-
-
-class Offer(Message):
-    """Room in the lender's next batch."""
-
-    slots: Slots
-    drafted_tokens: Count
-    within_s: Seconds  # when to expect the verdicts
-    sent_at: Seconds
-    hashes: bool = False  # its verdicts will come with hashes, unlike those of the last release
-
-
-class Excerpt(Struct, array_like=True, gc=False):
-    """What a helper lacks of a session's text."""
-
-    session: bytes
-    request: Request | None  # unless it has that
-    start: Count
-    tokens: bytes  # to the reply's end
-    whole: int | None = None  # the running hash of the reply up to there
-
-
-class Warm(Message):
-    """A primary's orders to a server whose verifier has a cache. Polls are numbered upwards, across epochs."""
-
-    poll: int
-    orders: list[tuple[Excerpt, RankCode, float]]  # what to prefill, its rank, and within how many seconds if urgent
-    forget: list[bytes]
-    claim: Amount  # the cache that the cell would need there if its primary were lost
-    cold: bool  # another standby should take over first, since its cache is much warmer
-    sessions: Count | None = None  # that the cell counts on it to check; None from the last release
-    most_sessions: Count | None = None  # for all cells, beyond which it would prefill too slowly in this one's failover
-
-
-class Stock(Message):
-    """All that a helper holds of the cell, and what more it could do."""
-
-    poll: int
-    texts: dict[bytes, tuple[Count, Amount, RankCode]]  # the reply's length, its uncached tokens, its rank if queued
-    tokens_s: Rate = 0.0  # that it would prefill in a recovery; 0 if its verifier is not working
-    urgent_tokens: Amount = 0  # in its queue, for any cell
-    room: Amount = 0  # in its cache, for sessions that it might inherit
-    free: Amount = 0  # in its cache, for more warm text
-    idle: bool = False  # it has no riders of its own
-    leaving: bool = False
-    prefixes: list[bytes] = []  # the keys of the first parts that it holds whole
-    hashes: bool = False  # as in an offer
-    sessions: Count = 0  # that it checks for all other cells
-    turns_s: Rate = 0.0  # that its verifier can give, with no drafts
-    leaving_s: float = 0.0  # within which it should have nothing left to check, if it is leaving
-    starting: Count = 0  # of `sessions`, those that are not yet admitted
-    peak: Amount = 0  # of its cache, that the sessions which it checks will take as they grow
-
-
-class Loan(Struct, array_like=True, gc=False):
-    excerpt: Excerpt
-    draft: list[Count]
-    parents: Sequence[int]
-    hosted: bool = False  # the lender alone checks this session, so it must keep the text
-
-
-class Borrow(Message):
-    serial: int
-    offered_at: Seconds | None  # None for turns that are due, and need no offer
-    loans: list[Loan]
-    waited_s: float = 0.0  # the longest of their waits
-
-
-class Lent(Message):
-    serial: int
-    verdicts: list[tuple[list[Count], Finish]]  # for the first loans; the lender had no room for any others
-    hashes: list[int] = []  # for each verdict, the running hash of the reply that it was computed from
-    objections: dict[bytes, str] = {}  # by session, if it had the text and gave no token: why, unless it was only late
-    spent_s: dict[bytes, Seconds] = {}  # by session: on its grammar, for its phone to pay
-
-
 FromPrimary = Lead | Compare | Fill | Write | Handover
 FromStandby = Join | Holdings | Filled | Confirm | Decline
 AboutHandover = Prepare | Prepared
 AboutRelays = FromRelay | ToRelay
-AboutLending = Need | Offer | Borrow | Lent | Warm | Stock
 PeerMessage = (
     FromPrimary | FromStandby | AboutHandover | AboutRelays | PreVote | Witness | Fetch | Fetched | AboutLending
 )
 
 encode = msgspec.msgpack.Encoder().encode
-echoes: msgspec.msgpack.Decoder[Echo | None] = msgspec.msgpack.Decoder(Echo | None)
-greetings = msgspec.msgpack.Decoder(Greeting)
 messages: msgspec.msgpack.Decoder[PeerMessage] = msgspec.msgpack.Decoder(PeerMessage)

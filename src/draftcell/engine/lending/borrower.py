@@ -21,8 +21,8 @@ from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.recovery.bounds import hosting
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Verdict
+from draftcell.protocol.lending import Borrow, Lent, Need, Offer
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S, PROMISED_WAIT_S
-from draftcell.protocol.peer import Borrow, Lent, Need, Offer
 from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S

@@ -7,8 +7,8 @@ from math import inf
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
 from draftcell.models.base import Verdict
+from draftcell.protocol.lending import Excerpt, Warm
 from draftcell.protocol.limits import MAX_SEATS, STATUS_EVERY_S
-from draftcell.protocol.peer import Excerpt, Warm
 from draftcell.sessions.running_hash import hash_at, hash_of
 from draftcell.sessions.table import TOKEN_BYTES
 

@@ -15,8 +15,8 @@ from draftcell.control.estimates.crowd import one_by_one
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import NO_LIMIT, Job
+from draftcell.protocol.lending import Excerpt, Loan, Stock, Warm
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Excerpt, Loan, Stock, Warm
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S

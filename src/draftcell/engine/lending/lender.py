@@ -22,8 +22,9 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import Job, Verdict
 from draftcell.ports import Clock
+from draftcell.protocol.lending import Borrow, Lent, Stock, Warm
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Borrow, Lent, PeerMessage, Stock, Warm
+from draftcell.protocol.peer import PeerMessage
 from draftcell.protocol.phone import Finish
 from draftcell.sessions.running_hash import EMPTY, hash_at
 from draftcell.sessions.table import TOKEN_BYTES

@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from draftcell.control.estimates.cost import RESERVE_S, VerifierCost
 from draftcell.ports import Clock
+from draftcell.protocol.lending import Offer
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.protocol.peer import Offer, PeerMessage
+from draftcell.protocol.peer import PeerMessage
 
 OWN_SLOWDOWN = 0.04  # the most that guests may lengthen a batch that holds this server's own riders
 MARGIN_S = 0.001

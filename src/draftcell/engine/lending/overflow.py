@@ -12,8 +12,8 @@ import numpy as np
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART
 from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.engine.lending.helpers import Helper, Helpers
+from draftcell.protocol.lending import Stock
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Stock
 
 ROUND_S = TURNS_PART * LONGEST_WAIT_S  # for one turn each, which is the longest that admission allows in calm
 

@@ -35,8 +35,8 @@ from draftcell.engine.recovery.heirs import Heirs
 from draftcell.engine.recovery.holdings import Holdings
 from draftcell.engine.recovery.hosts import rehost
 from draftcell.engine.recovery.placement import NOWHERE, Placement
+from draftcell.protocol.lending import Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S
-from draftcell.protocol.peer import Stock
 from draftcell.protocol.phone import Request
 
 FULL_BATCHES = 2  # of sessions; a verifier with fewer has empty slots, so text is worth bringing to it

@@ -12,7 +12,7 @@ from draftcell.engine.lending.overflow import ROUND_S
 from draftcell.engine.prefill.text import Entry, Rank
 from draftcell.engine.recovery.placement import HOME, NOWHERE, Placement
 from draftcell.engine.runner import SLOW
-from draftcell.protocol.peer import Stock
+from draftcell.protocol.lending import Stock
 
 
 class Holdings:

@@ -19,8 +19,8 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.engine.recovery.bounds import hosting, may_host
 from draftcell.models.base import CRASHES, NO_LIMIT, Job
+from draftcell.protocol.lending import Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
-from draftcell.protocol.peer import Stock
 from draftcell.sessions.table import Session
 
 HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers

@@ -1,0 +1,42 @@
+"""How a link between two servers opens, and all that goes back along it."""
+
+import msgspec
+from msgspec import Struct
+
+from draftcell.protocol.peer import Member
+
+VERSION = 1
+
+
+class Replies(Struct, array_like=True, frozen=True, gc=False):
+    """Hashes of a plug-in engine's trial replies."""
+
+    own: int
+    fleet: int  # 0 until two servers have been seen to share one
+    firm: bool = False  # `fleet` goes with saved text, on this server or on one that it has heard
+    doubt: bool = False  # it may hold text that no hash goes with, so `fleet` is only a guess
+
+
+class Greeting(Struct, array_like=True):
+    """The first message on a link."""
+
+    version: int
+    sender: Member
+    model: str
+    link: int = 0  # counts the sender's links, so that one that opens late cannot displace a newer one
+    fleet: str = ""  # its id and record store, if the sender knows them
+    to: str = ""  # the server that it means to reach; the last release does not say
+    replies: Replies | None = None
+
+
+class Echo(Struct, array_like=True, gc=False):
+    """All that goes back along a link."""
+
+    received: int  # messages, so that the sender can time the last of them
+    settings: dict[str, int] | None  # checksums of the fleet file's parts, whenever they have changed
+    start: int = 0  # of the process that answers
+    replies: Replies | None = None
+
+
+echoes: msgspec.msgpack.Decoder[Echo | None] = msgspec.msgpack.Decoder(Echo | None)
+greetings = msgspec.msgpack.Decoder(Greeting)

@@ -1,0 +1,92 @@
+"""Messages with which one server checks sessions for another's cell."""
+
+# ruff: noqa: RUF012 (msgspec copies an empty default for each message)
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from draftcell.protocol.message import Message
+from draftcell.protocol.phone import Count, Finish, Request
+from draftcell.protocol.ranges import Amount, RankCode, Rate, Seconds, Slots
+
+
+class Need(Message):
+    """The cell has more waiting than its own verifier can take."""
+
+
+class Offer(Message):
+    """Room in the lender's next batch."""
+
+    slots: Slots
+    drafted_tokens: Count
+    within_s: Seconds  # when to expect the verdicts
+    sent_at: Seconds
+    hashes: bool = False  # its verdicts will come with hashes, unlike those of the last release
+
+
+class Excerpt(Struct, array_like=True, gc=False):
+    """What a helper lacks of a session's text."""
+
+    session: bytes
+    request: Request | None  # unless it has that
+    start: Count
+    tokens: bytes  # to the reply's end
+    whole: int | None = None  # the running hash of the reply up to there
+
+
+class Warm(Message):
+    """A primary's orders to a server whose verifier has a cache. Polls are numbered upwards, across epochs."""
+
+    poll: int
+    orders: list[tuple[Excerpt, RankCode, float]]  # what to prefill, its rank, and within how many seconds if urgent
+    forget: list[bytes]
+    claim: Amount  # the cache that the cell would need there if its primary were lost
+    cold: bool  # another standby should take over first, since its cache is much warmer
+    sessions: Count | None = None  # that the cell counts on it to check; None from the last release
+    most_sessions: Count | None = None  # for all cells, beyond which it would prefill too slowly in this one's failover
+
+
+class Stock(Message):
+    """All that a helper holds of the cell, and what more it could do."""
+
+    poll: int
+    texts: dict[bytes, tuple[Count, Amount, RankCode]]  # the reply's length, its uncached tokens, its rank if queued
+    tokens_s: Rate = 0.0  # that it would prefill in a recovery; 0 if its verifier is not working
+    urgent_tokens: Amount = 0  # in its queue, for any cell
+    room: Amount = 0  # in its cache, for sessions that it might inherit
+    free: Amount = 0  # in its cache, for more warm text
+    idle: bool = False  # it has no riders of its own
+    leaving: bool = False
+    prefixes: list[bytes] = []  # the keys of the first parts that it holds whole
+    hashes: bool = False  # as in an offer
+    sessions: Count = 0  # that it checks for all other cells
+    turns_s: Rate = 0.0  # that its verifier can give, with no drafts
+    leaving_s: float = 0.0  # within which it should have nothing left to check, if it is leaving
+    starting: Count = 0  # of `sessions`, those that are not yet admitted
+    peak: Amount = 0  # of its cache, that the sessions which it checks will take as they grow
+
+
+class Loan(Struct, array_like=True, gc=False):
+    excerpt: Excerpt
+    draft: list[Count]
+    parents: Sequence[int]
+    hosted: bool = False  # the lender alone checks this session, so it must keep the text
+
+
+class Borrow(Message):
+    serial: int
+    offered_at: Seconds | None  # None for turns that are due, and need no offer
+    loans: list[Loan]
+    waited_s: float = 0.0  # the longest of their waits
+
+
+class Lent(Message):
+    serial: int
+    verdicts: list[tuple[list[Count], Finish]]  # for the first loans; the lender had no room for any others
+    hashes: list[int] = []  # for each verdict, the running hash of the reply that it was computed from
+    objections: dict[bytes, str] = {}  # by session, if it had the text and gave no token: why, unless it was only late
+    spent_s: dict[bytes, Seconds] = {}  # by session: on its grammar, for its phone to pay
+
+
+AboutLending = Need | Offer | Borrow | Lent | Warm | Stock
