@@ -1,0 +1,1 @@
+"""A server's data folder: checksummed files that only grow, in a folder for each cell."""
