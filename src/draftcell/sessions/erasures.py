@@ -1,0 +1,103 @@
+"""The fleet's erasures: one set, which only grows, so copies of it can meet in any order.
+
+An erasure is an owner's hash and a random id. It has no time. A session names the erasures of its owner that were known
+when it was made, and is dead wherever another is known.
+
+The set is kept in 256 parts, by the first byte of the owner's hash, and each part has a checksum. Two copies compare
+those sums, and send only the parts that differ. Erasures are always packed end to end, at 20 bytes each.
+"""
+
+import hashlib
+from collections.abc import Iterable
+from itertools import groupby
+from operator import itemgetter
+
+OWNER_BYTES, ID_BYTES = 12, 8
+ERASURE_BYTES = OWNER_BYTES + ID_BYTES
+PARTS, SUM_BYTES = 256, 8
+EMPTY_SUM = bytes(SUM_BYTES)
+NO_SUMS = EMPTY_SUM * PARTS
+
+
+def owner(phone: str) -> bytes:
+    """Stands for a phone where its name should not be kept."""
+    return hashlib.sha256(phone.encode()).digest()[:OWNER_BYTES]
+
+
+def unpack(packed: bytes, size: int = ERASURE_BYTES) -> list[bytes]:
+    return [packed[at : at + size] for at in range(0, len(packed) - size + 1, size)]
+
+
+def owners(packed: bytes) -> set[bytes]:
+    return {erasure[:OWNER_BYTES] for erasure in unpack(packed)}
+
+
+def sum_of(part: bytes) -> bytes:
+    """The part must be sorted."""
+    return hashlib.blake2b(part, digest_size=SUM_BYTES).digest() if part else EMPTY_SUM
+
+
+class Erasures:
+    """Owns one copy of the set."""
+
+    def __init__(self, packed: bytes = b"") -> None:
+        self.sums = NO_SUMS
+        self._parts = [b""] * PARTS
+        self._contained = {EMPTY_SUM}  # the sum of each part that it has had or taken in: it has all of those for good
+        self.add(packed)
+
+    def __len__(self) -> int:
+        return sum(map(len, self._parts)) // ERASURE_BYTES
+
+    def __bool__(self) -> bool:
+        return self.sums is not NO_SUMS
+
+    def __contains__(self, erasure: bytes) -> bool:
+        return erasure[OWNER_BYTES:] in self.ids(erasure[:OWNER_BYTES])
+
+    def ids(self, name: bytes) -> list[bytes]:
+        """Of the erasures of the owner with that hash."""
+        part, found, at = self._parts[name[0]], [], -1
+        while (at := part.find(name, at + 1)) >= 0:
+            if at % ERASURE_BYTES == 0:
+                found.append(part[at + OWNER_BYTES : at + ERASURE_BYTES])
+        return found
+
+    def named(self, phone: str) -> bytes:
+        """What a session of that phone names if it is made now. It is empty for a phone that was never erased."""
+        return b"".join(self.ids(owner(phone))) if self else b""
+
+    def dead(self, phone: str, named: bytes) -> bool:
+        """Whether an erasure of that phone is known that its session does not name."""
+        return bool(self) and not set(unpack(named, ID_BYTES)).issuperset(self.ids(owner(phone)))
+
+    def add(self, packed: bytes) -> bytes:
+        """Returns those that are new."""
+        new: list[bytes] = []
+        sums = bytearray(self.sums)
+        for number, group in groupby(sorted(set(unpack(packed))), itemgetter(0)):
+            theirs = list(group)
+            if (their_sum := sum_of(b"".join(theirs))) not in self._contained:
+                ours = set(unpack(self._parts[number]))
+                new += [erasure for erasure in theirs if erasure not in ours]
+                part = self._parts[number] = b"".join(sorted(ours.union(theirs)))
+                sums[number * SUM_BYTES : (number + 1) * SUM_BYTES] = our_sum = sum_of(part)
+                self._contained |= {their_sum, our_sum}
+        if new:
+            self.sums = bytes(sums)
+        return b"".join(new)
+
+    def packed(self, parts: Iterable[int] = range(PARTS)) -> bytes:
+        return b"".join(self._parts[number] for number in parts)
+
+    def lacking(self, sums: bytes) -> list[int]:
+        """The parts in which a copy with those sums may have an erasure that this one lacks."""
+        if sums == self.sums:
+            return []
+        return [
+            number for number, theirs in enumerate(unpack(sums, SUM_BYTES)[:PARTS]) if theirs not in self._contained
+        ]
+
+    def differing(self, sums: bytes) -> list[int]:
+        pairs = zip(unpack(self.sums, SUM_BYTES), unpack(sums + NO_SUMS, SUM_BYTES), strict=False)
+        return [number for number, (ours, theirs) in enumerate(pairs) if ours != theirs]
