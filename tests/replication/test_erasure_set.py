@@ -31,10 +31,12 @@ def test_a_session_is_dead_where_an_erasure_is_known_that_it_does_not_name(known
     assert Erasures(known_now).dead("ann", Erasures(known_when_made).named("ann")) == dead
 
 
-def test_only_new_erasures_are_returned():
-    erasures = Erasures(of("ann", A))
+def test_only_new_erasures_are_returned_and_told():
+    erasures, told = Erasures(of("ann", A)), []
+    erasures.listeners.append(told.append)
     assert erasures.add(of("ann", A, B, B)) == of("ann", B)
     assert erasures.add(of("ann", B)) == b""
+    assert told == [of("ann", B)]
     assert (len(erasures), owners(erasures.packed())) == (2, {owner("ann")})
 
 

@@ -8,7 +8,7 @@ those sums, and send only the parts that differ. Erasures are always packed end 
 """
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import groupby
 from operator import itemgetter
 
@@ -42,6 +42,7 @@ class Erasures:
 
     def __init__(self, packed: bytes = b"") -> None:
         self.sums = NO_SUMS
+        self.listeners: list[Callable[[bytes], object]] = []  # each is given the new erasures, from inside `add`
         self._parts = [b""] * PARTS
         self._contained = {EMPTY_SUM}  # the sum of each part that it has had or taken in: it has all of those for good
         self.add(packed)
@@ -83,9 +84,11 @@ class Erasures:
                 part = self._parts[number] = b"".join(sorted(ours.union(theirs)))
                 sums[number * SUM_BYTES : (number + 1) * SUM_BYTES] = our_sum = sum_of(part)
                 self._contained |= {their_sum, our_sum}
-        if new:
+        if news := b"".join(new):
             self.sums = bytes(sums)
-        return b"".join(new)
+            for listener in self.listeners:
+                listener(news)
+        return news
 
     def packed(self, parts: Iterable[int] = range(PARTS)) -> bytes:
         return b"".join(self._parts[number] for number in parts)
