@@ -41,6 +41,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
 | [An upgrade stopped a cell that 0.3.0 had recovered without a dead server](upgrade-after-a-guess.md) | partly fixed | the second tester of the operator's tools |
+| [A phone that was given only `wss://` sent its token unencrypted](token-sent-unencrypted.md) | fixed | the review of 0.4.0 |
 | [A client waited for ever, or gave up on one server's word](a-client-waits-or-gives-up-wrongly.md) | fixed | the review of 0.3.0 |
 | [A phone whose token function failed for a moment waited 10 s](a-link-with-no-token.md) | fixed | the third tester of the clients |
 | [A rider with a very long prompt waited 5.6 s for each move](a-move-charged-twice.md) | fixed | the third tester of the clients |

@@ -1,4 +1,5 @@
 // The links to one cell: which to dial, which are dead, and which is the primary's.
+import { isEncrypted, noWeaker } from "./addresses.js";
 import { checkToken } from "./limits.js";
 import { Pacer } from "./pacer.js";
 import { decode, encode } from "./wire.js";
@@ -31,8 +32,7 @@ const ANNOUNCED_BYTES = 2000;
 const ALIVE = { type: "Alive", stamp: null, held_ms: 0 };
 const PACED = ["Ask", "Compose", "Draft"];
 
-const isTls = (url) => url.startsWith("wss:");
-const isHung = (link, now) => !link.status && now - link.heardAt >= (isTls(link.url) ? 4000 : 2500);
+const isHung = (link, now) => !link.status && now - link.heardAt >= (isEncrypted(link.url) ? 4000 : 2500);
 
 export class Links {
   /** The link to the serving primary, or null. */
@@ -139,10 +139,10 @@ export class Links {
       const url = this.#candidates(now, opening).find(due);
       if (url) this.#open(url);
     } else if (this.#links.size === 1 && now - this.primary.heardAt >= LIVE_MS) {
-      const url = this.#members.find(due);
+      const url = this.#spares().find(due);
       if (url) this.#open(url);
     } else if (spares && !opening) {
-      const url = this.#members.find(due);
+      const url = this.#spares().find(due);
       if (url) this.#openSpare(url, now);
     }
   }
@@ -183,7 +183,14 @@ export class Links {
   }
 
   #known() {
-    return [...this.#members, ...this.#options.servers];
+    return [...this.#spares(), ...this.#options.servers];
+  }
+
+  /** The members. Until one of their addresses is known to work, they may lie behind the app's, as at a proxy. */
+  #spares() {
+    const [members, { servers }] = [this.#members, this.#options];
+    if (members.some((url) => servers.includes(url) || this.#links.get(url)?.status)) return members;
+    return [...members.slice(0, 1), ...servers, ...members.slice(1)];
   }
 
   /** Its server has won an epoch since. A link that a power cut interrupted is never answered, nor refused. */
@@ -204,7 +211,7 @@ export class Links {
 
   #openSpare(url, now) {
     // A whole cell's TLS handshakes at once would make that standby late.
-    this.#spareAt ??= now + SPARE_GAP_MS + (isTls(url) ? Math.random() * TLS_SPARE_SPREAD_MS : 0);
+    this.#spareAt ??= now + SPARE_GAP_MS + (isEncrypted(url) ? Math.random() * TLS_SPARE_SPREAD_MS : 0);
     if (now < this.#spareAt) return;
     this.#spareAt = null;
     this.#open(url);
@@ -350,7 +357,7 @@ export class Links {
   }
 
   #learn({ servers, epoch }) {
-    this.#members = servers;
+    this.#members = noWeaker(servers, this.#options.servers);
     // The winner of a new epoch is alive, whatever became of earlier dials to it.
     if (epoch !== this.#epoch && this.#epoch > 0) this.#redialAt.delete(servers[0]);
     this.#epoch = epoch;

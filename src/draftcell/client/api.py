@@ -9,6 +9,7 @@ from typing import Self
 
 from msgspec import Struct
 
+from draftcell.client.addresses import is_encrypted
 from draftcell.client.credential import Renewable, TokenSource
 from draftcell.client.errors import ClientError, DeniedError, RefusedError, UnavailableError
 from draftcell.client.patience import Patience, awake_timeout
@@ -191,7 +192,7 @@ class Client:
         self._patience_s = patience_s
         self._reply: Reply | None = None
         self._closed = False
-        if tls is None and any(url.startswith("wss:") for url in servers):
+        if tls is None and any(map(is_encrypted, servers)):
             tls = _system_tls()
         network = network or WebSocketNetwork(tls)
         drafter = drafter or NoDrafter(0 if text is None else text.tokenizer)

@@ -14,6 +14,7 @@ from typing import Protocol
 
 import msgspec
 
+from draftcell.client.addresses import is_encrypted, no_weaker
 from draftcell.client.pacer import Pacer
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.phone import DENIED, Ack, Admit, Alive, Error, Prefixes, Refuse, Status, encode, to_client
@@ -111,7 +112,7 @@ class Links:
         self._owner = owner
         self._seeds = list(servers)
         self._members = self._seeds
-        secure = self._seeds[0].startswith("wss:")
+        secure = is_encrypted(self._seeds[0])
         self._handshake_s, self._spread_s = (TLS_HANDSHAKE_S, TLS_SPREAD_S) if secure else (HANDSHAKE_S, 0.0)
         self._lines: dict[str, Line] = {}
         self._last_primary: Line | None = None
@@ -231,7 +232,7 @@ class Links:
 
     def _learn(self, line: Line, status: Status) -> None:
         """Epochs are compared only among open links, so a cell that was set up afresh is followed too."""
-        opened = line.status is None
+        opened, listed = line.status is None, no_weaker(status.servers[:MOST_MEMBERS], self._seeds)
         relay_ended = line.relayed and not status.relayed
         if relay_ended and line is self._last_primary:
             self._last_primary = None  # its server may be about to serve, so the link is worth keeping
@@ -259,20 +260,20 @@ class Links:
         if self.primary is not None and (switch or opened):
             self._hold_off(SPARE_GAP_S, 0 if self.newcomer else self._spread_s)
             self.newcomer &= len(self._lines) < len(status.servers)
-        elif line is self.primary and not {*status.servers} <= {*self._members}:
+        elif line is self.primary and not {*listed} <= {*self._members}:
             self._hold_off(0, self._spread_s)
         if line is self.primary:
             if switch:
                 self.pacer.clear()
             self.padding, self.packed_ms = status.padding, status.packed_ms
             self.pacer.follow(status)
-            self._members = status.servers[:MOST_MEMBERS] or self._members
+            self._members = listed or self._members
             if not status.serving:
                 self._lose_primary(f"{line.url} has stopped serving")
                 self._lost_at -= LOST_S * relay_ended
                 self._clock.call_at(self._clock.time() + BLINK_S, self._drop_backlog_if_lost)
         elif status.epoch >= self._newest_epoch() and (self.primary is None or status.epoch > self.epoch):
-            self._members = status.servers[:MOST_MEMBERS] or self._members
+            self._members = listed or self._members
             self.trouble = "the cell has no serving primary"
         if switch:
             self._owner.switched()
@@ -442,6 +443,13 @@ class Links:
         self._forget(line, "it did not answer", SILENCE_S)
         self._dial_next()
 
+    def _known(self) -> list[str]:
+        """The members. Until one of their addresses is known to work, they may lie behind the app's, as at a proxy."""
+        members, lines = self._members, self._lines
+        if any(url in self._seeds or (url in lines and lines[url].status) for url in members):
+            return members
+        return [members[0], *self._seeds, *members[1:]]
+
     def _due_times(self) -> dict[str, float]:
         """The servers worth dialling, best first, each with the earliest time to do it."""
         lines = self._lines
@@ -450,7 +458,7 @@ class Links:
         unheard = self._clock.time() > heard_at + LOST_S
         first_spare_at = heard_at + LIVE_S if len(lines) == 1 else inf  # once the only link has missed a heartbeat
         wanted_at = 0.0 if searching or self.flowing or unheard else inf
-        urls = self._members + self._seeds if searching else self._members
+        urls = self._known() + self._seeds if searching else self._known()
         due = {url: self._redial_at.get(url, 0.0) for url in urls if url not in lines}
         if not due:
             return due

@@ -66,7 +66,9 @@ export class Watch {
     this.cell ??= view.cell;
     const names = [...this.sources.values()].map((known) => known.view?.status.name);
     for (const [name, url] of Object.entries(view.servers)) {
-      if (!names.includes(name) && !this.sources.has(url)) this.sources.set(url, { name });
+      // Behind a proxy that ends TLS, servers name their plain addresses, and the token must not go there.
+      const safe = url.startsWith("https:") || location.protocol !== "https:";
+      if (safe && !names.includes(name) && !this.sources.has(url)) this.sources.set(url, { name });
     }
   }
 
