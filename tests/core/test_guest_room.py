@@ -9,6 +9,7 @@ from draftcell.models.base import Verdict
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol.lending import Excerpt
 from draftcell.protocol.phone import Finish, Request
+from draftcell.sessions.running_hash import hash_of
 from draftcell.settings import ModelSettings
 
 
@@ -42,7 +43,7 @@ def test_a_second_verdict_drops_what_only_a_lost_one_had_added():
     text = guests.extend(0, Excerpt(b"lost", Request("Next train?", 1, 50), 0, b""), 10.0)
     guests.checked(0, text, 0, Verdict([1, 2, 3, 4], Finish.NOT_YET))
     planned = text.tokens
-    guests.extend(0, Excerpt(b"lost", None, 0, planned[:2].tobytes()), 10.0)
+    guests.extend(0, Excerpt(b"lost", None, 0, planned[:2].tobytes(), hash_of(planned[:2])), 10.0)
     guests.checked(0, text, 0, Verdict([1], Finish.NOT_YET))
     assert (list(text.tokens), list(planned)) == ([1, 2], [1, 2, 3, 4])
     guests.checked(0, text, 4, Verdict([5, 6, 7], Finish.NOT_YET))

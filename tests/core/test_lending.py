@@ -51,12 +51,9 @@ class Desk:
         return end
 
 
-def excerpt(reply, start, end, *hashed):
-    return Excerpt(b"a", None if start else REQUEST, start, array("I", reply[start:end]).tobytes(), *hashed)
-
-
-def hashed(reply, start, end):
-    return excerpt(reply, start, end, crc32(array("I", reply[:end])))
+def excerpt(reply, start, end):
+    tokens = array("I", reply[:end])
+    return Excerpt(b"a", None if start else REQUEST, start, tokens[start:].tobytes(), crc32(tokens))
 
 
 def test_a_text_that_is_reopened_shorter_during_a_batch_takes_nothing_from_that_batch():
@@ -69,9 +66,9 @@ def test_a_text_that_is_reopened_shorter_during_a_batch_takes_nothing_from_that_
 
 def test_a_lender_forgets_a_text_that_is_not_the_primarys_and_checks_the_one_that_it_is_then_sent():
     desk = Desk()
-    desk.begin(hashed(OTHER, 0, 6))()
-    assert desk.begin(hashed(REPLY, 6, 10))().verdicts == [([], Finish.NOT_YET)]
-    lent = desk.begin(hashed(REPLY, 0, 10))()
+    desk.begin(excerpt(OTHER, 0, 6))()
+    assert desk.begin(excerpt(REPLY, 6, 10))().verdicts == [([], Finish.NOT_YET)]
+    lent = desk.begin(excerpt(REPLY, 0, 10))()
     assert (lent.verdicts[0][0], lent.hashes) == (REPLY[10:11], [crc32(array("I", REPLY[:10]))])
 
 

@@ -18,6 +18,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from simulated import RIDERS
 
+from draftcell import __version__
 from draftcell.cell.link_texts import LinkTexts
 from draftcell.cell.relay import Event
 from draftcell.enforcer.gateway import Gateway
@@ -82,7 +83,9 @@ def test_a_signed_token_is_refused_or_gives_a_name_that_can_be_sent_and_saved(cr
 def test_an_impossible_message_from_a_peer_closes_its_link(message):
     machine = crowded_cell("flow", 1).primary()
     wire = Wire(machine, machine.node.accept_peer)
-    wire.tell(peer.encode(Greeting(VERSION, peer.Member("broken", 1), machine.verifier.fingerprint)))
+    wire.tell(
+        peer.encode(Greeting(VERSION, peer.Member("broken", 1), machine.verifier.fingerprint, release=__version__))
+    )
     wire.tell(peer.encode(message))
     assert str(wire.reason).startswith("not a message between servers")
 

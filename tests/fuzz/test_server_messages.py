@@ -8,6 +8,7 @@ from fuzz.rogues import EFFORT, Wire, crowded_cell, twisted
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from draftcell import __version__
 from draftcell.lab.shaper.uplink import Uplink
 from draftcell.lab.sim.world import World
 from draftcell.protocol import peer
@@ -59,7 +60,7 @@ def test_a_malformed_message_from_a_peer_closes_only_its_link(seed):
     for _ in range(1000):
         machine, _, data = rng.choice(rng.choice(list(heard.values())))
         wire = Wire(machine, machine.node.accept_peer)
-        greeting = Greeting(VERSION, peer.Member("broken", 1), machine.verifier.fingerprint)
+        greeting = Greeting(VERSION, peer.Member("broken", 1), machine.verifier.fingerprint, release=__version__)
         if rng.random() < 0.2:
             wire.tell(malformed(rng, greeting, greetings))
         else:

@@ -3,10 +3,10 @@ import re
 import subprocess
 import sys
 from importlib import import_module
-from importlib.metadata import version
 
 import pytest
 
+from draftcell import __version__
 from draftcell.cli.commands import COMMANDS
 from draftcell.net.credentials import Credentials
 
@@ -78,7 +78,7 @@ def test_bad_input_gets_one_line(draftcell, arguments, expected):
 
 
 def test_version(draftcell):
-    assert draftcell("--version").stdout.strip() == version("draftcell")
+    assert draftcell("--version").stdout.strip() == __version__
 
 
 def test_every_command_is_listed_and_has_an_example(draftcell):

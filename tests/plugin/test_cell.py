@@ -194,7 +194,7 @@ def test_the_fleets_hash_binds_a_folder_only_once_it_holds_text(tmp_path, monkey
         assert ("other trial replies than the fleet's" in fleet.log("a")) == served
 
 
-def test_recover_without_a_server_whose_engine_was_never_compared_ends_and_says_what_to_do(tmp_path, monkeypatch):
+def test_recover_without_a_server_whose_engine_was_never_compared_serves(tmp_path, monkeypatch):
     monkeypatch.setenv("PLANTED_DRIVER", "")
     with real_fleet(tmp_path, model=ModelSettings(name="plugin:planted:OnAnotherDriver", fixed_ms=10)) as fleet:
         for name in "abc":
@@ -203,6 +203,7 @@ def test_recover_without_a_server_whose_engine_was_never_compared_ends_and_says_
             path.unlink()
         for name in "ab":
             fleet.start(name)
-        until(lambda: fleet.run("status").stdout.count("compared with that of c:") >= 2)
+        fleet.opened()
         done = fleet.run("recover", "--without", "c")
-        assert (done.returncode, "Take c out of the fleet file" in done.stderr) == (1, True)
+        assert done.returncode == 0, done.stderr
+        asyncio.run(ride(fleet, 1, None, []))

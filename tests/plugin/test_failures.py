@@ -248,7 +248,7 @@ def test_the_loop_does_not_wait_for_a_long_prompt_to_be_counted(engine, learns):
         engine.order("parts waits")
         if learns == "as a guest":
             texts = GuestTexts(Prefill(verifier, VerifierCost(verifier.max_batch)))
-            extend = partial(texts.extend, 0, Excerpt(b"session", SLOW_TO_READ, 0, b"", None), 0.0)
+            extend = partial(texts.extend, 0, Excerpt(b"session", SLOW_TO_READ, 0, b""), 0.0)
             assert extend() is None
             engine.order("")
             await asyncio.to_thread(until, extend)

@@ -1,7 +1,10 @@
 """When a start pays for the engine's trial, counted in the batches that the engine runs."""
 
 import asyncio
+import json
+import zlib
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -12,7 +15,7 @@ from draftcell.models.plugin.verifier import PluginVerifier
 from draftcell.net.clock import RealClock
 from draftcell.protocol.greeting import Replies
 from draftcell.protocol.phone import Request
-from draftcell.server.trial import FILE_NAME, KeptReplies, TrialRecord
+from draftcell.server.trial import FILE_NAME, TrialRecord
 from draftcell.settings import ModelSettings
 
 WHOLE_TRIAL = range(100, 150)
@@ -136,39 +139,18 @@ def test_a_damaged_hash_of_the_fleet_counts_as_missing_and_never_as_another(serv
     assert "engine-replies is damaged" in caplog.text
 
 
-@pytest.mark.parametrize("had_hash", [False, True])
-def test_a_folder_whose_whole_fleet_had_the_hash_of_another_engine_waits_for_no_silent_server(server, had_hash):
-    kept = KeptReplies("an earlier fingerprint", fleet=1234567 * had_hash, agreed=1234567)
-    (server.folder / "engine-replies").write_bytes(kept.sealed())
-    agreement = started(server, ["c"])
-    assert (agreement.replies.fleet, not agreement.objection) == (0, had_hash)
+def test_the_fleets_hash_is_read_from_a_file_of_0_4_0(server):
+    own = started(server).replies.own
+    kept = json.loads((file := server.folder / "engine-replies").read_text()) | {"fleet": own, "agreed": own}
+    crc = zlib.crc32(msgspec.json.encode((kept["model"], own, own)))
+    file.write_text(json.dumps(kept | {"crc": crc}))
+    assert started(server).replies.fleet == own
 
 
-def started(server, silent):
-    """Its agreement, in a fleet where those servers do not answer."""
-
+def started(server):
     async def start():
         (await (trial := TrialRecord(server.folder)).load_verifier(server.settings, RealClock(), "a")).close()
         trial.save()
         return trial.agreement
 
-    agreement = asyncio.run(start())
-    agreement.awaited = lambda: silent
-    return agreement
-
-
-def test_a_hash_kept_on_one_servers_word_lets_no_other_engine_go_on_without_a_silent_server(server):
-    started(server, ["c"]).heard("b", Replies(1234567, 1234567, firm=True))
-    agreement = started(server, ["c"])
-    agreement.heard("b", Replies(agreement.replies.own, 0))
-    assert not agreement.replies.fleet
-    assert "compared with that of c" in agreement.objection
-
-
-@pytest.mark.parametrize("agree", [False, True])
-def test_a_folder_remembers_that_every_server_agreed_with_its_engine(server, agree):
-    first = started(server, [])
-    first.heard("b", Replies(first.replies.own if agree else 1234567, 0, doubt=True))
-    agreement = started(server, ["b"])
-    agreement.holds_text = lambda: True
-    assert (agreement.in_doubt, not agreement.objection) == (True, agree)
+    return asyncio.run(start())

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from simulated import LONG, Probe, events, running, target
 from warm import shared
 
+from draftcell import __version__
 from draftcell.lab.sim.machine import Hardware
 from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
@@ -167,7 +168,7 @@ def test_a_link_between_servers_that_opens_late_does_not_displace_a_newer_one():
     primary, standby, _ = sim.members()
     record = sim.record(0)
     late = sim.backhaul.dial(primary.host, sim.fleet.peer_url(sim.fleet.server(standby.name)), Probe(sim))
-    late.send(peer.encode(Greeting(VERSION, primary.member, primary.verifier.fingerprint)))
+    late.send(peer.encode(Greeting(VERSION, primary.member, primary.verifier.fingerprint, release=__version__)))
     sim.run_for(2)
     assert not late.open
     assert sim.record(0) == record

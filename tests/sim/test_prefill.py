@@ -465,15 +465,6 @@ def test_a_reply_that_no_helper_can_take_gets_its_error():
     assert (errors, len(failed)) == ([("bad_request", "s0")], 2)
 
 
-@pytest.mark.parametrize("cache", [False, True])
-def test_a_reply_that_standbys_of_the_last_release_refuse_to_check_gets_its_error(cache, monkeypatch):
-    sim, errors, request = with_one_sick_reply(cache, lend=False)
-    monkeypatch.setattr("draftcell.cell.node.Node._own", lambda node, cell: [])
-    fail_on(sim.primary(), request)
-    sim.run_for(7)
-    assert errors == [("bad_request", sim.primary().name)]
-
-
 def test_a_helpers_late_mask_costs_one_turn_and_moves_no_text(monkeypatch):
     sim, host = hosted_on_a_helper()
     (seat,) = (seat for seat in service(sim).scheduler.seats.by_number.values() if seat.running)

@@ -7,7 +7,6 @@ from simulated import LONG, Probe, events, running
 
 from draftcell.protocol import phone as wire
 from draftcell.protocol.limits import WHOLE_UPLINK
-from draftcell.protocol.shaper import Applied
 
 SEATS = 20
 SHORT = wire.Request("And the first train?", 1, 3)
@@ -52,20 +51,6 @@ def test_a_new_primary_of_a_full_cell_takes_no_share_from_a_phone_that_held_one(
     assert sim.stations[0].table.epoch > epoch
     assert not taken_away(sim, since_s)
     assert set(sim.stations[0].table.shares) == holders
-
-
-@pytest.mark.usefixtures("few_seats")
-def test_a_shaper_that_tells_its_shares_only_once_they_are_replaced_is_given_them_back(monkeypatch):
-    def as_the_last_release(serial, refusal, before, unbound, *_):
-        return Applied(serial, refusal, {} if refusal else before, unbound)
-
-    monkeypatch.setattr("draftcell.uplink.control_port.Applied", as_the_last_release)
-    sim, holders = full_cell(left=8)
-    table, epoch = sim.stations[0].table, sim.stations[0].table.epoch
-    sim.faults.inject("kill")
-    sim.run_until(lambda: table.epoch > epoch, 3, "the next primary's shares", step_s=0.001)
-    sim.run_for(0.01)
-    assert set(table.shares) == holders
 
 
 @pytest.mark.usefixtures("few_seats")

@@ -1,4 +1,4 @@
-"""Checking this server's engine against saved text that no hash goes with, as none of the last release's does.
+"""Checking this server's engine against saved text that no hash goes with, as none from before 0.4.0 does.
 
 The engine makes no token for a cell before some of its text is checked. One difference bars it while that session
 is kept. Once it has reproduced as many tokens as the trial replies have, its hash is the one that goes with the text.

@@ -13,7 +13,6 @@ from draftcell.cell.handover.lag import Delays
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
 from draftcell.engine.meter import CellMeter
-from draftcell.engine.recovery.bounds import MOVE_S
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role
@@ -135,9 +134,7 @@ class Cell:
         primary = self.replica.record.primary if self.replica.record else None
         others = [cell for cell in self._cells.values() if cell is not self and cell.taking(missed=primary)]
         room = 0 if runner.slow else resources.room(sum(len(cell.connections) for cell in others if not cell.serving))
-        guest = resources.lender.texts.cells[self.settings.id]
-        # A standby of the last release can use all of such a primary's helpers, and this one cannot.
-        cold = (resources.prefill.needed and guest.cold) or (resources.fleet.lend and guest.old)
+        cold = resources.prefill.needed and resources.lender.texts.cells[self.settings.id].cold
         return Condition(
             healthy, resources.draining, resources.seats(), len(self.connections), room, cold, lag_s, len(others)
         )
@@ -221,7 +218,7 @@ class Cell:
             doubted = prepare.slower or loop.runner.slow or self.condition().lacks(len(self.connections))
             if prepare.planned and doubted:
                 loop.runner.probe_again(now, loop.has_work)  # with none, it would never learn that it has become quick
-            waiting_for = self._get_ready(now) if prepare.planned else ""
+            waiting_for = self._lacking() if prepare.planned else ""
             pace = self._resources.prefill.pace
             if prepare.planned:
                 self._resources.prefill.queue.moving_until = now + ABSENT_S
@@ -231,17 +228,11 @@ class Cell:
             answer = reached, waiting_for, *times_s
             self.context.send(sender.name, peer.Prepared(prepare.cell, prepare.epoch, prepare.sync, *answer))
 
-    def _get_ready(self, now: float) -> str:
-        """Work towards taking the cell in a planned handover, and say what is still lacking.
-
-        The primary asks ten times a second for as long as it wants to hand over, and goes ahead once nothing is.
-        """
+    def _lacking(self) -> str:
+        """For a planned handover. The primary asks ten times a second, and goes ahead once nothing is."""
         role, runner = self.replica.role, self._resources.loop.runner
         if runner.slow:
             return "its verifier is slow"
-        guest = self._resources.lender.texts.cells[self.settings.id]
-        if not guest.may_take_over(self._resources.prefill.pace.tokens_s(0) * MOVE_S / 2, now):
-            return "it is still prefilling the sessions"
         return "" if isinstance(role, Primary) or role.in_step else "it is catching up"
 
     # From the phones.

@@ -3,9 +3,9 @@
 from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial
 
+from draftcell import __version__
 from draftcell.cell.agreement import Agreement
 from draftcell.cell.audit import Audit
-from draftcell.cell.canvass import SERIALS, Canvass
 from draftcell.cell.cell import Cell
 from draftcell.cell.former import FormerCandidates
 from draftcell.cell.handover.lag import Stalls
@@ -71,9 +71,8 @@ class Node:
         self._former = former or FormerCandidates()
         self._stored: dict[int, StoredRecord] = {}  # kept while a cell is out of the fleet file, which is no break
         self.copies = Copies(disk, clock, fleet.retention_s)
-        greeting = Greeting(VERSION, self.me, verifier.fingerprint)
+        greeting = Greeting(VERSION, self.me, verifier.fingerprint, release=__version__)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
-        self._canvass = Canvass(self._peers, verifier.max_batch_tokens)
         self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
         cost = VerifierCost(slots(verifier))
@@ -119,7 +118,7 @@ class Node:
 
     def compare_engines(self, agreement: Agreement) -> None:
         """Call before any link opens. From then on the verifier works only while the agreement has no objection."""
-        self._peers.agreement, agreement.awaited = agreement, self._canvass.awaited
+        self._peers.agreement = agreement
         agreement.holds_text = lambda: any(copy.table for copy in self.copies.values())
         self.resources.loop.runner.objection = lambda: agreement.objection
         agreement.auditing = self.resources.loop.auditing = Audit(
@@ -190,8 +189,8 @@ class Node:
     def status(self) -> ServerStatus:
         cells, found = [cell.status() for cell in self.cells.values()], self.concerns()
         problem = found[0].text if found and found[0].outage else ""
-        draining = self.resources.draining
-        return ServerStatus(self.me.name, self.me.start, draining, problem, cells, found, helping=self._helping())
+        draining, helping = self.resources.draining, self._helping()
+        return ServerStatus(self.me.name, self.me.start, draining, problem, cells, found, "", helping, __version__)
 
     def stored(self, cell_id: int) -> list[StoredSession] | None:
         """Every session of a cell that this server is serving."""
@@ -231,7 +230,6 @@ class Node:
         self.resources.stalls.tick(now, next_at)
         self._clock.call_at(next_at, self._tick)
         self._peers.tick(now, elapsed_s)
-        self._canvass.tick(now)
         self._listener.tick(now, elapsed_s)
         self._probes.tick(now, self.cells, self.resources.fleet)
         for cell in self.cells.values():
@@ -291,8 +289,6 @@ class Node:
             stock.starting = resources.starting()
             self._send(sender.name, stock)
             resources.loop.wake()
-        elif isinstance(message, Lent) and message.serial < SERIALS:
-            self._canvass.lent(sender.name, message, self._clock.time())
         elif (cell := self.cells.get(message.cell)) is not None:
             if isinstance(message, Offer | Lent):
                 resources.loop.catch_up()

@@ -18,7 +18,7 @@ from draftcell.protocol import peer
 from draftcell.protocol.greeting import Echo, Greeting, Replies, echoes, greetings
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.context import logger
-from draftcell.replication.timing import GIVE_UP_S, HEARTBEAT_S, LATE_S
+from draftcell.replication.timing import ABSENT_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.settings import Fleet
 
 REDIAL_S = 0.9 * HEARTBEAT_S  # so that each of a primary's calls may dial
@@ -30,7 +30,8 @@ POKE = peer.encode(None)
 SHARED_SETTINGS = ("servers", "cells", "standbys", "lend", "retention_s", "control", "prefixes")  # others may be local
 KEPT_TRIPS, STEADY_TRIPS = 8, 3
 MOST_DISPLACED = 1000
-OTHER_MODEL = "servers of one fleet must run the same model and protocol"
+OTHER_RELEASE = "servers of one fleet must run the same release of draftcell, and not {} beside {}"
+OTHER_MODEL = "servers of one fleet must run the same model"
 OTHER_REPLIES = "servers of one fleet must run engines that give the same replies"
 OTHER_FLEET = "servers of one fleet must share one record store: etcd, or one SQLite file on one machine"
 OTHER_PROCESS = "another process has this name, and answers at its address in the fleet file"
@@ -69,6 +70,7 @@ class Peers:
         self.network = network
         self._dialled_at: dict[str, float] = {}
         self._links = count(1)
+        self._compare_at = 0.0
         self.reload(fleet)
 
     def reload(self, fleet: Fleet) -> None:
@@ -92,8 +94,10 @@ class Peers:
         ours, sender = self.greeting, theirs.sender
         if theirs.to not in ("", ours.sender.name):
             return f"{ours.sender.name} answers at that address", f"it dialled {theirs.to}"
-        if (theirs.version, theirs.model) != (ours.version, ours.model):
-            return OTHER_MODEL, f"it runs {theirs.model} (protocol {theirs.version}), and this one {ours.model}"
+        if theirs.release != ours.release:
+            return OTHER_RELEASE.format(theirs.release, ours.release), f"it runs {theirs.release}"
+        if theirs.model != ours.model:
+            return OTHER_MODEL, f"it runs {theirs.model}, and this one {ours.model}"
         if theirs.fleet and ours.fleet != theirs.fleet:
             return OTHER_FLEET, f"it is of {theirs.fleet}, and this one of {ours.fleet}"
         if sender in self.displaced and sender != self.newest[sender.name][0]:
@@ -127,6 +131,7 @@ class Peers:
             outbound.send(outbound.texts.encode(message))
 
     def tick(self, now: float, elapsed_s: float) -> None:
+        self._compare_engines(now)
         for inbound in self.inbound.values():
             if now >= inbound.poke_at:
                 inbound.poke_at = inf
@@ -138,6 +143,15 @@ class Peers:
                 del self.outbound[name]
                 if outbound.expecting:
                     self.failed(name, "no answer in time")
+
+    def _compare_engines(self, now: float) -> None:
+        """A greeting's echo has the other server's hash. A link that is in use brings that anyway."""
+        self.agreement.review(self.fleet.server)
+        if now >= self._compare_at:
+            self._compare_at = now + ABSENT_S
+            for name in self.agreement.to_ask():
+                if name not in self.outbound:
+                    self._dial(name, lasting=False)
 
     def _dial(self, name: str, lasting: bool = True) -> "Outbound | None":
         server, now = self.fleet.server(name), self.clock.time()

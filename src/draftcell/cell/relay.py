@@ -32,7 +32,7 @@ from draftcell.replication.timing import ABSENT_S, ANSWER_S
 
 COUNT_BYTES = 4
 BRIDGED_S = 15.0  # for which a drain waits for bridged phones; a client gives one handshake 12 s
-NO_LINK = 0  # a standby of the last release only says that it has no link with this number
+NO_LINK = 0  # for an event that is about a phone, and none of its links
 
 openings = msgspec.msgpack.Decoder(tuple[Grant, str])
 

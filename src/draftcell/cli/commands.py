@@ -7,11 +7,11 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from importlib.metadata import version
 from pathlib import Path
 
 from cyclopts import App, CycloptsError, Group, config
 
+from draftcell import __version__
 from draftcell.errors import UserError
 from draftcell.extras import optional_imports
 from draftcell.tomlfile import read_toml
@@ -68,7 +68,7 @@ Any flag can also come from the environment, as `DRAFTCELL_FLEET` for `--fleet`,
 app = App(
     name="draftcell",
     help=HELP,
-    version=lambda: version("draftcell"),
+    version=__version__,
 )
 for title, commands in COMMANDS.items():
     group = Group.create_ordered(title)

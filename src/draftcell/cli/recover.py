@@ -8,7 +8,6 @@ from urllib.parse import urlencode
 
 from cyclopts import Parameter
 
-from draftcell.cell.agreement import awaits
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
 from draftcell.errors import UserError
 from draftcell.net.admin_client import AdminClient
@@ -82,11 +81,6 @@ async def _recover(admin: AdminClient, fleet: Fleet, cell: CellSettings, gone: l
         if view.serving and not any(name in gone or fleet.server(name) is None for name in awaited):
             outcome = "recovered" if asked else "nothing to recover"
             return f"{outcome}; {view.primary} leads epoch {view.epoch}, with {view.sessions:,} sessions"
-        if not view.serving and (uncompared := [name for name in gone if awaits(view.note, name)]):
-            raise UserError(
-                f"{view.primary} leads it, but makes no tokens until its engine is compared with that of"
-                f" {uncompared[0]}. Take {uncompared[0]} out of the fleet file and reload the servers, or start it"
-            )
         if time.monotonic() > deadline:
             raise UserError(view.note)
         if down := [server.name for server in seen.servers if not server.up]:

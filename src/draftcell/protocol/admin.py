@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import force_setattr
 
+from draftcell.protocol.greeting import UNNAMED_RELEASE
 from draftcell.protocol.phone import Count
 from draftcell.protocol.ranges import Erasing
 
@@ -73,6 +74,7 @@ class ServerStatus(Struct):
     concerns: list[Concern] = []  # worst first
     postponed: str = ""  # in the answer to a reload: what it will apply only later
     helping: bool = False  # other servers' sessions depend on its cache or its links, so a drain is not over
+    release: str = UNNAMED_RELEASE
 
 
 class Erasure(Struct, forbid_unknown_fields=True):

@@ -5,7 +5,8 @@ from msgspec import Struct
 
 from draftcell.protocol.peer import Member
 
-VERSION = 1
+VERSION = 2  # by which servers of 0.4.0 or older refuse all later ones
+UNNAMED_RELEASE = "0.4.0 or older"
 
 
 class Replies(Struct, array_like=True, frozen=True, gc=False):
@@ -18,15 +19,16 @@ class Replies(Struct, array_like=True, frozen=True, gc=False):
 
 
 class Greeting(Struct, array_like=True):
-    """The first message on a link."""
+    """The first message on a link. Fields are only ever added, so that any two releases can name each other."""
 
     version: int
     sender: Member
     model: str
     link: int = 0  # counts the sender's links, so that one that opens late cannot displace a newer one
     fleet: str = ""  # its id and record store, if the sender knows them
-    to: str = ""  # the server that it means to reach; the last release does not say
+    to: str = ""  # the server that it means to reach
     replies: Replies | None = None
+    release: str = UNNAMED_RELEASE
 
 
 class Echo(Struct, array_like=True, gc=False):

@@ -22,7 +22,6 @@ class Offer(Message):
     drafted_tokens: Count
     within_s: Seconds  # when to expect the verdicts
     sent_at: Seconds
-    hashes: bool = False  # its verdicts will come with hashes, unlike those of the last release
 
 
 class Excerpt(Struct, array_like=True, gc=False):
@@ -32,7 +31,7 @@ class Excerpt(Struct, array_like=True, gc=False):
     request: Request | None  # unless it has that
     start: Count
     tokens: bytes  # to the reply's end
-    whole: int | None = None  # the running hash of the reply up to there
+    whole: int = 0  # the running hash of the reply up to there
 
 
 class Warm(Message):
@@ -43,7 +42,7 @@ class Warm(Message):
     forget: list[bytes]
     claim: Amount  # the cache that the cell would need there if its primary were lost
     cold: bool  # another standby should take over first, since its cache is much warmer
-    sessions: Count | None = None  # that the cell counts on it to check; None from the last release
+    sessions: Count = 0  # that the cell counts on it to check
     most_sessions: Count | None = None  # for all cells, beyond which it would prefill too slowly in this one's failover
 
 
@@ -59,7 +58,6 @@ class Stock(Message):
     idle: bool = False  # it has no riders of its own
     leaving: bool = False
     prefixes: list[bytes] = []  # the keys of the first parts that it holds whole
-    hashes: bool = False  # as in an offer
     sessions: Count = 0  # that it checks for all other cells
     turns_s: Rate = 0.0  # that its verifier can give, with no drafts
     leaving_s: float = 0.0  # within which it should have nothing left to check, if it is leaving

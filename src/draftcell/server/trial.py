@@ -6,7 +6,6 @@ At every start the engine gives its trial replies, by which it is compared with 
 import logging
 import zlib
 from contextlib import suppress
-from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
@@ -21,7 +20,6 @@ from draftcell.models.base import Verifier
 from draftcell.models.load import PLUGIN, load_verifier, try_engine
 from draftcell.models.plugin.identity import files_of, identity
 from draftcell.models.plugin.interfaces import EngineError
-from draftcell.models.plugin.rehearsal import REQUESTS
 from draftcell.ports import Clock
 from draftcell.settings import ModelSettings
 from draftcell.storage.files import write_durably
@@ -41,7 +39,7 @@ class KeptReplies(Struct):
     model: str  # its fingerprint
     own: list[list[int]] = []  # at the last start. They only make the next one quicker.
     fleet: int = 0  # the hash of those that the saved text goes with
-    agreed: int = 0  # the last hash that every server of the fleet file was heard to share
+    agreed: int = 0  # unused, but the checksum of a file of 0.4.0 covers it
     crc: int = 0  # since a flipped bit would otherwise set this server apart from the fleet for good
 
     def checksum(self) -> int:
@@ -89,9 +87,8 @@ class TrialRecord:
         if found is not None and (kept is None or kept.crc != kept.checksum()):
             log.warning("%s is damaged, so the fleet's hash is learnt again", self._folder / REPLIES_FILE_NAME)
             kept = None
-        had_hash, agreed = (bool(kept.fleet), kept.agreed) if kept else (False, 0)
         if kept is None or kept.model != verifier.fingerprint:
-            kept = KeptReplies(verifier.fingerprint, agreed=agreed)
+            kept = KeptReplies(verifier.fingerprint)
         try:
             kept.own = await verifier.rehearse(kept.own)
         except EngineError as error:
@@ -102,15 +99,12 @@ class TrialRecord:
         if (content := kept.sealed()) != found:
             self._unsaved[REPLIES_FILE_NAME] = content
 
-        def keep(field: str, value: int) -> None:
-            setattr(kept, field, value)
+        def keep(fleet: int) -> None:
+            kept.fleet = fleet
             self._unsaved[REPLIES_FILE_NAME] = kept.sealed()
             self.save()
 
-        trials = list(zip(REQUESTS, kept.own, strict=True))
-        self.agreement = Agreement(
-            own, kept.fleet, partial(keep, "fleet"), trials, had_hash, agreed, partial(keep, "agreed")
-        )
+        self.agreement = Agreement(own, kept.fleet, keep)
 
     def _read(self, name: str) -> bytes | None:
         with suppress(OSError):

@@ -64,10 +64,9 @@ class ShareTable:
         self._context = context
         self._epoch = epoch  # as the shaper is told
         self._later: tuple[int, float] | None = None  # an epoch that the shaper has named, and when
-        self._asking = False  # for the last primary's shares, and sending none until they have come
+        self._asking: Callable[[float], object] | None = None  # awaits the last primary's shares, before any is sent
         self._network = network
         self._on_applied = on_applied
-        self._on_inherited: Callable[[float], object] | None = None
         self._link: Link | None = None
         self._dialled_at = self._sent_at = -float("inf")
         self._addresses: dict[str, str] = {}  # of the phones that have links
@@ -92,7 +91,7 @@ class ShareTable:
 
     def ask_first(self, on_inherited: Callable[[float], object]) -> None:
         """Call before the first tick. No table is sent until the shaper has been asked for the last primary's."""
-        self._asking, self._on_inherited = self.url is not None, on_inherited
+        self._asking = None if self.url is None else on_inherited
 
     def close(self) -> None:
         if self._link is not None:
@@ -146,8 +145,10 @@ class ShareTable:
             return
         self.heard_at = self._context.clock.time()
         if self._asking and not applied.later:
-            self._inherit(applied.before)
-            self._asking = False
+            self.inherited = applied.before or self.inherited
+            if applied.before:
+                self._asking(self.heard_at)
+            self._asking = None
             self._send(self.shares, self._addresses, whole=True)
         elif applied.refusal:
             if self._epoch <= applied.later < LAST_EPOCH and self._later is None:
@@ -158,7 +159,7 @@ class ShareTable:
             self.applied, self.trouble = applied.serial, ""
             if applied.serial == self._timed[0]:
                 self.delay_s = min((self.heard_at - self._timed[1]) / 2, self.delay_s + DELAY_CREEP_S)
-            self._inherit(applied.before)
+            self.inherited = applied.before or self.inherited
             self._unbound.update(phone for phone in applied.unbound if phone in self._addresses)
             self._on_applied()
 
@@ -166,14 +167,6 @@ class ShareTable:
         if not self.trouble:
             self._context.log(f"the shaper is not taking shares: {reason}")
         self._link, self.trouble = None, reason or "no reason given"
-
-    def _inherit(self, before: dict[str, int]) -> None:
-        """A shaper of the last release gives these only in answer to the first table."""
-        if before:
-            self.inherited = before
-            on_inherited, self._on_inherited = self._on_inherited, None
-            if on_inherited is not None:
-                on_inherited(self.heard_at)
 
     def _send(self, shares: dict[str, int], addresses: dict[str, str] | None = None, whole: bool = False) -> None:
         self.serial += 1

@@ -31,7 +31,7 @@ MOST_ASKED = 2  # hosts besides the neighbours, since offers cost the primary as
 LACKING = Verdict([], Finish.NOT_YET)
 
 
-def believed(hashes: list[int | None], lent: Lent) -> list[Verdict]:
+def believed(hashes: list[int], lent: Lent) -> list[Verdict]:
     """A verdict counts only for the text that it was computed from. Any other is as if the lender lacked the text."""
     return [
         Verdict(*verdict) if theirs == ours else LACKING
@@ -47,7 +47,7 @@ def _patience_s(offer: Offer | None) -> float:
 class Out:
     lender: Helper
     turns: list[Turn]
-    hashes: list[int | None]  # of the replies as they were sent
+    hashes: list[int]  # of the replies as they were sent
     sent_at: float
     until: float
     due: bool
@@ -97,7 +97,7 @@ class Borrower:
 
     def offered(self, lender: str, offer: Offer, now: float) -> None:
         shunned = now < self._shunned_until.get(lender, 0.0) or offer.within_s > RESERVE_S
-        if shunned or not offer.hashes or lender not in self._asked or not self._scheduler.ready(now):
+        if shunned or lender not in self._asked or not self._scheduler.ready(now):
             return
         helper = self._helpers.named(lender)
         helper.offered_at, helper.offered_slots = now, offer.slots
@@ -120,7 +120,7 @@ class Borrower:
         placement, helpers, seats = self._scheduler.placement, self._helpers, self._scheduler.seats.running()
         after_s, _ = hosting(placement.prefill.pace.batch_s, 0.0)
         due = placement.passed_on() & (self._scheduler.controller.waits_s(now) > after_s)
-        able = [h for h in helpers.up() if h.stock.hashes and now >= self._shunned_until.get(h.name, 0.0)]
+        able = [h for h in helpers.up() if now >= self._shunned_until.get(h.name, 0.0)]
         for helper in sorted(able, key=lambda helper: helper.stock.leaving) if due.any() else ():
             self._lend(helper, Room(most, helper.number, NO_LIMIT, due, due=True), now)
         served_at = self._scheduler.controller.served_at

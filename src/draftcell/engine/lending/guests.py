@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field
-from math import inf
 
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
@@ -16,31 +15,17 @@ KEPT_SWEEPS = 20  # with no poll and no loan. They are counted, since a pause or
 FINISHED_SWEEPS = 3  # the last verdict is asked for again if its primary hands over or is lost before saving it
 LIVE_S = 3.0  # after a turn that only this verifier could give
 MOST_TEXTS = 3 * MAX_SEATS  # for one cell
-POLLS = 3  # until a primary has acted on an answer
 
 
 @dataclass
 class GuestCell:
-    """Its texts, and what its primary last said.
-
-    A primary of the last release hands over once its helpers together hold the text, but their verdicts have no hash.
-    So a successor claims to be idle, which makes that primary send it all the text, and is ready when little is queued.
-    """
+    """Its texts, and what its primary last said."""
 
     texts: dict[bytes, CachedText] = field(default_factory=dict)
     poll: int = 0
     swept: int = 0  # the count of sweeps at that poll
     cold: bool = True
     sessions: int = 0  # that it counts on this verifier to check
-    old: bool = False  # its primary is of the last release
-    wanted_until: float = -inf  # by that primary, as its successor
-    wanted_polls: int = 0
-
-    def may_take_over(self, most_tokens: float, now: float) -> bool:
-        """Ask until the handover is made."""
-        self.wanted_until = now + STATUS_EVERY_S
-        queued = (text.missing() for text in self.texts.values() if text.rank < Rank.NONE)
-        return not (self.old and (self.wanted_polls < POLLS or sum(queued) > most_tokens))
 
 
 class GuestTexts:
@@ -72,7 +57,7 @@ class GuestTexts:
             return None
         text.tokens.frombytes(excerpt.tokens[overlap * TOKEN_BYTES :])
         text.told = max(text.told, length := excerpt.start + len(excerpt.tokens) // TOKEN_BYTES)
-        if excerpt.whole not in (None, hash_at(text.tokens, length)):
+        if excerpt.whole != hash_at(text.tokens, length):
             self.forget(cell, excerpt.session, now)
             return None
         return text
@@ -97,9 +82,7 @@ class GuestTexts:
         if warm.sessions == 0 and guest.sessions:
             for kept in guest.texts.values():
                 kept.live_until = 0.0
-        guest.poll, guest.swept, guest.cold, guest.sessions = warm.poll, self._sweeps, warm.cold, warm.sessions or 0
-        guest.old = warm.sessions is None
-        guest.wanted_polls = (guest.wanted_polls + 1) * (guest.old and now < guest.wanted_until)
+        guest.poll, guest.swept, guest.cold, guest.sessions = warm.poll, self._sweeps, warm.cold, warm.sessions
         for session in warm.forget:
             self.forget(warm.cell, session, now)
         for excerpt, rank, within_s in warm.orders:

@@ -92,7 +92,6 @@ class Lender:
         self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time(), warm.most_sessions)
         texts = self.texts.warm(warm, self._clock.time())
         stock = self.summary(warm.cell, sessions, leaving)
-        stock.idle |= self.texts.cells[warm.cell].wanted_polls > 0
         return replace(stock, poll=warm.poll, texts=texts, tokens_s=stock.tokens_s * working)
 
     def summary(self, cell: int, sessions: int, leaving: bool) -> Stock:
@@ -104,7 +103,7 @@ class Lender:
         stock = Stock(
             cell, 0, {}, prefill.pace.tokens_s(every), *cache, not sessions, leaving, prefill.cache.prefixes()
         )
-        stock.hashes, stock.sessions = True, every - self.texts.cells[cell].sessions
+        stock.sessions = every - self.texts.cells[cell].sessions
         stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.max_batch / self._cost.batch_s()
         stock.peak = prefill.budget.peak
         return stock

@@ -72,7 +72,7 @@ class Offers:
         if when < now:
             when = now + (when - now) % batch_s if planned_at > now else now
         within_s = borrower.round_trip_s + 2 * batch_s
-        offer = Offer(cell, slots, drafted, within_s, 0, hashes=True)
+        offer = Offer(cell, slots, drafted, within_s, 0)
         self._clock.call_at(when, partial(self._send_offer, server, borrower, offer))
 
     def hold_until(self, now: float) -> float:

@@ -30,7 +30,7 @@ class Holdings:
         self.turns_s: Floats = np.array([stock.turns_s for stock in stocks]).clip(1)
         # A loan waits for two batches. A helper that stays slow comes to expect it, and may be SLOW times slower still.
         quick = self.turns_s >= min(self.turns_s[0] / SLOW, placement.prefill.max_batch / (RESERVE_S / 2 / SLOW))
-        self.checkers: Flags = quick & [True, *(h.stock.hashes and h.name in lenders for h in helpers)]
+        self.checkers: Flags = quick & [True, *(h.name in lenders for h in helpers)]
         self.staying: Flags = self.checkers & ~self.leaving
 
         families = Counter(text.entry.parent for text in texts.values())

@@ -307,11 +307,9 @@ class Placement:
             self.hosted[seat] = lacks <= (top_up if helper.rank[seat] == Rank.NONE else 0)
 
     def lacking(self, helper: Helper, seat: int) -> None:
-        """The helper could not check a turn. A stand-in of the last release never will, so none is asked twice."""
+        """The helper could not check a turn."""
         helper.clear(seat)
         if seat in self.texts and self.host[seat] == helper.number:
-            if helper.name in self.stand_ins:
-                self._helpers.objectors.get(self.texts[seat].entry.key, set()).add(helper.name)
             self._unhost(seat)
 
     def pass_on(self, seat: int, session: Session, reason: str, now: float) -> bool:
