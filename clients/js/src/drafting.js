@@ -1,6 +1,6 @@
 // Runs the app's drafter one step at a time. A model has one cache, so a new run starts only once the last has
-// ended, even if that was for another reply.
-import { PhoneError } from "./error.js";
+// ended, even if that was for another reply. A drafter only saves time, so nothing waits for it, and one that fails is
+// left alone until the next reply.
 import { Rest } from "./rest.js";
 import { isCount } from "./wire.js";
 
@@ -9,8 +9,8 @@ const SLOWEST_PACE_US = 60e6;
 
 function checkGuesses(guesses) {
   const fits = (guess) => isCount(guess?.[0]) && guess[1] >= 0 && guess[1] <= 1;
-  if (!Array.isArray(guesses) || guesses.length === 0 || !guesses.every(fits)) {
-    throw new TypeError("a step must give one or more pairs of a token id and a confidence from 0 to 1");
+  if (!Array.isArray(guesses) || !guesses.every(fits)) {
+    throw new TypeError("a step must give a list of pairs of a token id and a confidence from 0 to 1");
   }
 }
 
@@ -47,7 +47,7 @@ export class Drafting {
   async wake() {
     if (this.#busy || !this.#drafter) return;
     this.#busy = true;
-    while (this.#run?.signal.aborted || (this.#session?.chain.wantsMore && !this.#run?.done && !this.rest.resting)) {
+    while (this.#run?.signal.aborted || this.#wanted) {
       const session = this.#session;
       const signal = this.#run?.signal ?? this.#abort.signal;
       try {
@@ -55,10 +55,23 @@ export class Drafting {
         else await this.#draftOne(session, signal);
       } catch (cause) {
         // A drafter may answer its signal by throwing, as fetch does.
-        if (!signal.aborted) session.abandon(new PhoneError("drafter", `the drafter failed: ${cause}`, { cause }));
+        if (signal.aborted) continue;
+        session.drafterError = new Error("the drafter has failed, so this reply goes on without it", { cause });
+        console.warn(session.drafterError.message, cause);
       }
     }
     this.#busy = false;
+  }
+
+  /** Turns that pass while a drafter is still loading are not held against it. */
+  turned(turnMs, won) {
+    if (!this.#drafter?.loading) this.rest.turned(turnMs, won);
+  }
+
+  get #wanted() {
+    const session = this.#session;
+    const able = !this.#run?.done && !this.rest.resting && !this.#drafter.loading;
+    return able && session && !session.drafterError && session.chain.wantsMore;
   }
 
   async #endRun() {

@@ -34,6 +34,16 @@ export class Reply extends EventTarget {
     return this.#session.refusal;
   }
 
+  /** How many of the final tokens this phone had sent as drafts. */
+  get accepted() {
+    return this.#session.accepted;
+  }
+
+  /** Null, unless the drafter has failed. Its `cause` is what the drafter threw. */
+  get drafterError() {
+    return this.#session.drafterError;
+  }
+
   cancel() {
     this.#session.abandon();
   }

@@ -17,6 +17,8 @@ export class Session extends EventTarget {
   finish = null;
   error = null;
   refusal = null;
+  drafterError = null;
+  accepted = 0;
 
   #ticket;
   #drafting;
@@ -168,9 +170,11 @@ export class Session extends EventTarget {
       return;
     }
     const fresh = ack.tokens.slice(known);
-    if (fresh.length > 0) this.#progressAt = performance.now();
-    if (fresh.length > 0 && this.#orderedAt !== null) {
-      this.#drafting.rest.turned(performance.now() - this.#orderedAt, this.chain.won(fresh));
+    if (fresh.length > 0) {
+      const won = this.chain.won(fresh);
+      this.accepted += won;
+      this.#progressAt = performance.now();
+      if (this.#orderedAt !== null) this.#drafting.turned(this.#progressAt - this.#orderedAt, won);
     }
     if (!this.chain.commit(fresh)) this.#drafting.restart(this);
     if (ack.finish !== 0) {

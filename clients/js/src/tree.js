@@ -32,7 +32,7 @@ export class Tree {
   /** The likeliest line of guesses. */
   get draft() {
     const path = [];
-    for (let answer; (answer = this.#answers.get(`${path}`));) path.push(answer.guesses[0][0]);
+    for (let best; (best = this.#answers.get(`${path}`)?.guesses[0]);) path.push(best[0]);
     return path;
   }
 

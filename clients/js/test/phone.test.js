@@ -276,18 +276,42 @@ test("a slow drafter's stale token is dropped, and its runs never overlap", asyn
 });
 
 const BROKEN_DRAFTERS = {
-  throws: () => assert.fail("out of memory"),
-  async *"gives no token id"() {
-    yield 1.5;
-  },
+  throws: { draft: () => assert.fail("out of memory") },
+  "gives no token id": { draft: () => [1.5].values() },
+  "rejects with nothing": { guess: () => Promise.reject() },
+  "gives no list": { guess: () => null },
 };
-for (const [name, draft] of Object.entries(BROKEN_DRAFTERS)) {
-  test(`a drafter that ${name} ends the reply, and keeps what was final`, (t) =>
-    new Script(t, { draft }).run(...admitted(), ack(A, 0, [10], 1), sent({ type: "Leave" }), outcome("drafter"), {
-      check: "tokens",
-      final: [10],
-    }));
+const IDLE_DRAFTERS = {
+  "has no guess": { guess: () => [] },
+  "has no token": { draft: () => [].values() },
+  "never answers": { guess: () => new Promise(() => {}) },
+};
+for (const [name, drafter] of Object.entries({ ...BROKEN_DRAFTERS, ...IDLE_DRAFTERS })) {
+  test(`a reply goes on with a drafter that ${name}`, async (t) => {
+    const warn = t.mock.method(console, "warn", () => {});
+    const script = new Script(t, drafter);
+    await script.run(...admitted(), ack(A, 0, [10], 1), ack(A, 1, [11], 1), sent(), outcome("running"));
+    await script.run({ check: "tokens", final: [10, 11], draft: [] });
+    assert.equal(script.reply.drafterError !== null, name in BROKEN_DRAFTERS);
+    assert.equal(warn.mock.callCount(), Number(name in BROKEN_DRAFTERS));
+  });
 }
+
+test("a drafter is asked again after an empty guess, what it had is sent, and its wins are counted", async (t) => {
+  const script = new Script(t, { guess: (_, tokens, path) => (tokens.length === 2 && !path.length ? [[12, 1]] : []) });
+  await script.run(...admitted(), ack(A, 0, [10], 4), sent(), ack(A, 1, [11], 4), sent({ tokens: [12] }));
+  await script.run(ack(A, 2, [12, 13, 14]));
+  assert.equal(script.reply.accepted, 1);
+});
+
+test("a drafter that failed is tried again in the next reply", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  let calls = 0;
+  const script = new Script(t, { guess: () => (calls++ ? [[11, 1]] : assert.fail("out of memory")) });
+  const second = (step) => ({ ...step, message: { ...step.message, ticket: 2 } });
+  await script.run(...admitted(), ack(A, 0, [10], 1), { do: "cancel" }, ASK, sent({ type: "Leave" }, { type: "Ask" }));
+  await script.run(second(admit(A)), second(ack(A, 0, [10], 1)), sent({ tokens: [11] }));
+});
 
 test("input beyond a limit is refused by name, before any dial", async (t) => {
   const { phone, dialled } = new Script(t);
