@@ -82,6 +82,14 @@ class Markers:
             done = end
         return "".join(parts) + escaped[done:].translate(table)
 
+    def published(self) -> list[dict[str, Any]]:
+        """Each marker's spelling, whether it shows no text, and whether a normaliser may make it of other spellings."""
+        normalised = self._tokenizer.normalizer is not None
+        return [
+            {"spelling": token.content, "control": number in self._controls, "loose": normalised and token.normalized}
+            for number, token in sorted(self._markers.items())
+        ]
+
     def count(self, prompt: str) -> Counter[int]:
         return Counter(number for number, _, _ in self._find(prompt))
 

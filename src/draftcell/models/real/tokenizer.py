@@ -14,6 +14,7 @@ from transformers import AutoTokenizer, PreTrainedTokenizerFast
 from transformers.convert_slow_tokenizer import bytes_to_unicode
 
 from draftcell.errors import UserError
+from draftcell.models.published import TEXT_FILE, TOKENIZER_FILE, ChatRules, text_file
 from draftcell.models.real.files import ModelFiles
 from draftcell.models.real.markers import BYTE_PIECE, Markers
 from draftcell.models.text import ChatMessage, Tool, ToolCall, reply_text
@@ -115,6 +116,18 @@ class RealText:
         opening = [] if skipped or self._opens(tokens) else self._opening
         tokens = opening + tokens or [self._blank]
         return tokens, [min(len(opening) + cut, len(tokens) - 1) for cut in cuts]
+
+    def published(self) -> dict[str, bytes]:
+        library = self._library
+        rules = ChatRules(
+            template=library.get_chat_template() if library.chat_template else None,
+            template_with_tools=library.get_chat_template(tools=[]) if self._template_has_tools else None,
+            variables=library.special_tokens_map,
+            markers=self._markers.published(),
+            opening="".join(library.convert_ids_to_tokens(self._opening)),
+        )
+        vocabulary = max(self._pieces, default=0) + 1
+        return {TEXT_FILE: text_file(self, vocabulary, rules), TOKENIZER_FILE: self._core.to_str().encode()}
 
     def _check_pieces(self, tokens: list[int]) -> None:
         """A reply is shown, cut and constrained token by token, which gives the library's text only for some decoders.

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping, Sequence
 
+from draftcell.models.published import TEXT_FILE, ChatRules, text_file
 from draftcell.models.text import ChatMessage, Tool
 from draftcell.models.tools import spelled_out
 
@@ -26,6 +27,10 @@ class Words:
         return (
             "".join(f"{message.role}: {message.content}\n" for message in spelled_out(messages, tools)) + "assistant:"
         )
+
+    def published(self) -> dict[str, bytes]:
+        template = "{% for message in messages %}{{ message.role }}: {{ message.content }}\n{% endfor %}assistant:"
+        return {TEXT_FILE: text_file(self, VOCABULARY, ChatRules(template))}
 
     def count(self, prompt: str) -> int:
         """The stand-in hashes a prompt's bytes and never splits it, so this is a typical tokenizer's count."""
