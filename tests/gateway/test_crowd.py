@@ -15,6 +15,7 @@ def test_a_health_check_behind_a_crowd_is_answered_in_a_few_turns_of_the_loop():
 
     async def scene():
         async with serving() as (_, sdk):
+            await sdk.completions.create(model="hash", prompt="Once")  # so that the check need not dial the cell
             with ExitStack() as callers:
                 address = sdk.base_url.host, sdk.base_url.port
                 *_, last = (callers.enter_context(socket.create_connection(address)) for _ in range(100))

@@ -25,6 +25,10 @@ USER = {"role": "user", "content": "Next train?"}
         {"reasoning_effort": "high"},
         {"modalities": ["audio"]},
         {"store": True},
+        {"service_tier": "priority"},
+        {"service_tier": "flex"},
+        {"verbosity": "low"},
+        {"prompt_cache_options": {"prewarm": True}},
         {"made_up": False},
         {"prompt": "is for the other route"},
         {"temperature": "hot"},
@@ -55,6 +59,26 @@ async def test_defaults_labels_and_nulls_change_nothing():
         for fields in ({}, usual):
             await sdk.chat.completions.create(**CHAT, seed=1, extra_body=fields)
         assert asked(cell) == [wire.Request("user: Next train?\nassistant:", 1, 256)] * 2
+
+
+@in_loop
+async def test_cache_hints_and_stated_defaults_change_nothing():
+    part = {"type": "text", "text": "Next train?", "prompt_cache_breakpoint": {"mode": "explicit"}}
+    hints = {"prompt_cache_retention": "24h", "prompt_cache_options": {"mode": "implicit", "ttl": "30m"}}
+    usual = {"service_tier": "auto", "verbosity": "medium", "reasoning_effort": "none"}
+    async with serving() as (cell, sdk):
+        await sdk.chat.completions.create(model="hash", messages=[USER | {"content": [part]}], seed=1, **hints, **usual)
+        assert asked(cell) == [wire.Request("user: Next train?\nassistant:", 1, 256)]
+
+
+@pytest.mark.parametrize(
+    "said", ["a \ud83d", "\ude86 b", "\ud83d🚆\ude86", "\\ud83d", "\\\ud83d", "\\ud83d\ude86"], ids=ascii
+)
+@in_loop
+async def test_half_an_emoji_becomes_a_replacement_character(said):
+    async with serving() as (cell, sdk), raw(sdk, "completions", json={"prompt": said}) as response:
+        assert response.status == 200
+        assert cell.requests[0].text == said.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
 @in_loop

@@ -6,8 +6,10 @@ from collections.abc import AsyncIterator, Container
 
 import msgspec
 
-from draftcell.client import Reply
+from draftcell.client import ClientError, Reply
 from draftcell.gateway.bodies import Body, ChatBody, StreamOptions
+from draftcell.gateway.errors import from_client
+from draftcell.gateway.events import event
 from draftcell.models.tools import Delta
 from draftcell.protocol.phone import Finish
 
@@ -43,20 +45,24 @@ class Answer:
         kind = "chat.completion" if self._chat else "text_completion"
         return {**self._head, "object": kind, "choices": [choice], "usage": self._usage()}
 
-    async def chunks(self, options: StreamOptions) -> AsyncIterator[Json]:
+    async def events(self, options: StreamOptions) -> AsyncIterator[bytes]:
         role = {"role": "assistant"}
 
-        def chunk(piece: Delta, finish_reason: str | None) -> Json:
+        def chunk(piece: Delta, finish_reason: str | None) -> bytes:
             content: Json = {"delta": role | self._delta(piece)} if self._chat else {"text": piece.text}
             role.clear()
             usage = {"usage": self._usage()} if options.include_usage and options.continuous_usage_stats else {}
-            return {**self._head, "choices": [_choice(content, finish_reason)], **usage}
+            return event({**self._head, "choices": [_choice(content, finish_reason)], **usage})
 
         async for piece in self._pieces():
             yield chunk(piece, None)
         yield chunk(Delta(""), self._finish_reason())
         if options.include_usage:
-            yield {**self._head, "choices": [], "usage": self._usage()}
+            yield event({**self._head, "choices": [], "usage": self._usage()})
+        yield b"data: [DONE]\n\n"
+
+    def failure(self, error: ClientError) -> bytes:
+        return event(from_client(error).body)
 
     async def _pieces(self) -> AsyncIterator[Delta]:
         async for text in self._reply.text():

@@ -16,12 +16,12 @@ from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
 from draftcell.client import Client, ClientError, RequestError, UnavailableError
-from draftcell.client.patience import awake_timeout
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
-from draftcell.gateway.answers import Answer, Json
+from draftcell.gateway.answers import Answer
 from draftcell.gateway.bodies import Body, ChatBody, CompletionBody, Move
 from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
+from draftcell.gateway.events import stream
 from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.listener import listen
 from draftcell.gateway.pool import SEAT_WITHIN_S, Pool
@@ -32,9 +32,7 @@ from draftcell.protocol.requests import TOO_LONG, objection
 
 MAX_BODY_BYTES = 1 << 20  # the longest prompt fits, however its JSON is escaped
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
-READER_PATIENCE_S = 30.0
 SHUTDOWN_S = 1.0
-STREAM_HEADERS = {"Content-Type": "text/event-stream", "Cache-Control": "no-cache"}
 
 
 class Gateway:
@@ -113,6 +111,8 @@ class Gateway:
 
     async def _health(self, http: web.Request) -> web.Response:
         self._check_open()
+        if not await self._pool.reaches_cell():  # no reason is given, since this route needs no key
+            raise UnavailableError("no primary of the cell takes this gateway's phones")
         return web.Response(text="ok\n")
 
     async def _models(self, http: web.Request) -> web.Response:
@@ -187,29 +187,5 @@ class Gateway:
                 raise from_client(error, body.grammar_field()) from None
             answer = Answer(reply, body, self._name, prompt_tokens, self._text.controls.values())
             if body.stream:
-                return await _stream(http, answer.chunks(body.stream_options))
+                return await stream(http, answer.events(body.stream_options), answer.failure)
             return web.json_response(await answer.whole())
-
-
-async def _stream(http: web.Request, chunks: AsyncIterator[Json]) -> web.StreamResponse:
-    """Only `data:` events are sent. The `openai` SDK fails on a keep-alive comment in a stream that has ids."""
-    response = web.StreamResponse(headers=STREAM_HEADERS)
-
-    async def send(data: bytes) -> None:
-        async with awake_timeout(READER_PATIENCE_S):
-            await response.write(b"data: " + data + b"\n\n")
-
-    with contextlib.suppress(ConnectionError, TimeoutError):
-        await response.prepare(http)
-        try:
-            async for chunk in chunks:
-                await send(msgspec.json.encode(chunk))
-        except ClientError as error:
-            await send(msgspec.json.encode(from_client(error).body))
-        else:
-            await send(b"[DONE]")
-            return response
-    # A clean end would pass for a finished reply, so the body is left unfinished.
-    if http.transport is not None:
-        http.transport.close()
-    return response

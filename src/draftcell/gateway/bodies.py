@@ -17,6 +17,16 @@ from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import Decoding, Request
 
 ANY_SEED = -1  # as in vLLM and llama.cpp
+# An escaped backslash and a surrogate pair are kept. What is left is half of a pair.
+SURROGATES = re.compile(rb"(\\\\|\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2})|\\ud[89a-f][0-9a-f]{2}", re.IGNORECASE)
+
+
+def _decode(data: bytes) -> dict[str, Any]:
+    """JavaScript can cut a string inside an emoji. That half becomes U+FFFD, as it does in a browser's `TextEncoder`.
+
+    An error would end the conversation for good, since the app sends the same history with every turn.
+    """
+    return msgspec.json.decode(SURROGATES.sub(lambda found: found[1] or rb"\ufffd", data), type=dict[str, Any])
 
 
 class Move(Strict):
@@ -27,6 +37,15 @@ class StreamOptions(Strict):
     include_usage: bool | None = None
     continuous_usage_stats: bool | None = None
     include_obfuscation: Literal[False] | None = None
+
+
+class CacheOptions(Strict):
+    """Hints, which change no reply. `prewarm` would ask for no reply at all."""
+
+    mode: str | None = None
+    ttl: str | None = None
+    comparison_response_id: None = None
+    prewarm: Literal[False] | None = None
 
 
 class Body(Strict, kw_only=True):
@@ -42,10 +61,11 @@ class Body(Strict, kw_only=True):
     stop: str | tuple[str, ...] = ()
     stream: bool = False
     stream_options: StreamOptions = field(default_factory=StreamOptions)
+    prompt_cache_options: CacheOptions | None = None
 
     @classmethod
     def parse(cls, data: bytes) -> Self:
-        fields = acted_on(msgspec.json.decode(data, type=dict[str, Any]), cls.__struct_fields__)
+        fields = acted_on(_decode(data), cls.__struct_fields__)
         if isinstance(messages := fields.get("messages"), list):
             fields["messages"] = list(map(without_blanks, messages))
         try:

@@ -6,7 +6,7 @@ from typing import Any
 from draftcell.gateway.errors import bad_field
 
 # These say who is asking, or how to cache.
-LABELS = {"user", "metadata", "safety_identifier", "prompt_cache_key", "request_id", "service_tier"}
+LABELS = {"user", "metadata", "safety_identifier", "request_id", "prompt_cache_key", "prompt_cache_retention"}
 
 # As `model`, these ask for whichever model the cell has. The manual's examples say "hash".
 ANY_MODEL = {"", "any", "default", "draftcell", "hash"}
@@ -14,6 +14,9 @@ ANY_MODEL = {"", "any", "default", "draftcell", "hash"}
 # The defaults of OpenAI's and vLLM's other fields, which some libraries always send.
 DEFAULTS: dict[str, tuple[object, ...]] = {
     "n": (1,),
+    "service_tier": ("auto", "default"),  # a cell has one tier
+    "verbosity": ("medium",),
+    "reasoning_effort": ("none",),
     "best_of": (1,),
     "echo": (False,),
     "suffix": ("",),

@@ -17,6 +17,7 @@ class Strict(Struct, kw_only=True, forbid_unknown_fields=True):
 class Part(Strict):
     type: Literal["text"]
     text: str
+    prompt_cache_breakpoint: dict[str, Any] | None = None  # a hint; the cell caches every turn
 
 
 class CalledFunction(Strict):

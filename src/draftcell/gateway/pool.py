@@ -4,11 +4,11 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import ExitStack, asynccontextmanager, nullcontext
+from contextlib import ExitStack, asynccontextmanager, nullcontext, suppress
 from http import HTTPStatus
 from typing import TypeVar
 
-from draftcell.client import Client, DeniedError, RefusedError, UnavailableError
+from draftcell.client import Client, ClientError, DeniedError, RefusedError, UnavailableError
 from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import TOKEN_DENIED
 from draftcell.gateway.errors import ApiError
@@ -17,6 +17,7 @@ from draftcell.protocol.limits import TOO_OFTEN
 
 RETRY_BUSY_S = 1.0
 DENIED_REST_S = 5.0
+PROBE_S = 3.0  # long enough to dial, or to see most failovers through
 SEAT_WITHIN_S = 1.0  # a short refusal, as for a phone that has just sent long prompts, is not worth a 429
 
 T = TypeVar("T")
@@ -39,6 +40,23 @@ class Pool:
         self._most_waiting = most_waiting
         self._wait_s = wait_s
         self._waiting = 0
+        self._probe: asyncio.Task[None] | None = None
+
+    async def reaches_cell(self) -> bool:
+        """Whether a serving primary has let one of the phones in. Idle phones do not dial, so one is made to."""
+        if not self._linked():
+            if self._probe is None or self._probe.done():
+                self._probe = asyncio.create_task(self._dial())
+            await asyncio.shield(self._probe)
+        return self._linked()
+
+    def _linked(self) -> bool:
+        return any(client.primary for client in self._clients)
+
+    async def _dial(self) -> None:
+        with suppress(TimeoutError, ClientError, ApiError):
+            async with awake_timeout(PROBE_S):
+                await self.run("", Client.prefixes)
 
     async def run(self, text: str, ask: Callable[[Client], Awaitable[T]]) -> T:
         """On one phone after another, while the trouble is that phone's own.
