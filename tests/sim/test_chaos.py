@@ -19,7 +19,7 @@ def test_a_storm(seed):
 def test_most_seeds_judge_every_wait_and_some_seat_hundreds(monkeypatch):
     runs, pressed = [], []
     monkeypatch.setattr(Storm, "_run", lambda storm, run: runs.append((storm.outcome.seed, run)))
-    monkeypatch.setattr(Storm, "_press", lambda storm, pressure: pressed.append(storm.outcome.fleet))
+    monkeypatch.setattr(Storm, "_press", lambda storm, pressure: pressed.append(storm.fleet))
     for seed in range(1000):
         run_seed(seed)
     monkeypatch.undo()
@@ -89,6 +89,5 @@ def test_a_script_catches_a_planted_bug_that_few_seeds_reach(bug, script):
         script()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each recovery begins in a second of its own")
-def test_many_recoveries_in_a_fleets_first_seconds_keep_its_clock_behind_its_age():
+def test_many_recoveries_in_a_fleets_first_seconds_expire_nothing_early():
     assert run_seed(9202027, only="first").failure == ""

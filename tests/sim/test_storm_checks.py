@@ -7,6 +7,7 @@ from simulated import Probe, running
 
 from draftcell.cell.node import Node
 from draftcell.lab.sim.custody import Custody
+from draftcell.lab.sim.disk import CellContents
 from draftcell.lab.sim.erasing import EraseCommand
 from draftcell.lab.sim.lasting import Lasting
 from draftcell.lab.sim.operations import retire
@@ -57,7 +58,19 @@ def test_an_expired_session_that_comes_back_is_caught():
 
 def test_text_that_never_expires_is_caught(monkeypatch):
     _, custody = in_custody(retention_s=15)
-    monkeypatch.setattr(Table, "expire", lambda table, mark: None)
+    monkeypatch.setattr(Table, "expire", lambda *_: None)
+    with pytest.raises(ViolationError, match="which nobody has used"):
+        custody.await_expiry()
+
+
+def test_expired_text_that_stays_in_a_file_is_caught(monkeypatch):
+    def keep_all(contents, change):
+        contents.archived |= {piece.session: piece for piece in change.added}
+
+    sim, custody = in_custody(retention_s=15)
+    folder = sim.members()[-1].folder
+    folder.archive(0).archived = {each.id: each.piece(0) for each in sim.primary().node.copies[0].table.in_memory()}
+    monkeypatch.setattr(CellContents, "change", keep_all)
     with pytest.raises(ViolationError, match="every session had expired a minute before"):
         custody.await_expiry()
 

@@ -16,6 +16,7 @@ from rich.progress import track
 
 from draftcell.errors import UserError
 from draftcell.lab.sim.chaos import CROWD, FLEETS, Outcome, run_seed
+from draftcell.lab.sim.findings import Harm
 
 
 def chaos(
@@ -72,7 +73,16 @@ def chaos(
         f"{judged:.0%} of the seeds judged every wait, also during faults. {crowded:.1%} seated {CROWD} phones or more "
         f"in one cell, and the most was {max(outcome.most_seated for outcome in outcomes):,}."
     )
+    _print_findings(outcomes)
     sys.exit(1 if failed else 0)
+
+
+def _print_findings(outcomes: list[Outcome]) -> None:
+    kinds = Counter(failure.kind for outcome in outcomes for failure in outcome.failures)
+    print("Failures of text: " + ", ".join(f"{kinds[harm]:,} {harm}" for harm in Harm))
+    print(f"Others: {kinds['unsafe']:,} unsafe, {kinds['crash']:,} crashed, {kinds['late']:,} late")
+    for excuse, sessions in sum((outcome.excused for outcome in outcomes), Counter[str]()).most_common():
+        print(f"Excused for {sessions:,} sessions: {excuse}")
 
 
 def _runs(seeds: range, jobs: int | None, only: str | None) -> Iterator[Outcome]:
@@ -83,6 +93,7 @@ def _runs(seeds: range, jobs: int | None, only: str | None) -> Iterator[Outcome]
 
 def _shown(outcome: Outcome, file: BinaryIO) -> Outcome:
     file.write(msgspec.json.encode(outcome) + b"\n")
-    if outcome.failure:
-        print(f"seed {outcome.seed}, fleet {outcome.fleet}: {outcome.failure}", flush=True)
+    for failure in outcome.failures:
+        kind = f"TEXT {failure.kind}" if failure.kind in list(Harm) else failure.kind
+        print(f"seed {outcome.seed}, fleet {failure.fleet}: {kind}: {failure.what}", flush=True)
     return outcome

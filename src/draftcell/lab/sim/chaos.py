@@ -29,7 +29,7 @@ from draftcell.lab.sim.pressures import PRESSURES, Pressure
 from draftcell.lab.sim.strikes import Strikes
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.wavering import WaveringTrial
-from draftcell.lab.sim.world import ViolationError
+from draftcell.lab.sim.world import LateError, ViolationError
 from draftcell.replication import catch_up
 from draftcell.replication import session_log as copy
 from draftcell.settings import ControlSettings, PolicyName
@@ -83,16 +83,26 @@ WAVERING_RUNS = {
 FLEETS = ("first", "second", "third", "wavering", *(draw.__name__ for draw in PRESSURES))
 
 
+class Failure(Struct):
+    fleet: str
+    kind: str  # a `Harm` to text, "unsafe" for any other rule of safety, "late", or "crash"
+    what: str
+
+
 class Outcome(Struct):
     seed: int
-    failure: str = ""
+    failures: list[Failure] = []  # one at most for each fleet
+    excused: Counter[str] = Counter()  # sessions, by what no design could have done better
     faults: Counter[str] = Counter()
     epochs: int = 0
     checks: int = 0  # admissions and acks that were checked against the disks
     simulated_s: float = 0.0
     waits_judged: bool = False  # every wait of a run was held to the promises, also during its faults
     most_seated: int = 0  # in one cell at once
-    fleet: str = ""  # the last that ran, which is the one that failed
+
+    @property
+    def failure(self) -> str:
+        return self.failures[0].what if self.failures else ""
 
 
 def run_seed(seed: int, narrate: Callable[[str], object] | None = None, only: str | None = None) -> Outcome:
@@ -103,10 +113,6 @@ def run_seed(seed: int, narrate: Callable[[str], object] | None = None, only: st
     log.setLevel(logging.INFO if narrate else logging.CRITICAL)
     try:
         storm.run(only)
-    except ViolationError as error:
-        storm.outcome.failure = str(error)
-    except Exception:
-        storm.outcome.failure = traceback.format_exc(limit=-4)
     finally:
         log.removeHandler(handler)
         log.setLevel(level)
@@ -115,7 +121,8 @@ def run_seed(seed: int, narrate: Callable[[str], object] | None = None, only: st
 
 class Storm:
     def __init__(self, seed: int, narrate: Callable[[str], object] | None) -> None:
-        self.outcome = Outcome(seed, faults=Counter())
+        self.outcome = Outcome(seed, faults=Counter(), excused=Counter())
+        self.fleet = ""  # that is running
         self.trial: Trial | None = None
         self._narrate = narrate
         self._rng = random.Random(f"storm/{seed}")
@@ -127,23 +134,30 @@ class Storm:
     def run(self, only: str | None = None) -> None:
         """Each fleet has a random stream of its own, so it runs alone just as it does among the others."""
         if only in (None, "first"):
-            self._begin("first")
-            self._run(Run(orderly=self._rng.random() < 0.15))
+            self._try("first", partial(self._run, Run(orderly=self._rng.random() < 0.15)))
         for name, runs in ("second", SECOND_RUNS), ("third", THIRD_RUNS), ("wavering", WAVERING_RUNS):
             self._rng = random.Random(f"{name}/{self.outcome.seed}")
             if (run := self._rng.choices(list(runs), list(runs.values()))[0]) and only in (None, name):
-                self._begin(name)
-                self._run(run)
+                self._try(name, partial(self._run, run))
         weights = [*PRESSURES.values(), 1 - sum(PRESSURES.values())]
         (drawn,) = random.Random(f"pressure/{self.outcome.seed}").choices([*PRESSURES, None], weights)
         for draw in PRESSURES:
             if (draw is drawn and only is None) or draw.__name__ == only:
-                self._begin(draw.__name__)
-                self._press(draw(random.Random(f"{draw.__name__}/{self.outcome.seed}")))
+                pressure = draw(random.Random(f"{draw.__name__}/{self.outcome.seed}"))
+                self._try(draw.__name__, partial(self._press, pressure))
 
-    def _begin(self, fleet: str) -> None:
-        self.trial, self.outcome.fleet = None, fleet
+    def _try(self, fleet: str, run: Callable[[], object]) -> None:
+        """A failure ends only its own fleet, so a late wait in one cannot hide lost text in the next."""
+        self.trial, self.fleet = None, fleet
         self.say(f"Fleet: {fleet}")
+        try:
+            run()
+        except ViolationError as error:
+            self.outcome.failures.append(Failure(fleet, error.kind, str(error)))
+        except Exception:
+            self.outcome.failures.append(Failure(fleet, "crash", traceback.format_exc(limit=-4)))
+        if self.trial is not None:
+            self.outcome.excused.update({str(excuse): len(each) for excuse, each in self.trial.excused.items()})
 
     def _run(self, run: Run) -> None:
         rng, outcome, orderly = self._rng, self.outcome, run.orderly
@@ -199,11 +213,11 @@ class Storm:
         trial.run_for(pressure.for_s / 2)
         checker = trial.conclude(outsiders=bool(pressure.greedy))
         if checker.waits.handovers and not scenario.faults:
-            raise ViolationError(f"with no fault, cells changed servers {checker.waits.handovers.total()} times")
+            raise LateError(f"with no fault, cells changed servers {checker.waits.handovers.total()} times")
         for reply in checker.replies.values():
             waited_s = (checker.scenario.duration_s if reply.admitted_s is None else reply.admitted_s) - reply.asked_s
             if waited_s > pressure.starts_within_s:
-                raise ViolationError(f"{reply}, of {reply.prompt_tokens} tokens, waited {waited_s:.0f} s to start")
+                raise LateError(f"{reply}, of {reply.prompt_tokens} tokens, waited {waited_s:.0f} s to start")
         self._count(trial, checker)
         self.outcome.waits_judged = True
 

@@ -16,7 +16,7 @@ from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.network import Backhaul
 from draftcell.lab.sim.radio import Handset, Station
 from draftcell.lab.sim.records import RecordStore
-from draftcell.lab.sim.world import ViolationError, World
+from draftcell.lab.sim.world import LateError, World
 from draftcell.protocol.peer import Record
 from draftcell.settings import Fleet, cell_urls
 
@@ -104,7 +104,7 @@ class Cluster:
         began = self.world.now
         while not ready():
             if self.world.now - began > within_s:
-                raise ViolationError(f"at {self.now_s:.2f} s, had waited {within_s:g} s for {what}: {self.describe()}")
+                raise LateError(f"at {self.now_s:.2f} s, had waited {within_s:g} s for {what}: {self.describe()}")
             self.run_for(step_s)
         return self.world.now - began
 

@@ -3,7 +3,10 @@
 - A folder is wiped or put back only as far as leaves one copy of every acknowledged token.
 - Whoever serves a cell holds every one of those tokens, until the cell has been served for `retention_s` more.
 - No primary acknowledges less of a reply than an earlier one did, for it would then commit those positions again.
-- A session that has expired or been erased is never served again, and in the end it leaves every disk.
+- No primary holds an erased session if it can know of the erasure, or an expired one (`expiry`).
+- In the end every session leaves every disk.
+
+Nothing here reads a clock, a mark or a stamp of the servers, or what they take to be erased.
 """
 
 from array import array
@@ -11,11 +14,12 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from draftcell.lab.sim.disk import CellContents, Contents
-from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
+from draftcell.lab.sim.erasures import Erasure
+from draftcell.lab.sim.expiry import Expiry
+from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.machine import Machine
-from draftcell.lab.sim.served import served_by
+from draftcell.lab.sim.served import primaries
 from draftcell.lab.sim.trial import Trial
-from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol.phone import Ack, Admit, Hello
 from draftcell.replication.log_format import entries
 from draftcell.sessions.table import TOKEN_TYPE
@@ -33,8 +37,7 @@ class Custody:
         self._trial = trial
         self._ledger = trial.ledger
         self._sound = sound
-        self._gone_s: dict[tuple[int, bytes], float] = {}  # the served time at which a cell was first seen without it
-        self._erased: dict[bytes, str] = {}
+        self._expiry = Expiry(trial)
         trial.watch.on_shown.insert(0, self._shown)  # ahead of the ledger
         self._audit()
 
@@ -50,20 +53,20 @@ class Custody:
         needed = set()
         for cell, held in machine.folder.contents.items():
             texts = texts_in(held)
-            owed = {name: mark for name, mark in self._ledger.marks[cell].items() if mark.met_by(texts.get(name))}
+            owed = {name: debt for name, debt in self._ledger.debts[cell].items() if debt.met_by(texts.get(name))}
             for folder in (folder for folder in (contents, *others) if owed and cell in folder):
                 texts = texts_in(folder[cell])
-                owed = {name: mark for name, mark in owed.items() if not mark.met_by(texts.get(name))}
+                owed = {name: debt for name, debt in owed.items() if not debt.met_by(texts.get(name))}
             if owed:
                 needed.add(cell)
         return needed
 
-    def erased(self, phone: str, sessions: set[bytes], machines: Iterable[Machine]) -> None:
-        """The command has said that these are gone from the folders of those servers."""
-        self._erased |= dict.fromkeys(sessions, phone)
-        for holder, held in self._holdings(machines).items():
-            if left := held & sessions:
-                self._fail(f"phone {phone} was said to be erased, but {holder} has its session {min(left).hex()}")
+    def erased(self, erasure: Erasure) -> None:
+        """The command has said that no folder holds those sessions."""
+        for holder, held in self._holdings(erasure.hearers).items():
+            if left := held & erasure.sessions:
+                what = f"phone {erasure.phone} was said to be erased, but {holder} has its session {min(left).hex()}"
+                self._trial.fail(Harm.ERASED, what)
 
     def await_expiry(self) -> None:
         """Call this once the riders have left."""
@@ -71,7 +74,7 @@ class Custody:
         until = trial.now_s + trial.fleet.retention_s + LEAVES_FILES_WITHIN_S
         while holders := [holder for holder, held in self._holdings(trial.machines.values()).items() if held]:
             if trial.now_s > until:
-                self._fail(f"every session had expired a minute before, but {holders[0]} still has some")
+                trial.fail(Harm.OVERDUE, f"every session had expired a minute before, but {holders[0]} still has some")
             trial.run_for(3)
 
     def _holdings(self, machines: Iterable[Machine]) -> dict[str, set[bytes]]:
@@ -80,49 +83,58 @@ class Custody:
 
     def _shown(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
         cell, service = hello.cell, machine.node.cells[hello.cell].service
-        if isinstance(message, Admit):
-            self._gone_s.pop((cell, session), None)
-        elif service is not None and self._owed(cell, session, service.primary.epoch):
-            length, before = message.position + len(message.tokens), self._ledger.marks[cell][session].length
-            if length < before:
-                self._fail(f"{machine} acknowledged {length} tokens of {session.hex()} in cell {cell}, after {before}")
+        if isinstance(message, Admit) or service is None or session in self._trial.erased:
+            return
+        if self._owed(cell, session, service.primary.epoch):
+            length, debt = message.position + len(message.tokens), self._ledger.debts[cell][session]
+            what = f"{machine} acknowledged {length} tokens of {session.hex()} in cell {cell}"
+            if length < debt.length:
+                self._trial.fail(Harm.LOST, f"{what}, after {debt.length}")
+            if message.position < debt.length and message.tokens[debt.length - 1 - message.position] != debt.last:
+                self._trial.fail(Harm.WRONG, f"{what}, which differ from the {debt.length} acknowledged before")
 
     def _owed(self, cell: int, session: bytes, epoch: int) -> bool:
         ledger = self._ledger
         if not ledger.kept(cell, session, self._trial.world.now):
             return False
-        mark = ledger.marks[cell][session]
+        debt = ledger.debts[cell][session]
         replaceable = not self._sound and ledger.moved(session)
-        return epoch >= mark.epoch and session not in self._trial.erased and not replaceable
+        return epoch >= debt.epoch and not replaceable
 
     def _audit(self) -> None:
         trial = self._trial
         for machine in trial.machines.values():
             self.backups[machine.name].append(machine.folder.copy())
-            for cell, epoch in served_by(machine).items():
-                if (record := trial.record(cell)) is not None and epoch >= record.epoch:
-                    self._audit_primary(machine, cell, epoch)
+        for primary in primaries(trial):
+            self._audit_primary(*primary)
         trial.world.after(AUDIT_S, self._audit)
 
     def _audit_primary(self, machine: Machine, cell: int, epoch: int) -> None:
-        served = {bytes.fromhex(row.session): row.tokens for row in machine.node.stored(cell) or ()}
-        served_s = self._ledger.served.seconds(cell, self._trial.world.now)
-        for session, mark in self._ledger.marks[cell].items():
-            text, what = served.get(session), f"{machine} serves cell {cell} in epoch {epoch}"
-            if not mark.met_by(text) and self._owed(cell, session, epoch):
-                has = "none" if text is None else len(text) if len(text) < mark.length else "other tokens in place"
-                self._fail(f"{what} with {has} of the {mark.length} acknowledged tokens of {session.hex()}")
-            if text is None:
-                self._gone_s.setdefault((cell, session), served_s)
-            elif session in self._erased:
-                self._fail(f"{what} with session {session.hex()}, although phone {self._erased[session]} was erased")
-            elif text and session not in self._trial.erased and not self._ledger.moved(session):
-                gone_for_s = served_s - self._gone_s.pop((cell, session), served_s)
-                if gone_for_s > EXPIRY_MARGIN_S:  # a primary may expire it, and die before any other server hears
-                    self._fail(f"{what} with session {session.hex()}, which had expired")
+        trial, what = self._trial, f"{machine} serves cell {cell} in epoch {epoch}"
+        held = {bytes.fromhex(row.session): row.tokens for row in machine.node.stored(cell) or ()}
+        for session, debt in self._ledger.debts[cell].items():
+            if not debt.met_by(text := held.get(session)) and self._owed(cell, session, epoch):
+                self._unpaid(cell, session, text, what)
+        for erasure in trial.erasures:
+            if (left := erasure.sessions & held.keys()) and erasure.binds(machine, cell):
+                trial.fail(Harm.ERASED, f"{what} with session {min(left).hex()}, but phone {erasure.phone} was erased")
+            if left and erasure.done:
+                trial.excused[Excuse.ERASURE_FORGOTTEN] |= left
+        self._expiry.audit(machine, cell, held)
 
-    def _fail(self, what: str) -> None:
-        raise ViolationError(f"at {self._trial.now_s:.3f} s, {what}")
+    def _unpaid(self, cell: int, session: bytes, text: list[int] | None, what: str) -> None:
+        trial, length = self._trial, self._ledger.debts[cell][session].length
+        tokens = f"of the {length} acknowledged tokens of {session.hex()}"
+        if session in trial.erased:
+            if not any(session in erasure.earlier for erasure in trial.erasures):
+                trial.excused[Excuse.ERASURE_WON].add(session)
+        elif text is None:  # a primary that never had it has lost it, and one that saw it acknowledged has expired it
+            saw = trial.primary(cell).folder.archive(cell).memory.through(self._ledger.debts[cell][session].slot)
+            trial.fail(Harm.EARLY if saw else Harm.LOST, f"{what} with none {tokens}")
+        elif len(text) < length:
+            trial.fail(Harm.LOST, f"{what} with {len(text)} {tokens}")
+        else:
+            trial.fail(Harm.WRONG, f"{what} with other tokens in place {tokens}")
 
 
 def texts_in(contents: CellContents) -> Texts:

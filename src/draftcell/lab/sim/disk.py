@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 from functools import partial
 from typing import NamedTuple, Self
 
+from draftcell.lab.sim.memory import Memory
 from draftcell.lab.sim.world import Callback, Process, World
 from draftcell.ports import ArchiveChange, Compaction, Listing, Stored
 from draftcell.protocol.peer import Piece, encode
@@ -17,6 +18,7 @@ class CellContents:
     def __init__(self) -> None:
         self.logs: list[list[bytes]] = [[]]
         self.archived: dict[bytes, Piece] = {}
+        self.memory = Memory()
 
     @property
     def entries(self) -> list[bytes]:
@@ -25,6 +27,7 @@ class CellContents:
     def copy(self) -> Self:
         other = type(self)()
         other.logs, other.archived = [list(log) for log in self.logs], dict(self.archived)
+        other.memory = self.memory
         return other
 
     def change(self, change: ArchiveChange) -> None:

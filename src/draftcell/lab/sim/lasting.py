@@ -7,7 +7,7 @@ from draftcell.lab.check.waits import LONGEST_WAIT_S
 from draftcell.lab.sim.faults import Repair
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import Trial
-from draftcell.lab.sim.world import Process, ViolationError
+from draftcell.lab.sim.world import LateError, Process
 
 AILMENTS = ("hang_verifier", "slow_verifier", "full_disk", "cut_from_records")  # the server still answers
 ABSENCES = ("kill", "pause", "isolate")
@@ -77,7 +77,7 @@ class Lasting:
             for cell in unexplained:
                 if served.seconds(cell, now) <= served.seconds(cell, trial.world.now - LONGEST_WAIT_S):
                     what = f"cell {cell} stood still, and did not say that it awaited {self._machine.name}"
-                    raise ViolationError(f"at {trial.now_s:.3f} s, {what}: {trial.describe()}")
+                    raise LateError(f"at {trial.now_s:.3f} s, {what}: {trial.describe()}")
             trial.run_for(LOOK_EVERY_S)
 
     def _explains(self, cell: int) -> bool:

@@ -12,7 +12,7 @@ EXPIRY_MARGIN_S = 3.0  # the cell's clock counts whole seconds, and a token is s
 STALEST_S = 40.0  # of what a relay or a deposed primary sends
 
 
-class Mark(NamedTuple):
+class Debt(NamedTuple):
     """How far a session was acknowledged in one cell. Each token follows from all before it, so the last names them."""
 
     phone: str
@@ -20,6 +20,7 @@ class Mark(NamedTuple):
     last: int | None = None
     epoch: int = 0  # the latest to have sent it
     served_s: float = -STALEST_S  # the cell's, by which it was last saved
+    slot: int = 0  # the cell's next, when a primary with no successor last sent it
 
     def met_by(self, text: list[int] | None) -> bool:
         return text is not None and (not self.length or text[self.length - 1 : self.length] == [self.last])
@@ -27,31 +28,33 @@ class Mark(NamedTuple):
 
 class Ledger:
     def __init__(self, cluster: Cluster) -> None:
-        self.marks: defaultdict[int, dict[bytes, Mark]] = defaultdict(dict)  # by cell and session
+        self.debts: defaultdict[int, dict[bytes, Debt]] = defaultdict(dict)  # by cell and session
         self.served = ServedTime(cluster)
         self._cluster = cluster
 
     def note(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
         cluster, cell = self._cluster, hello.cell
-        mark = self.marks[cell].get(session) or Mark(hello.credential)
+        debt = self.debts[cell].get(session) or Debt(hello.credential)
         service, record = machine.node.cells[cell].service, cluster.record(cell)
         epoch = service.primary.epoch if service else 0
         current = record is not None and epoch >= record.epoch
         served_s = self.served.seconds(cell, cluster.world.now) - (0 if current else STALEST_S)
-        mark = mark._replace(epoch=max(mark.epoch, epoch), served_s=max(mark.served_s, served_s))
+        debt = debt._replace(epoch=max(debt.epoch, epoch), served_s=max(debt.served_s, served_s))
+        if current:
+            debt = debt._replace(slot=self.served.next_slot(cell))
         if isinstance(message, Admit) and current and not self.kept(cell, session, cluster.world.now):
-            mark = mark._replace(length=0)  # a phone that never heard its admission asks again, however late
+            debt = debt._replace(length=0)  # a phone that never heard its admission asks again, however late
         elif isinstance(message, Ack):
             length = message.position + len(message.tokens)
             # A rider who comes back brings the text of another cell, in place of any that it missed here.
-            if length > mark.length or (current and self.moved(session)):
-                mark = mark._replace(length=length, last=message.tokens[-1])
-        self.marks[cell][session] = mark
+            if length > debt.length or (current and self.moved(session)):
+                debt = debt._replace(length=length, last=message.tokens[-1])
+        self.debts[cell][session] = debt
 
     def moved(self, session: bytes) -> bool:
-        return sum(session in marks for marks in self.marks.values()) > 1
+        return sum(session in debts for debts in self.debts.values()) > 1
 
     def kept(self, cell: int, session: bytes, at: float) -> bool:
         """Whether the cell cannot have expired the session by then."""
-        mark, retention_s = self.marks[cell].get(session), self._cluster.fleet.retention_s
-        return mark is not None and self.served.seconds(cell, at) - mark.served_s < retention_s - EXPIRY_MARGIN_S
+        debt, retention_s = self.debts[cell].get(session), self._cluster.fleet.retention_s
+        return debt is not None and self.served.seconds(cell, at) - debt.served_s < retention_s - EXPIRY_MARGIN_S

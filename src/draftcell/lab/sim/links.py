@@ -14,8 +14,8 @@ LOST = "the connection was lost"
 
 # Takes a message's size on the wire, and calls back when it has arrived.
 Carrier = Callable[[int, Callback], object]
-# Sees what a host sends on the links that it accepted, with the first message that it got on that link.
-Tap = Callable[[bytes, bytes], object]
+# Sees each message on the links that a host accepted: the first that it got there, this one, and whether it is sending.
+Tap = Callable[[bytes, bytes, bool], object]
 
 
 class Host:
@@ -85,7 +85,7 @@ class End:
             self._early.append(data)
             return
         if self._tap is not None:
-            self._tap(self._greeting, data)
+            self._tap(self._greeting, data, True)
         size = len(data)
         self._carry(size + (6 if size < 126 else 8 if size < 65_536 else 14), partial(self.far._arrive, data))
 
@@ -175,6 +175,8 @@ class End:
     def _tell(self, data: bytes) -> None:
         self._greeting = self._greeting or data
         if self._receiver is not None:
+            if self._tap is not None:
+                self._tap(self._greeting, data, False)
             self._receiver.received(data)
 
     def _tell_closed(self, reason: str) -> None:

@@ -1,8 +1,5 @@
 """One station's server: a host, a data folder, and the real `Node` for as long as a process lives."""
 
-from collections.abc import Callable
-from functools import partial
-
 from msgspec import Struct
 
 from draftcell.cell.node import Node
@@ -11,7 +8,7 @@ from draftcell.guess.load import load_corpus
 from draftcell.lab.phones.rider import Recorder
 from draftcell.lab.sim.cpu import BusyProcess
 from draftcell.lab.sim.disk import Folder
-from draftcell.lab.sim.links import Host, Port
+from draftcell.lab.sim.links import Host, Port, Tap
 from draftcell.lab.sim.network import Backhaul, Dialler
 from draftcell.lab.sim.records import RecordClient, RecordStore
 from draftcell.lab.sim.verifier import Accelerator, Waver
@@ -46,7 +43,8 @@ class Machine:
         self.folder = Folder(backhaul.world, hardware.sync_s)
         self.process = Process(backhaul.world)
         self.process.kill()
-        self.on_send: Callable[[Machine, bytes, bytes], object] | None = None  # sees all that is sent to phones
+        self.tap: Tap | None = None  # on its phones' links
+        self.date_error_s = 0.0  # from its next start
         self.waver: Waver | None = None
         self._last_verifier: Accelerator | None = None
         self._settings = settings
@@ -64,6 +62,7 @@ class Machine:
         clock = world, rate, hardware.clock_offset_s * world.rng.random()
         process = self.process = BusyProcess(*clock, hardware.call_s) if hardware.call_s else Process(*clock)
         self.host.process, self.host.powered = process, True
+        process.date_error_s = self.date_error_s
         self.folder.mount(process)
         self.member = Member(self.name, world.rng.randrange(1, 2**48))
         self._prefixes = fleet.prefixes
@@ -73,8 +72,7 @@ class Machine:
         ports = process, Dialler(backhaul, self.host), self.folder, RecordClient(self._store, self.name, process)
         self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
         self.load_corpus(fleet)
-        tap = None if self.on_send is None else partial(self.on_send, self)
-        backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, tap))
+        backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, self.tap))
         backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer))
 
     def load_corpus(self, fleet: Fleet) -> None:

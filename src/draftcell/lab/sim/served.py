@@ -1,12 +1,32 @@
-"""For how long each cell has been served, measured from outside. Sessions expire by that, and not by the wall clock."""
+"""For how long each cell has been served, in true time, and which disks were there to see it.
+
+Time is cut into slots. A cell is served in a slot if a running server says that it serves it, and two disks have lately
+synced a write of it. Only such slots are numbered, so a set of them is an integer with a bit for each.
+"""
 
 from bisect import bisect_right
 from collections import defaultdict
+from collections.abc import Iterator
 
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.memory import Memory
 
-SAMPLE_S = 0.25
+SLOT_S = 0.25
+UNWRITTEN_SLOTS = 10  # for which a server's word is taken, after two disks last synced
+SETTLING_SLOTS = 8  # of each spell of service, which a cell may fail to count
+
+
+class Service:
+    """Of one cell."""
+
+    def __init__(self) -> None:
+        self.slots: list[float] = []  # when each was
+        self.steady = 0  # the slots that no cell could fail to count
+        self.spell = 0  # how many in a row one primary has now served
+        self.primary: object = None
+        self.synced: set[Machine] = set()  # since two last had
+        self.credit = 0
 
 
 class ServedTime:
@@ -14,22 +34,69 @@ class ServedTime:
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._served_at: defaultdict[int, list[float]] = defaultdict(list)
-        cluster.world.after(SAMPLE_S, self._sample)
+        self._cells: defaultdict[int, Service] = defaultdict(Service)
+        cluster.world.after(SLOT_S, self._sample)
 
     def seconds(self, cell: int, until: float) -> float:
         """`until` is by the world's clock."""
-        return bisect_right(self._served_at[cell], until) * SAMPLE_S
+        return bisect_right(self._cells[cell].slots, until) * SLOT_S
+
+    def next_slot(self, cell: int) -> int:
+        return len(self._cells[cell].slots)
+
+    def spell_s(self, cell: int) -> float:
+        return self._cells[cell].spell * SLOT_S
+
+    def steady_s(self, cell: int, since_slot: int, among: int = -1) -> float:
+        """The least that the cell can have counted, of those slots."""
+        return ((self._cells[cell].steady & among) >> since_slot).bit_count() * SLOT_S
+
+    def synced(self, machine: Machine, cell: int) -> None:
+        service = self._cells[cell]
+        service.synced.add(machine)
+        if len(service.synced) > 1:
+            service.synced, service.credit = set(), UNWRITTEN_SLOTS
 
     def _sample(self) -> None:
         cluster = self._cluster
         removed = cluster.stations.keys() - {cell.id for cell in cluster.fleet.cells}
-        for cell in removed.union(*map(served_by, cluster.machines.values())):
-            self._served_at[cell].append(cluster.world.now)
-        cluster.world.after(SAMPLE_S, self._sample)
+        claimed = {cell for machine in cluster.machines.values() for cell in served_by(machine)}
+        latest = {cell: (machine, epoch) for machine, cell, epoch in primaries(cluster)}
+        for cell in cluster.stations:
+            service, slot = self._cells[cell], 1 << self.next_slot(cell)
+            served = cell in claimed and service.credit > 0
+            primary = latest.get(cell) if served else None
+            service.spell = service.spell + 1 if primary and primary == service.primary else 0
+            service.primary, service.credit = primary, service.credit - served
+            if served or cell in removed:
+                service.slots.append(cluster.world.now)
+            if service.spell >= SETTLING_SLOTS:
+                service.steady |= slot
+            if primary:
+                self._witness(primary[0], cell, slot)
+        cluster.world.after(SLOT_S, self._sample)
+
+    def _witness(self, primary: Machine, cell: int, slot: int) -> None:
+        """A primary and the standbys that are in step with it each know all that any of them does."""
+        service, record = primary.node.cells[cell].service, self._cluster.record(cell)
+        if service is None or record is None or record.primary != primary.member:
+            return
+        listed = (each for each in self._cluster.members(cell) if each.process.alive and each.member in record.members)
+        copies = [each.folder.archive(cell) for each in listed if each.name not in service.primary.in_sync.late]
+        memory = Memory.of_all(copy.memory for copy in copies).after(slot)
+        for copy in copies:
+            copy.memory = memory
 
 
 def served_by(machine: Machine) -> dict[int, int]:
     """The cells that it takes itself to be serving, each with its epoch."""
     cells = machine.node.cells.items() if machine.process.alive and not machine.process.paused else ()
     return {number: cell.service.primary.epoch for number, cell in cells if cell.service and cell.serving}
+
+
+def primaries(cluster: Cluster) -> Iterator[tuple[Machine, int, int]]:
+    """Each server that serves a cell and has no successor, with the cell and the epoch."""
+    for machine in cluster.machines.values():
+        for cell, epoch in served_by(machine).items():
+            if (record := cluster.record(cell)) is not None and epoch >= record.epoch:
+                yield machine, cell, epoch

@@ -1,19 +1,23 @@
 """A small watched cluster with faults at hand: what random schedules and scripted failovers both run on."""
 
+from collections import defaultdict
 from math import inf
-from typing import Any
+from typing import Any, NoReturn
 
 from draftcell.lab.check.checker import Checker
 from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.lab.sim.cluster import Cluster, as_events
+from draftcell.lab.sim.erasures import Erasures
 from draftcell.lab.sim.faults import Faults
+from draftcell.lab.sim.findings import Excuse, Harm, TextError
 from draftcell.lab.sim.ledger import Ledger
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.watch import Watch
-from draftcell.lab.sim.world import ViolationError
+from draftcell.lab.sim.world import LateError, ViolationError
 from draftcell.settings import ControlSettings, Fleet
 
 CALM_S = 6.0  # longer than any wait may be, so that a phone that is stuck shows
+HARMS = {"exact": Harm.WRONG, "saved": Harm.LOST, "once": Harm.WRONG}
 
 
 class Trial(Cluster):
@@ -21,13 +25,18 @@ class Trial(Cluster):
         self, scenario: Scenario, control: ControlSettings, hardware: Hardware, seed: int, fleet: Fleet | None = None
     ) -> None:
         super().__init__(scenario, fleet or fleet_for(scenario, control), hardware, seed)
-        self.watch = Watch(self)
+        self.excused: defaultdict[Excuse, set[bytes]] = defaultdict(set)
         self.ledger = Ledger(self)
+        self.erasures = Erasures(self)
+        self.watch = Watch(self, self.ledger.served, self.erasures)
         self.watch.on_shown.append(self.ledger.note)
         self.erased = self.watch.erased
         self.faults = Faults(self)
         self.begin()
         self.faults.keep_backups()
+
+    def fail(self, harm: Harm, what: str) -> NoReturn:
+        raise TextError(harm, f"at {self.now_s:.3f} s, {what}")
 
     def expect(self, checker: Checker, rows: list[dict[str, Any]]) -> list[dict[str, Any]]:
         """Tell the checker of any replies that are not the target's. Returns the rows to judge."""
@@ -49,7 +58,10 @@ class Trial(Cluster):
         rows = self.expect(checker, rows)
         for promise, verdict in checker.judge(as_events(rows)).items():
             if not verdict.held:
-                raise ViolationError(f"{promise} was broken {verdict.examples[0]}")
+                what = f"{promise} was broken {verdict.examples[0]}"
+                if promise in HARMS:
+                    raise TextError(HARMS[promise], what)
+                raise ViolationError(what) if promise == "bench" else LateError(what)
         return checker
 
     def _judge_errors(self, rows: list[dict[str, Any]]) -> None:
@@ -64,10 +76,11 @@ class Trial(Cluster):
             elif row["event"] == "error":
                 cell, at = served_in.get(row["session"]), self.start_s + row["t"]
                 expired = cell is not None and not self.ledger.kept(cell, bytes.fromhex(row["session"]), at)
-                unadmitted = cell is None and str(row["phone"]) in self.watch.erasing
+                unadmitted = cell is None and any(each.phone == str(row["phone"]) for each in self.erasures)
                 erased = unadmitted or bytes.fromhex(row["session"]) in self.erased
                 if not (
                     ("expired" in row["message"] and (expired or erased)) or ("erased" in row["message"] and erased)
                 ):
-                    raise ViolationError(f"at {row['t']:.3f} s, phone {row['phone']} was told: {row['message']}")
+                    what = f"at {row['t']:.3f} s, phone {row['phone']} was told: {row['message']}"
+                    raise TextError(Harm.WRONG if row["kind"] == "ContradictionError" else Harm.LOST, what)
                 row["event"] = "leave"

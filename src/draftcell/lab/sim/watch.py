@@ -4,22 +4,38 @@
 - Every running process that the cell record lists has on its disk all that any phone was sent. Where the record allows
   skips, each token may be missing from one of them if the reserve has it. One that an operator has emptied while the
   cell was out of its fleet file counts as restarted, for as long as it says that its copy is not whole.
-- A cell's clock, by which sessions expire, never gets ahead of the fastest server's.
 - One process at most serves phones in each epoch, and the record's epoch never falls.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import cache, lru_cache, partial
+from itertools import product
 
 import msgspec
 
 from draftcell.lab.sim.cluster import Cluster
+from draftcell.lab.sim.erasures import Erasures
 from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
 from draftcell.lab.sim.machine import Machine
-from draftcell.lab.sim.world import BIRTH_S, Process, ViolationError
+from draftcell.lab.sim.memory import Memory
+from draftcell.lab.sim.served import ServedTime
+from draftcell.lab.sim.world import Process, ViolationError
 from draftcell.protocol.peer import Member, Piece, Record
-from draftcell.protocol.phone import Ack, Admit, Hello, Status, ToPhone, from_phone, to_phone
+from draftcell.protocol.phone import (
+    Ack,
+    Admit,
+    Ask,
+    Compose,
+    Hello,
+    Resume,
+    Status,
+    ToPhone,
+    from_phone,
+    session_id,
+    to_phone,
+)
 from draftcell.replication.log_format import entries
 from draftcell.sessions.table import TOKEN_BYTES
 
@@ -27,19 +43,23 @@ LEAST_COPIES = 2
 
 Lengths = dict[bytes, int]  # by session; a session that is absent counts as -1
 
+REQUEST_TAGS = {msgspec.msgpack.encode(kind.__struct_config__.tag) for kind in (Ask, Compose, Resume)}
+
 _greeted = lru_cache(4096)(from_phone.decode)
 
 
 class Watch:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, served: ServedTime, erasures: Erasures) -> None:
         self.checks = 0
-        self.erased: set[bytes] = set()  # sessions that an operator may have erased, so no disk need hold them
-        self.erasing: Counter[str] = Counter()  # by phone, the commands that are running; 0 once they have ended
-        self.erased_before: dict[tuple[str, int], int] = {}  # by phone and cell: the latest second that a copy took
+        self.erased = erasures.exposed  # so no disk need hold them
+        self.recoveries: defaultdict[int, list[int]] = defaultdict(list)  # by cell: its next served slot at each
         self.emptied: set[tuple[int, Process]] = set()  # by an operator, while that cell was out of its fleet file
         self.listeners: list[Callable[[Machine, ToPhone], object]] = []
         self.on_shown: list[Callable[[Machine, Hello, bytes, Admit | Ack], object]] = []  # with the session
+        self.on_wanted: list[Callable[[int, bytes], object]] = []  # a request for a cell's session has reached a server
         self._cluster = cluster
+        self._served = served
+        self._erasures = erasures
         self._sessions: dict[tuple[str, int], bytes] = {}  # by phone and ticket
         self._shown: defaultdict[int, dict[bytes, tuple[int, float]]] = defaultdict(dict)  # by cell: length and when
         # By cell and server. A disk may be wiped afterwards.
@@ -51,7 +71,7 @@ class Watch:
         cluster.store.on_change = self._recorded
 
     def excuse(self, session: bytes) -> None:
-        """The session is being erased, so no disk need hold it."""
+        """No disk need hold what was shown of the session so far."""
         for shown in self._shown.values():
             shown.pop(session, None)
 
@@ -65,15 +85,16 @@ class Watch:
         self._shown.clear()
 
     def _attach(self, machine: Machine) -> None:
-        machine.on_send = self._sent
+        machine.tap = partial(self._overheard, machine)
         machine.folder.on_synced = partial(self._synced, machine)
 
     def _synced(self, machine: Machine, cell: int, body: bytes, archived: list[Piece]) -> None:
         on_disk, ever = self._disk(machine, cell), self._ever_synced[cell][machine.name]
-        entry, age_s = entries.decode(body), self._cluster.world.now - BIRTH_S
+        entry = entries.decode(body)
         _extend(on_disk, pieces := archived + entry.pieces)
-        if entry.clock > age_s * (1 + self._cluster.hardware.clock_error):
-            self._fail(f"the clock of cell {cell} on {machine} read {entry.clock} s in a fleet {age_s:.0f} s old")
+        self._served.synced(machine, cell)
+        if not entry.whole:
+            machine.folder.archive(cell).memory = Memory()
         for piece in pieces:
             if (length := on_disk.get(piece.session, -1)) > ever.get(piece.session, -1):
                 ever[piece.session] = length
@@ -83,10 +104,33 @@ class Watch:
             lengths = self._on_disk[cell, machine.process] = lengths_on_disk(machine, cell)
         return lengths
 
-    def _sent(self, machine: Machine, greeting: bytes, data: bytes) -> None:
-        hello, message = _greeted(greeting), to_phone.decode(data)
-        if not isinstance(hello, Hello):
-            return
+    def _overheard(self, machine: Machine, greeting: bytes, data: bytes, sent: bool) -> None:
+        if sent:
+            if isinstance(hello := _greeted(greeting), Hello):
+                self._sent(machine, hello, to_phone.decode(data))
+        elif data[1:2] in REQUEST_TAGS:
+            with suppress(msgspec.DecodeError, UnicodeError):  # a script's phone may send anything
+                if isinstance(hello := _greeted(greeting), Hello):
+                    self._requested(machine, hello, from_phone.decode(data))
+
+    def _requested(self, machine: Machine, hello: Hello, request: object) -> None:
+        wanted: list[tuple[int, bytes]] = []
+        if isinstance(request, Resume):
+            wanted = [(cell, request.session) for cell in (hello.cell, request.from_cell) if cell is not None]
+        elif isinstance(request, Ask) and (session := self._asked_for(hello.credential, request)):
+            self._erasures.asked(machine, hello.cell, hello.credential, session)
+            wanted = [(hello.cell, session)]
+        for listener, each in product(self.on_wanted, wanted):
+            listener(*each)
+
+    def _asked_for(self, phone: str, ask: Ask) -> bytes | None:
+        """An ask that leaves out text is known by its seed, if its phone is one of the scenario's."""
+        if not isinstance(ask, Compose):
+            return session_id(phone, ask.request)
+        asks = (row for row in reversed(self._cluster.rows) if row.get("seed") == ask.request.seed)
+        return next((bytes.fromhex(row["session"]) for row in asks if str(row["phone"]) == phone), None)
+
+    def _sent(self, machine: Machine, hello: Hello, message: ToPhone) -> None:
         for listener in self.listeners:
             listener(machine, message)
         if isinstance(message, Status) and message.serving:
@@ -95,6 +139,7 @@ class Watch:
                 self._fail(f"{leader.name} and {speaker.name} both served cell {hello.cell} in epoch {message.epoch}")
         elif isinstance(message, Admit):
             self._sessions[hello.credential, message.ticket] = message.session
+            self._erasures.admitted(machine, hello.cell, hello.credential, message.session)
             self._showing(machine, hello, message.session, 0)
             self._tell(machine, hello, message.session, message)
         elif isinstance(message, Ack) and message.tokens:
@@ -107,12 +152,8 @@ class Watch:
             listener(machine, hello, session, message)
 
     def _showing(self, machine: Machine, hello: Hello, session: bytes, length: int) -> None:
-        phone, cell = hello.credential, hello.cell
-        before = self.erased_before.get((phone, cell))  # a failed command may leave a cell that has yet to hear of it
-        if self.erasing[phone] or (before and machine.node.copies[cell].table.clock < before):
-            self.erased.add(session)
+        cell = hello.cell
         if session in self.erased:
-            self.excuse(session)
             return
         self.checks += 1
         copies = [name for name, ever in self._ever_synced[cell].items() if ever.get(session, -1) >= length]
@@ -134,6 +175,8 @@ class Watch:
             self._fail(f"the record of cell {cell} went from epoch {before.epoch} to {record.epoch}")
         if self._cluster.store.tampered and self._forgotten(cell, record):
             del self._leaders[cell, record.epoch]
+        if record.quorum and self._served.next_slot(cell) not in self.recoveries[cell][-1:]:
+            self.recoveries[cell].append(self._served.next_slot(cell))
         older = before is not None and before.newer_than(record) and self._cluster.store.tampered
         if before is not None and older and self._outdated(cell, record, before):
             return  # it landed on a rolled-back record, and vouches for no more than that one did
@@ -141,7 +184,8 @@ class Watch:
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
         disks = cache(lengths_on_disk)
         for session, (length, shown_at) in self._shown[cell].items():
-            if shown_at > kept_since and (short := self._short(cell, session, length, disks)):
+            owed = shown_at > kept_since and session not in self.erased
+            if owed and (short := self._short(cell, session, length, disks)):
                 self._fail(f"cell {cell} listed {short}, which lacks tokens of {session.hex()} that were shown")
 
     def _forgotten(self, cell: int, record: Record) -> bool:

@@ -8,11 +8,20 @@ from heapq import heappop, heappush
 Callback = Callable[[], object]
 
 BIRTH_S = 1000.0  # not 0, which code may use for "long ago"
+BIRTH_DATE_S = 1.8e9  # since 1970
 MOST_EVENTS_AT_ONE_TIME = 1_000_000
 
 
 class ViolationError(Exception):
     """The system under simulation did what it must never do."""
+
+    kind = "unsafe"
+
+
+class LateError(ViolationError):
+    """It kept somebody waiting for too long."""
+
+    kind = "late"
 
 
 class WorldTimer:
@@ -34,6 +43,9 @@ class World:
 
     def time(self) -> float:
         return self.now
+
+    def date(self) -> float:
+        return BIRTH_DATE_S + self.now - BIRTH_S
 
     def cpu_s(self) -> float:
         return 0.0
@@ -69,6 +81,7 @@ class Process:
         self.alive = True
         self.paused = False
         self.busy_s = 0.0  # of computing
+        self.date_error_s = 0.0
         self._world = world
         self._rate = rate
         self._offset_s = offset_s
@@ -77,6 +90,9 @@ class Process:
 
     def time(self) -> float:
         return self._world.now * self._rate + self._offset_s
+
+    def date(self) -> float:
+        return self._world.date() + self.date_error_s
 
     def cpu_s(self) -> float:
         return self.busy_s

@@ -1,0 +1,83 @@
+"""Whether a primary holds text for too long, by the true time for which its cell has been served.
+
+- Overdue: the disks that it has met saw the retention pass since the session was last used. Or else, whatever they
+  saw, the cell has run for two retentions since it was last founded or recovered.
+- Revived: those disks saw the cell go on without the session, and nobody has asked for it since.
+"""
+
+from collections import defaultdict
+from collections.abc import Container
+from dataclasses import dataclass
+
+from draftcell.lab.sim.findings import Excuse, Harm
+from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
+from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.trial import Trial
+from draftcell.protocol.limits import SEAT_KEPT_S
+from draftcell.protocol.phone import Ack, Admit, Hello
+
+SEATED_S = SEAT_KEPT_S + 2  # of one primary's service. A seat keeps its session, and each takeover keeps the seats.
+SLACK = 1.15  # sessions expire in spans of a fifteenth of the retention, on a clock that may run a twentieth slow
+
+
+@dataclass
+class Life:
+    """Of one session in one cell. Moments are given by the cell's next slot."""
+
+    first_run: int  # how many recoveries had come before it
+    last_run: int = 0  # and before its last use
+    shown: int | None = None
+    used_at: float | None = None  # by the world's clock, for as long as it may have a seat
+    idle: int = 0
+    gone: int | None = None
+
+
+class Expiry:
+    def __init__(self, trial: Trial) -> None:
+        self._trial = trial
+        self._served = trial.ledger.served
+        self._lives: defaultdict[int, dict[bytes, Life]] = defaultdict(dict)
+        trial.watch.on_shown.append(self._shown)
+        trial.watch.on_wanted.append(self._used)
+
+    def audit(self, primary: Machine, cell: int, held: Container[bytes]) -> None:
+        served, now, memory = self._served, self._trial.world.now, primary.folder.archive(cell).memory
+        for session, life in self._lives[cell].items():
+            if life.used_at is not None:
+                life.idle, life.last_run = served.next_slot(cell), len(self._trial.watch.recoveries[cell])
+                if min(now - life.used_at, served.spell_s(cell)) > SEATED_S:
+                    life.used_at = None
+            if life.shown is None:
+                continue
+            if session in held:
+                self._judge(primary, cell, session, life, memory.through(life.shown))
+            elif life.gone is None and memory.through(life.shown) and session not in self._trial.erased:
+                life.gone = served.next_slot(cell)
+
+    def _judge(self, primary: Machine, cell: int, session: bytes, life: Life, pasts: list[int]) -> None:
+        trial, served = self._trial, self._served
+        due_s, recoveries = trial.fleet.retention_s * SLACK + EXPIRY_MARGIN_S, trial.watch.recoveries[cell]
+        what = f"{primary} serves cell {cell} with session {session.hex()}"
+        if life.gone is not None:  # a primary may expire it, and die before any other server hears
+            seen = (past for past in pasts if past >> life.gone & 1)
+            if any(served.steady_s(cell, life.gone, past) > EXPIRY_MARGIN_S for past in seen):
+                trial.fail(Harm.REVIVED, f"{what}, which had expired")
+        if (age_s := served.steady_s(cell, life.idle)) <= due_s:
+            return
+        if served.steady_s(cell, max(recoveries, default=0)) <= 2 * due_s:
+            if not any(served.steady_s(cell, life.idle, past) > due_s for past in pasts):
+                trial.excused[Excuse.TIME_FORGOTTEN].add(session)
+                return
+            if life.first_run < life.last_run < len(recoveries):
+                trial.excused[Excuse.USED_IN_TWO_RUNS].add(session)
+                return
+        trial.fail(Harm.OVERDUE, f"{what}, which nobody has used in {age_s:.0f} s of service")
+
+    def _shown(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
+        self._used(hello.cell, session).shown = self._served.next_slot(hello.cell)
+
+    def _used(self, cell: int, session: bytes) -> Life:
+        lives = self._lives[cell]
+        life = lives.get(session) or lives.setdefault(session, Life(len(self._trial.watch.recoveries[cell])))
+        life.used_at, life.gone = self._trial.world.now, None
+        return life

@@ -1,0 +1,28 @@
+"""What one disk's copy of a cell is sure to know of the past. The judge keeps it, and no server can read it.
+
+It goes wherever the copy goes: into a backup, and away with a wiped disk. No design can act on what no disk remembers,
+so this is what tells a fault from an excuse.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple, Self
+
+
+class Memory(NamedTuple):
+    pasts: frozenset[int] = frozenset([0])  # each a set of served slots. There are several once two forks have met.
+    erasures: frozenset[object] = frozenset()
+
+    @classmethod
+    def of_all(cls, memories: Iterable[Self]) -> Self:
+        every_past, every_erasure = zip(*memories, strict=True)
+        pasts = frozenset().union(*every_past)
+        longest = (past for past in pasts if not any(past != other and past & other == past for other in pasts))
+        return cls(frozenset(longest), frozenset().union(*every_erasure))
+
+    def after(self, slot: int) -> Self:
+        return self._replace(pasts=frozenset(past | slot for past in self.pasts))
+
+    def through(self, next_slot: int) -> list[int]:
+        """The pasts that include the moment before that slot."""
+        around = 0b11 << next_slot >> 1
+        return [past for past in self.pasts if past & around == around]
