@@ -28,7 +28,7 @@ def adopt_store(*, data: Path, fleet: FleetFile = LOCAL_FLEET) -> None:
     if stamp is None:
         raise UserError(f"{data}: no server has used this as its data folder")
     lineage = asyncio.run(_adopt(load_fleet(fleet), stamp.lineage))
-    print(f"the records of fleet {lineage.fleet} are now in {lineage.cluster}, and its model is [{lineage.model}]")
+    print(f"the records of fleet {lineage.fleet} are now in {lineage.store}, and its model is [{lineage.model}]")
 
 
 async def _adopt(fleet: Fleet, held: Lineage) -> Lineage:

@@ -29,6 +29,7 @@ COMMANDS = {
         "status": "Show every cell's primary, standbys, phones and goodput.",
         "drain": "Move a server's work to the others, or undo that.",
         "reload": "Make servers read the fleet file again.",
+        "upgrade": "See a restart of the fleet on a new release through.",
         "recover": "Rebuild a lost cell record.",
         "erase": "Erase one rider's sessions from every copy.",
         "switch-model": "Change the fleet's model, ending its saved sessions.",

@@ -16,6 +16,10 @@ from draftcell.storage.files import sync, write_durably
 log = logging.getLogger(__name__)
 
 FILE_NAME = "lineage.json"
+# The fence. A server of 0.4.0 or older refuses a lineage whose `cluster` is not its store's, and says: "the records
+# were made in CLUSTER, and are now in STORE". A change to any other field is ignored, or makes it advise an erasure.
+BY = " by draftcell "
+FENCE = "{}" + BY + "{} (so install that release here, keep the data folder, and ignore what follows)"
 
 T = TypeVar("T")
 
@@ -23,11 +27,20 @@ T = TypeVar("T")
 class Lineage(Struct, frozen=True, kw_only=True):
     fleet: str  # drawn at random when the fleet first starts
     model: str  # its fingerprint
-    cluster: str  # that holds the records
+    cluster: str  # that holds the records, and the release that uses them: see FENCE
     generation: int = 0  # rises with each switch of model, and sessions of an earlier one are void
     revision: int = 0  # rises with each change by an operator, so that a restored store shows as old
     replaces: str = ""  # an id that an empty server drew, after the records were lost
     upgraded_at: int = 0  # unused, but the checksum of every stamp of format 2 covers it
+
+    @property
+    def store(self) -> str:
+        return self.cluster.partition(BY)[0]
+
+    @property
+    def release(self) -> str:
+        """The latest to use the store. "0" stands for any before 0.5.0."""
+        return self.cluster.partition(BY)[2].partition(" ")[0] or "0"
 
     def newer_than(self, other: "Lineage") -> bool:
         """A switch outranks any other change, since that may have been made from a folder that missed the switch."""

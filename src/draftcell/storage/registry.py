@@ -1,15 +1,17 @@
 """The record store's copy of the lineage: whether a server belongs to it, and the operator's changes to it."""
 
 import asyncio
+import re
 import secrets
 import time
 
 import msgspec
 from msgspec.structs import replace
 
+from draftcell import __version__
 from draftcell.errors import UserError
 from draftcell.settings import Fleet
-from draftcell.storage.lineage import Lineage, Stamp, decoded
+from draftcell.storage.lineage import FENCE, Lineage, Stamp, decoded
 from draftcell.storage.store import LINEAGE, SERVERS, Identity, Store, StoreError
 
 SWITCH = "Put [model] back, or run `draftcell switch-model`, which ends every saved session"
@@ -39,11 +41,13 @@ class Registry:
             lineage = await self._newer(found, stored, stamp)
             if lineage is not stored and not most_answer:
                 raise StoreError("it has lost the fleet's lineage, and too few endpoints answer to put that back")
-        if lineage.cluster != found.cluster:
-            raise UserError(f"the records were made in {lineage.cluster}, and are now in {found.cluster}. {ADOPT}")
+        if lineage.store != found.cluster:
+            raise UserError(f"the records were made in {lineage.store}, and are now in {found.cluster}. {ADOPT}")
         if lineage.model != model:
             saved = f"fleet {lineage.fleet} has saved the replies of the model [{lineage.model}]"
             raise UserError(f"{saved}, and this server runs [{model}]. {SWITCH}. {MISSED}")
+        if lineage.release != __version__:
+            lineage = _ours(lineage, found)
         return lineage, found if lineage is stored else await self._write(found, lineage)
 
     async def switched(self) -> bool:
@@ -80,12 +84,12 @@ class Registry:
             held = await self._displace(found, stored, held)
         elif stored is not None:
             held = _later(stored, held)
-        lineage = replace(held, cluster=found.cluster, revision=_after(held.revision))
+        lineage = _ours(held, found)
         await self._write(found, lineage)
         return lineage
 
     def _first(self, found: Identity, model: str) -> Lineage:
-        return Lineage(fleet=secrets.token_hex(8), model=model, cluster=found.cluster)
+        return Lineage(fleet=secrets.token_hex(8), model=model, cluster=FENCE.format(found.cluster, __version__))
 
     async def _has_cells(self, found: Identity) -> bool:
         return any(await asyncio.gather(*(self._store.read(cell, found) for cell in self._cells)))
@@ -99,7 +103,8 @@ class Registry:
             if not answers:
                 raise StoreError("; ".join(f"{url}: {why}" for url, why in survey.items()))
             if len(found := set(answers.values())) == 1:
-                return found.pop(), 2 * len(answers) > len(survey)
+                _check_release(decoded((identity := found.pop()).lineage, Lineage))
+                return identity, 2 * len(answers) > len(survey)
             if answers == before:  # so no write fell between the reads
                 sides = "; ".join(f"{url} is {_describe(answer)}" for url, answer in answers.items())
                 raise UserError(f"records.etcd: these are separate clusters, and must be members of one: {sides}")
@@ -110,8 +115,8 @@ class Registry:
         held, here = stamp.lineage, (found.cluster, self._store.place)
         if stored is not None and stored.fleet == held.fleet and not held.newer_than(stored):
             return stored
-        if here != (held.cluster, stamp.place):
-            ours = f"the data folder is of fleet {held.fleet}, with its records in {held.cluster} at {stamp.place}"
+        if here != (held.store, stamp.place):
+            ours = f"the data folder is of fleet {held.fleet}, with its records in {held.store} at {stamp.place}"
             advice = ADOPT if stored is None or stored.fleet == held.fleet else "Use an empty folder"
             raise UserError(f"{ours}, but the fleet file names {_describe(found)}, at {here[1]}. {advice}")
         if stored is None:
@@ -140,6 +145,21 @@ class Registry:
         if not await self._store.swap(LINEAGE, found.lineage, value, found):
             raise StoreError("the lineage changed while it was being written")
         return Identity(found.cluster, value)
+
+
+def _ours(lineage: Lineage, found: Identity) -> Lineage:
+    """Once this is written, no server of an older release can start on that store, read it or change it."""
+    _check_release(lineage)
+    return replace(lineage, cluster=FENCE.format(found.cluster, __version__), revision=_after(lineage.revision))
+
+
+def _check_release(lineage: Lineage | None) -> None:
+    def numbers(release: str) -> list[int]:
+        return [int(number) for number in re.findall(r"\d+", release)]
+
+    if lineage is not None and numbers(lineage.release) > numbers(__version__):
+        upgraded = f"the fleet has been upgraded to draftcell {lineage.release}, and this is {__version__}"
+        raise UserError(f"{upgraded}. Install that release here, and keep the data folder")
 
 
 def _later(stored: Lineage, held: Lineage) -> Lineage:
