@@ -16,10 +16,8 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
 | [With lending and long prompts, SIGTERM can take over 25 s](slow-drain-with-long-prompts.md) | open | [the check of the promises](../promise-checks.md) |
 | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | open | `chaos`, seed 3000060 at e9e9f17 |
-| [A returning server of 0.3.0 expired every fresh reply](an-old-release-returns.md) | partly fixed | reading the code, in the fix of [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md) |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
-| [A failover during an upgrade waits for the standby's check of saved text](checks-slow-a-failover-in-an-upgrade.md) | partly fixed | the tester of the engines' fixes |
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |
 | [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | partly fixed | the review of 0.3.0, and for the second case the simulator's random faults |
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
@@ -40,7 +38,9 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
-| [An upgrade stopped a cell that 0.3.0 had recovered without a dead server](upgrade-after-a-guess.md) | partly fixed | the second tester of the operator's tools |
+| [A returning server of 0.3.0 expired every fresh reply](an-old-release-returns.md) | fixed | reading the code, in the fix of [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md) |
+| [A failover during an upgrade waits for the standby's check of saved text](checks-slow-a-failover-in-an-upgrade.md) | fixed | the tester of the engines' fixes |
+| [An upgrade stopped a cell that 0.3.0 had recovered without a dead server](upgrade-after-a-guess.md) | fixed | the second tester of the operator's tools |
 | [A phone that was given only `wss://` sent its token unencrypted](token-sent-unencrypted.md) | fixed | the review of 0.4.0 |
 | [A client waited for ever, or gave up on one server's word](a-client-waits-or-gives-up-wrongly.md) | fixed | the review of 0.3.0 |
 | [A phone whose token function failed for a moment waited 10 s](a-link-with-no-token.md) | fixed | the third tester of the clients |

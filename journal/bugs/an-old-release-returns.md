@@ -1,6 +1,6 @@
 # A returning server of 0.3.0 expired every fresh reply
 
-State: partly fixed
+State: fixed
 
 Found by: reading the code, in the fix of [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md)
 
@@ -50,3 +50,8 @@ Moving the erasure would delete the rider's later replies in the other history, 
 `test_an_erasure_reaches_a_copy_that_ran_on_after_an_emptied_one_has_returned` is expected to fail.
 
 A copy that still runs 0.3.0 moves no session. If it alone holds a line that had to move while it was away, its replies expire early by as much as the clock moved.
+
+## Since 0.5.0
+
+[Servers of two releases never serve together](../one-release-at-a-time.md), and the code and tests for a mixed fleet are gone.
+No server of 0.3.0 can return to a cell, so what was left cannot happen.

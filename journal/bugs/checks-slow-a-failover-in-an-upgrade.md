@@ -1,6 +1,6 @@
 # A failover during an upgrade waits for the standby's check of saved text
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the engines' fixes
 
@@ -45,3 +45,8 @@ Both checkers of histories reject such a batch, and their rules would have to be
 In `tests/sim/test_odd_engines.py`: `test_a_failover_in_an_upgrade_waits_for_no_check_of_many_short_replies` and `test_a_standby_that_the_last_release_vouches_for_checks_only_once`. These are expected to fail:
 `test_a_failover_while_every_standby_is_making_its_one_check_is_in_time`, `test_the_last_server_of_the_last_release_fails_over_in_a_quiet_upgrade_without_lending`,
 `test_a_failover_in_an_upgrade_prefills_a_long_prompt_once_for_its_check_and_its_rider` and `test_a_cold_standby_that_is_still_checking_short_replies_takes_over_long_prompts_in_time`.
+
+## Since 0.5.0
+
+[Servers of two releases never serve together](../one-release-at-a-time.md), and the code and tests for a mixed fleet are gone.
+There is no failover in mid-upgrade, and no engine waits for a dead server. Text with no hash is still checked, once, as part of the restart. `test_an_upgrade_waits_for_no_dead_servers_engine` shows that.

@@ -1,6 +1,6 @@
 # An upgrade stopped a cell that 0.3.0 had recovered without a dead server
 
-State: partly fixed
+State: fixed
 
 Found by: the second tester of the operator's tools
 
@@ -39,3 +39,8 @@ If the old primary is stopped or lost without the changelog's step, the cell wai
 
 No successor can do better. It sees the same whether the dead disk has nothing more, or has the only copy of some acknowledged tokens because the others came back old. To serve in the first case is
 to commit those positions again in the second. That the old primary served shows nothing, since it made that very guess. The old primary cannot be made to outstay its SIGTERM either.
+
+## Since 0.5.0
+
+[Servers of two releases never serve together](../one-release-at-a-time.md), and the code and tests for a mixed fleet are gone.
+The operator names the dead servers to `draftcell upgrade`, which says so if one is missing. `tests/released/test_old_servers.py` shows both.

@@ -111,3 +111,8 @@ On real processes, the last server of an idle upgrade without lending took 25 s 
 Until a server has a hash, it dials every other at each start, and each second it greets those that it waits for. Built-in models have no hash, and do none of this.
 
 One server's word stands for all of 0.3.0, whose engines were never compared with each other. And a server that has settled asks no other. So a server of 0.3.0 that is put into the fleet file later is not compared until it is upgraded.
+
+## Since 0.5.0
+
+[Servers of two releases never serve together](../one-release-at-a-time.md), and the code and tests for a mixed fleet are gone.
+The wait to hear every server went too, since it guarded only against a silent server of 0.3.0. The check of saved replies stays.

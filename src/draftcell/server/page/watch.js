@@ -80,7 +80,7 @@ export class Watch {
         name: view?.status.name ?? name,
         up,
         view,
-        standing: up && this.#ours(view) ? view.status.cells.find(({ cell }) => cell === this.cell) : undefined,
+        standing: up && view.fleet === this.fleet ? view.status.cells.find(({ cell }) => cell === this.cell) : undefined,
       }))
       .sort((one, other) => one.name.localeCompare(other.name));
   }
@@ -120,11 +120,6 @@ export class Watch {
   /** The samples, events or phones of all servers, oldest first. */
   merged(kind) {
     const items = [...this.sources.values()].flatMap((source) => source[kind] ?? []);
-    return items.filter((item) => this.#ours(item)).sort((one, other) => one.at - other.at);
-  }
-
-  /** Servers of the last release do not name their fleet. */
-  #ours({ fleet }) {
-    return !fleet || fleet === this.fleet;
+    return items.filter((item) => item.fleet === this.fleet).sort((one, other) => one.at - other.at);
   }
 }
