@@ -35,6 +35,7 @@ COMMANDS = {
         "switch-model": "Change the fleet's model, ending its saved sessions.",
         "conform": "Check that an engine's replies are exact.",
         "samples": "Make the file of sample replies that servers guess from.",
+        "ngrams": "Make the small table that phones draft from, out of sample replies.",
         "adopt-store": "Move the fleet to a new record store, after the old one was lost.",
         "secret": "Make the secret that signs tokens.",
         "token": "Print tokens for phones, operators and scrapers.",

@@ -17,7 +17,7 @@ from draftcell.client.phone import check_station
 from draftcell.errors import UserError
 from draftcell.gateway.stations import Stations
 from draftcell.models.base import Drafter, RankedDrafter
-from draftcell.models.load import STAND_IN
+from draftcell.models.load import STAND_IN, is_table
 from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
@@ -44,7 +44,7 @@ class Connection:
     model: str | None = None
     """The cell's model, for its tokenizer and chat template. Default: the stand-in."""
     drafter: str | None = None
-    """A small model with the same tokenizer that drafts here, or "none". Only the stand-in has one by default."""
+    """A file from `draftcell ngrams`, a small model with the same tokenizer, or "none"."""
     patience_s: Annotated[float, Parameter(validator=validators.Number(gt=0, lte=86_400))] = 15.0
     """Give a reply up after this long without progress from the cell."""
 
@@ -75,6 +75,10 @@ class Phones:
         self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
         self.text = load_text(self.model)
 
+    @property
+    def drafts_with_a_model(self) -> bool:
+        return self.drafter not in (STAND_IN, "none") and not is_table(self.drafter)
+
     def client(self, number: int = 0) -> Client:
         """Call inside the event loop. With a token file, `number` picks the token."""
         credential = partial(self.tokens.current, number) if self.tokens else partial(self._issue, secrets.token_hex(4))
@@ -101,7 +105,7 @@ class Phones:
     def _new_drafter(self, number: int) -> Drafter | RankedDrafter | None:
         if self.drafter == STAND_IN:
             return HashDrafter(RealClock(), self._target.seed, number, STAND_IN_TOKENS_S, STAND_IN_AGREEMENT)
-        return None if self.drafter == "none" else load_drafter(self.drafter)
+        return None if self.drafter == "none" else load_drafter(self.drafter, text=self.text)
 
 
 def _station(option: str) -> tuple[int, list[str]]:

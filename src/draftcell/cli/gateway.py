@@ -15,7 +15,7 @@ from draftcell.errors import UserError
 from draftcell.gateway.access import Access
 from draftcell.gateway.app import Gateway
 from draftcell.gateway.pool import Pool
-from draftcell.models.load import STAND_IN, for_many_users
+from draftcell.models.load import for_many_users
 from draftcell.net.credentials import is_loopback
 from draftcell.net.process import prepare, stop_signal
 from draftcell.net.tls import server_context
@@ -90,7 +90,7 @@ def gateway(
         if not (tls or plaintext):
             raise UserError(f"--host {host}: keys and prompts would travel unencrypted; give --cert, or --plaintext")
     most = len(source.tokens) if source.tokens else MAX_ADMITTED
-    usual = PHONES if source.drafter in (STAND_IN, "none") else PHONES_WITH_REAL_DRAFTER
+    usual = PHONES_WITH_REAL_DRAFTER if source.drafts_with_a_model else PHONES
     count = phones or (most if source.tokens else usual)
     if count > most:
         raise UserError(f"--phones {count}: each needs a token, and {options.token_file} has {most}")

@@ -63,6 +63,11 @@ class Reply(Listener):
     def finish(self) -> Finish:
         return self._session.finish
 
+    @property
+    def accepted(self) -> int:
+        """How many of the final tokens this phone had drafted and sent."""
+        return self._session.draft.accepted
+
     async def admission(self) -> None:
         """Wait until the cell has given the reply a seat."""
         while self._session.id is None and not self._session.finish:

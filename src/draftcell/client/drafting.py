@@ -49,6 +49,7 @@ class Drafting(ABC):
     def __init__(self, clock: Clock, pace: Pace, links: Links, request: Request, grew: Callable[[], object]) -> None:
         self.links = links
         self.least_ahead = 0  # drafted whatever the order, for an app that shows drafts
+        self.accepted = 0  # final tokens that had been sent as drafts
         self._clock = clock
         self._pace = pace
         self._request = request
@@ -69,13 +70,22 @@ class Drafting(ABC):
 
     def advance(self, reply: Sequence[int], new: list[int]) -> None:
         """`new` has become final at the end of `reply`. A shown draft also pays if it is still ahead."""
-        won, now = self._advance(reply, new), self._clock.time()
+        won, now = self.count(new), self._clock.time()
+        self._advance(reply, new)
         if self._wanted:
             self._pace.rest.turned(now, now - self._acked_at, won + bool(self.least_ahead and self.tokens))
 
+    def count(self, new: list[int]) -> int:
+        """Note how many of one turn's tokens were sent as drafts. The last is always the verifier's own."""
+        won = self._sent_of(new[:-1]) if len(new) > 1 else 0
+        self.accepted += won
+        return won
+
     @abstractmethod
-    def _advance(self, reply: Sequence[int], new: list[int]) -> int:
-        """Returns how many of `new` were sent as drafts. The last is always the verifier's own."""
+    def _sent_of(self, tokens: list[int]) -> int: ...
+
+    @abstractmethod
+    def _advance(self, reply: Sequence[int], new: list[int]) -> None: ...
 
     @abstractmethod
     def obey(self, ack: Ack) -> None: ...
@@ -166,9 +176,11 @@ class Chain(Drafting):
     def tokens(self) -> list[int]:
         return self._tokens
 
-    def _advance(self, reply: Sequence[int], new: list[int]) -> int:
+    def _sent_of(self, tokens: list[int]) -> int:
+        return common_length(self._tokens[: max(self._sent - self._start, 0)], tokens)
+
+    def _advance(self, reply: Sequence[int], new: list[int]) -> None:
         """The chain lives on only if it foresaw all of `new`."""
-        won = common_length(self._tokens[: max(self._sent - self._start, 0)], new[:-1]) if len(new) > 1 else 0
         self._start = len(reply)
         if self._tokens[: len(new)] == new:
             del self._tokens[: len(new)]
@@ -176,7 +188,6 @@ class Chain(Drafting):
             self._tokens.clear()
             self._sent = self._draft_max = 0
             self._tell(self._drafter.begin, self._request, reply, self._add)
-        return won
 
     def obey(self, ack: Ack) -> None:
         order, origin = ack.order, ack.position + len(ack.tokens)

@@ -222,6 +222,7 @@ class Session:
             new = new[len(known) :]
         tokens += new
         if ack.finish:
+            self.draft.count(new)
             self._complete(ack)
             return
         if new:

@@ -56,10 +56,12 @@ class Tree(Drafting):
             path += (guesses[0][0],)
         return list(path)
 
-    def _advance(self, reply: Sequence[int], new: list[int]) -> int:
+    def _sent_of(self, tokens: list[int]) -> int:
+        return sum(tuple(tokens[: end + 1]) in self._sent for end in range(len(tokens)))
+
+    def _advance(self, reply: Sequence[int], new: list[int]) -> None:
         """Only the branch that foresaw all of `new` lives on, and it is sent afresh."""
         final, depth = tuple(new), len(new)
-        won = sum(final[:end] in self._sent for end in range(1, depth))
         self._reply, self._sent, self._send_at = reply, {}, NEVER
         self._answers = {path[depth:]: guesses for path, guesses in self._answers.items() if path[:depth] == final}
         if self._asked is not None and self._asked[:depth] == final:
@@ -68,7 +70,6 @@ class Tree(Drafting):
             self._abandon()
         self._rebuild()
         self._draft_on()
-        return won
 
     def obey(self, ack: Ack) -> None:
         self._heard(ack)

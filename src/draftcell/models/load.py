@@ -7,12 +7,15 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import cache
+from pathlib import Path
 from threading import Event
 from typing import TYPE_CHECKING
 
 from draftcell.errors import UserError
 from draftcell.extras import optional_imports
 from draftcell.models.base import RankedDrafter, Verifier
+from draftcell.models.ngrams.drafter import NgramDrafter
+from draftcell.models.ngrams.table import Table
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.models.standin.words import Words
 from draftcell.models.text import Text
@@ -86,11 +89,14 @@ def for_many_users(name: str, text: Text) -> Text:
         return ShownText(Reader(name, Event()), Reader(name, Event()))
 
 
-def load_drafter(name: str, threads: int = 1) -> RankedDrafter:
-    """A real model's drafter. Call inside the event loop that it is to emit on. Drafters share the weights.
+def load_drafter(name: str, threads: int = 1, *, text: Text | None = None) -> RankedDrafter:
+    """A small model's drafter, or that of a file of n-grams, which also copies from the prompt if it is given `text`.
 
+    Call inside the event loop that it is to emit on. Drafters share the weights or the table.
     The stand-in's drafter needs a simulated phone's speed and agreement, so it belongs to the lab.
     """
+    if is_table(name):
+        return NgramDrafter(_load_table(name), text)
     if name.startswith(PLUGIN):
         from draftcell.models.plugin.drafter import PluginDrafter
 
@@ -99,6 +105,16 @@ def load_drafter(name: str, threads: int = 1) -> RankedDrafter:
     from draftcell.models.real.drafter import RealDrafter
 
     return RealDrafter(model)
+
+
+def is_table(name: str) -> bool:
+    """A model is a folder, or is not on this machine."""
+    return name.endswith(".ngrams") or Path(name).is_file()
+
+
+@cache
+def _load_table(name: str) -> Table:
+    return Table(Path(name).read_bytes(), name)
 
 
 @cache

@@ -6,6 +6,7 @@ from collections.abc import Container, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from draftcell.models.noise import noise
 from draftcell.models.real.grammar_steps import Task
 from draftcell.models.real.grammars import STUCK_S, Grammars, Match
 from draftcell.models.real.tokenizer import RealText
@@ -80,14 +81,5 @@ def _least_kept(logits: Logits, temperature: float, top_k: int, top_p: float) ->
 
 
 def scores(logits: Logits, request: Request, position: int) -> Logits:
-    """The highest score is the token. With Gumbel noise that is a fair sample at the request's temperature.
-
-    The noise depends on the seed and the position alone, so a drafter that adds it too tends to draw the same token.
-    """
-    if not request.temperature:
-        return logits
-    # Raw bits, since NumPy promises the stream of a bit generator and not that of its distributions.
-    bits = np.random.PCG64([position, request.seed]).random_raw(len(logits))
-    uniform = ((bits >> np.uint64(12)) + 0.5) / 2.0**52
-    noisy: Logits = logits - request.temperature * np.log(-np.log(uniform))
-    return noisy
+    """The highest score is the token. With Gumbel noise that is a fair sample at the request's temperature."""
+    return logits + request.temperature * noise(request.seed, position, len(logits)) if request.temperature else logits

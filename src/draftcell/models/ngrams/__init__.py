@@ -1,0 +1,1 @@
+"""A drafter with no model: a small table of what follows what in sample replies."""
