@@ -1,5 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
+INSTALL := $(BIN)/pip install -q -c constraints.txt
 export PATH := $(PATH):$(CURDIR)/.venv/tools
 # Tests start hundreds of processes. Each would compile the source again, and spin a BLAS thread on every core.
 unexport PYTHONDONTWRITEBYTECODE
@@ -10,7 +11,7 @@ WORKERS = $(shell $(PYTHON) -c "print(max(1, $(CORES) // 6))")
 VIRTUAL = $(addprefix tests/,sim control checker core guess replication study fuzz/test_phone_messages.py fuzz/test_server_messages.py \
 	uplink/test_pacing.py client/test_patience.py)
 
-.PHONY: demo test test-virtual test-real test-cluster test-unit test-models lint install install-models
+.PHONY: demo test test-virtual test-real test-cluster test-unit test-models lint install install-models lock
 
 demo: .venv/run
 	$(BIN)/draftcell demo
@@ -46,17 +47,26 @@ lint: .venv/dev
 
 install: .venv/dev
 
-# The torch release that the tests are run with. Point pip at PyTorch's CPU builds to save gigabytes of CUDA libraries.
+# Point pip at PyTorch's CPU builds to save gigabytes of CUDA libraries.
 install-models: .venv/dev
-	$(BIN)/pip install -q torch==2.13.0 -e ".[models]"
+	$(INSTALL) --no-build-isolation -e ".[models]"
+
+# Needs uv. It keeps the versions that are pinned already, unless you add UPGRADE="--upgrade-package NAME".
+lock:
+	uv pip compile -q pyproject.toml --all-extras --group build --universal --python-version 3.11 \
+		--no-annotate --custom-compile-command "make lock" -o constraints.txt $(UPGRADE)
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv
 
-.venv/run: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install -q -e .
+.venv/build: pyproject.toml constraints.txt | $(BIN)/pip
+	$(INSTALL) editables hatchling
 	touch $@
 
-.venv/dev: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install -q -e ".[dev]"
+.venv/run: .venv/build
+	$(INSTALL) --no-build-isolation -e .
+	touch $@
+
+.venv/dev: .venv/build
+	$(INSTALL) --no-build-isolation -e ".[dev]"
 	touch $@ .venv/run
