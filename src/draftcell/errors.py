@@ -9,8 +9,8 @@ class TokenError(Exception):
     """A credential is not good. The message says why, starts with "the token", and may be shown to its bearer."""
 
 
-class WrongDateError(TokenError):
-    """This machine's date is too early to be true, so the token may well be good."""
+class UncheckedError(TokenError):
+    """The token may well be good: this machine's date is too early to be true, or it may lack the newest keys."""
 
 
 class BrokenPromiseError(Exception):

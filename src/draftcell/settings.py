@@ -1,5 +1,7 @@
 """The fleet file, which names the servers, the cells and the record store. Every process reads the same one."""
 
+import re
+from ipaddress import IPv6Address
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -7,18 +9,32 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
 from draftcell.errors import UserError
-from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_NAMED_BYTES, MAX_PROMPT_BYTES
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_NAMED_BYTES, MAX_PROMPT_BYTES, MAX_STATION_CHARS
 from draftcell.tomlfile import read_toml, write_toml
+
+_NAMED, _IPV6 = r"[A-Za-z0-9._-]{1,253}", r"([0-9A-Fa-f]{0,4}:){2,7}[0-9A-Fa-f.]{0,15}"
+_IN_URL = rf"({_NAMED}|\[{_IPV6}\])"
 
 Name = Annotated[
     str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z", description="a name of up to 63 letters, digits, . _ or -")
 ]
 Host = Annotated[
-    str, Meta(pattern=r"^[A-Za-z0-9._-]{1,253}\Z", description="a host name or an IPv4 address, without a port")
+    str, Meta(pattern=rf"^({_NAMED}|{_IPV6})\Z", description="a host name or an IP address, without a port")
 ]
-Address = Annotated[str, Meta(pattern=r"^[A-Za-z0-9._-]{1,253}:[0-9]{1,5}\Z", description='"host:port"')]
+Address = Annotated[str, Meta(pattern=rf"^{_IN_URL}:[0-9]{{1,5}}\Z", description='"host:port"')]
 HttpUrl = Annotated[
-    str, Meta(pattern=r"^https?://[A-Za-z0-9._-]{1,253}:[0-9]{1,5}/?\Z", description='a URL like "https://host:2379"')
+    str, Meta(pattern=rf"^https?://{_IN_URL}:[0-9]{{1,5}}/?\Z", description='a URL like "https://host:2379"')
+]
+PhoneUrl = Annotated[
+    str,
+    Meta(
+        pattern=rf"^wss?://{_IN_URL}(:[1-9][0-9]{{0,4}})?(/[A-Za-z0-9._~%/-]{{0,200}})?\Z",
+        description='a URL like "wss://help.example/kenton"',
+    ),
+]
+StationName = Annotated[
+    str,
+    Meta(pattern=r"\S", max_length=MAX_STATION_CHARS, description=f"a name of up to {MAX_STATION_CHARS} characters"),
 ]
 Origin = Annotated[
     str,
@@ -102,12 +118,39 @@ class RecordSettings(Table, frozen=True, kw_only=True):
             raise ValueError("user and password_file: give both, or neither")
 
 
+class RiderSettings(Table, frozen=True, kw_only=True):
+    """The identity provider that may sign riders' tokens."""
+
+    jwks: FileName  # or a URL
+    issuer: Annotated[str, Meta(min_length=1, description="the iss claim of riders' tokens")]
+    audience: Annotated[str, Meta(min_length=1, description="the aud claim of riders' tokens")]
+    ca: FileName | None = None  # for that URL; the system's authorities if left out
+
+    def __post_init__(self) -> None:
+        if self.is_url and not re.match(r"https://|http://(localhost|127\.0\.0\.1|\[::1\])(:[0-9]+)?/", self.jwks):
+            raise ValueError("jwks: must be a file or an https:// URL, or anybody on the way could add a key")
+
+    @property
+    def is_url(self) -> bool:
+        return "://" in self.jwks
+
+
 class ServerSettings(Table, frozen=True, kw_only=True):
     name: Name
     host: Host = "127.0.0.1"
     port: Port = 7400  # for phones
     peer_port: Port = 7401  # for other servers
     admin_port: Port = 7402  # HTTP
+    url: PhoneUrl | None = None  # where phones reach it, if not at its host and port
+
+    def __post_init__(self) -> None:
+        if ":" in self.host:
+            IPv6Address(self.host)
+
+
+def host_and_port(host: str, port: int) -> str:
+    """As a URL has them."""
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 PORTS = ("port", "peer_port", "admin_port")
@@ -116,12 +159,17 @@ PORTS = ("port", "peer_port", "admin_port")
 class CellSettings(Table, frozen=True, kw_only=True):
     id: Annotated[int, Meta(ge=0, lt=2**31)]
     home: Name
+    station: StationName | None = None  # by which apps find it; a hub's cells share one
     capacity_mbit_s: Annotated[float, Meta(gt=0, le=1e6)] = 40.0
     bytes_per_draft_token: Annotated[int, Meta(ge=0, le=65_536)] = 0
     packet_overhead_bytes: Annotated[int, Meta(ge=0, le=1400)] = 52
     # Gains: shares bind even a hostile phone's packets; the effect on goodput was not measured. Off since it needs a
     # shaper on the radio's path. Set it if you have one. See journal/binding-shares.md.
     shaper: Address | None = None  # host:port of the shaper's control port
+
+    @property
+    def station_name(self) -> str:
+        return self.station or self.home
 
 
 class Fleet(Table, frozen=True, kw_only=True):
@@ -132,6 +180,7 @@ class Fleet(Table, frozen=True, kw_only=True):
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
     secret_file: FileName | None = None
     other_secret_files: tuple[FileName, ...] = ()  # accepted but not signed with, during a rotation
+    riders: RiderSettings | None = None
     revoked: tuple[str, ...] = ()  # names whose tokens are refused
     # Gains: no certificates; without TLS, phones whose links were all cut resumed in 0.93 s, not 1.65 s. Off since
     # prompts and tokens would be readable. Turn it on only on an encrypted network. See journal/figures-0.2.0.md.
@@ -142,6 +191,8 @@ class Fleet(Table, frozen=True, kw_only=True):
     model: ModelSettings = ModelSettings()
     control: ControlSettings = ControlSettings()
     prefixes: dict[Name, str] = field(default_factory=dict)  # system prompts, by name
+    publish: dict[Name, FileName] = field(default_factory=dict)  # files for phones, such as a drafter's, by name
+    download_mbit_s: Annotated[float, Meta(ge=0.1, le=10_000)] = 100.0  # for all phones of a server together
     # Gains: 14% to 38% more tokens on recorded travel questions. Off since it needs your own model's replies. Set it
     # when riders ask much the same things. See journal/server-guesses.md.
     corpus: FileName | None = None  # sample replies; without them the server makes no guesses
@@ -152,6 +203,10 @@ class Fleet(Table, frozen=True, kw_only=True):
             raise ValueError("servers: each needs a name of its own")
         if self.other_secret_files and self.secret_file is None:
             raise ValueError("other_secret_files: needs secret_file")
+        if self.riders and self.secret_file is None:
+            raise ValueError("riders: needs secret_file, since a fleet without one checks no tokens")
+        if len(set(urls := [server.url for server in self.servers if server.url])) < len(urls):
+            raise ValueError("servers: each url must lead to one server, so no two may be the same")
         if self.control.as_published and self.model.name != ModelSettings().name:
             raise ValueError("control.as_published: it drops the deadlines, so it is only for the bench's stand-in")
         if len({cell.id for cell in self.cells}) < len(self.cells):
@@ -174,13 +229,13 @@ class Fleet(Table, frozen=True, kw_only=True):
         return f"{scheme}{'s' if self.tls else ''}://{address}"
 
     def phone_url(self, server: ServerSettings) -> str:
-        return self.url(f"{server.host}:{server.port}")
+        return server.url or self.url(host_and_port(server.host, server.port))
 
     def peer_url(self, server: ServerSettings) -> str:
-        return self.url(f"{server.host}:{server.peer_port}")
+        return self.url(host_and_port(server.host, server.peer_port))
 
     def admin_url(self, server: ServerSettings) -> str:
-        return self.url(f"{server.host}:{server.admin_port}", "http")
+        return self.url(host_and_port(server.host, server.admin_port), "http")
 
     def candidates(self, cell: CellSettings) -> list[str]:
         """The servers that may hold a cell, in order of preference: its home, then those after it in the file.
@@ -230,8 +285,12 @@ def load_fleet(path: Path) -> Fleet:
     records = replace(fleet.records, sqlite=placed(fleet.records.sqlite), tls=placed_tls(fleet.records.tls))
     records = replace(records, password_file=placed(records.password_file))
     others = tuple(map(placed, fleet.other_secret_files))
+    if (riders := fleet.riders) is not None:
+        riders = replace(riders, jwks=riders.jwks if riders.is_url else placed(riders.jwks), ca=placed(riders.ca))
     return replace(
         fleet,
+        riders=riders,
+        publish={name: placed(file) for name, file in fleet.publish.items()},
         secret_file=placed(fleet.secret_file),
         other_secret_files=others,
         tls=placed_tls(fleet.tls),

@@ -9,6 +9,7 @@ from draftcell.client.errors import (
     RequestError,
     UnavailableError,
 )
+from draftcell.client.station import Station, find_station
 from draftcell.client.tls import phone_tls
 from draftcell.models.chats import chat_blocks
 from draftcell.models.load import load_drafter, load_text
@@ -29,11 +30,13 @@ __all__ = [
     "Reply",
     "Request",
     "RequestError",
+    "Station",
     "Tool",
     "ToolCall",
     "UnavailableError",
     "Update",
     "chat_blocks",
+    "find_station",
     "json_grammar",
     "load_drafter",
     "load_text",

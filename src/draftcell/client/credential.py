@@ -5,14 +5,14 @@ import inspect
 import secrets
 from collections.abc import Awaitable, Callable
 
-LONGEST_CREDENTIAL = 1024
+from draftcell.protocol.limits import MAX_CREDENTIAL_CHARS
 
 TokenSource = Callable[[], str | Awaitable[str]]
 
 
 def check_credential(credential: str) -> str:
-    if not isinstance(credential, str) or not 0 < len(credential) <= LONGEST_CREDENTIAL:
-        raise ValueError(f"a credential must have from 1 to {LONGEST_CREDENTIAL} characters")
+    if not isinstance(credential, str) or not 0 < len(credential) <= MAX_CREDENTIAL_CHARS:
+        raise ValueError(f"a credential must have from 1 to {MAX_CREDENTIAL_CHARS} characters")
     return credential
 
 

@@ -34,7 +34,7 @@ class NoDrafter:
         pass
 
 
-def _is_server(url: str) -> bool:
+def is_server(url: str) -> bool:
     try:
         parts = urlsplit(url)
         return parts.scheme in ("ws", "wss") and bool(parts.hostname) and parts.port != 0
@@ -46,7 +46,7 @@ def check_station(servers: Sequence[str], cell: int) -> None:
     if isinstance(servers, str) or not servers:
         raise ValueError("servers must be a list with at least one URL")
     for url in servers:
-        if not _is_server(url):
+        if not is_server(url):
             raise ValueError(f"{url}: a server must be ws://HOST:PORT or wss://HOST:PORT")
     if not 0 <= cell <= LARGEST_COUNT:
         raise ValueError(f"{cell}: a cell's number must be from 0 to {LARGEST_COUNT}")

@@ -1,6 +1,7 @@
 """TLS for a phone, whose uplink may carry only 250 bytes a second."""
 
 import ssl
+from functools import cache
 from pathlib import Path
 
 from draftcell.net.tls import client_context
@@ -20,3 +21,6 @@ def phone_tls(ca: str | Path | None = None) -> ssl.SSLContext:
     context.options = context.options & ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT | ssl.OP_NO_TICKET
     context.set_ecdh_curve("prime256v1")
     return context
+
+
+system_tls = cache(phone_tls)  # reading the system's authorities takes tens of milliseconds

@@ -24,8 +24,8 @@ class ControlListener:
 
     def __init__(self, fleet: Fleet, cell: int) -> None:
         self.settings = shaped_cell(fleet, cell)
-        self.host, _, port = str(self.settings.shaper).rpartition(":")
-        self.port = int(port)
+        host, _, port = str(self.settings.shaper).rpartition(":")
+        self.host, self.port = host.strip("[]"), int(port)
         self.security = Security(fleet)
 
     async def listen(self, table: ControlPort, host: str) -> asyncio.Server:

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import cache
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from threading import Event
 from typing import TYPE_CHECKING
 
@@ -16,6 +17,7 @@ from draftcell.extras import optional_imports
 from draftcell.models.base import RankedDrafter, Verifier
 from draftcell.models.ngrams.drafter import NgramDrafter
 from draftcell.models.ngrams.table import Table
+from draftcell.models.published import published_files
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.models.standin.words import Words
 from draftcell.models.text import Text
@@ -27,6 +29,7 @@ if TYPE_CHECKING:
 
 STAND_IN = "hash"
 PLUGIN = "plugin:"
+TEXT_FOLDER = "model/"  # among the files for phones
 # How long torch's threads spin for each other. At the usual 300,000, two models on the same cores run 18 times slower.
 SPIN_COUNT = "10000"
 
@@ -76,6 +79,29 @@ def load_text(name: str) -> Text:
         from draftcell.models.real.tokenizer import RealText
 
         return RealText(ModelFiles(name))
+
+
+def files_for_phones(name: str, text: Text) -> dict[str, bytes]:
+    """What a client in any language needs in order to have this text. No weights are among them."""
+    files = published_files(text)
+    if name == STAND_IN or name.startswith(PLUGIN):
+        return files
+    with _loading(name, weights=False):
+        from draftcell.models.real.files import ModelFiles
+
+        return files | {TEXT_FOLDER + path.name: path.read_bytes() for path in ModelFiles(name).text_files}
+
+
+def text_of_files(name: str, files: dict[str, bytes]) -> Text:
+    with _loading(name, weights=False), TemporaryDirectory() as folder:
+        from draftcell.models.real.files import ModelFiles
+        from draftcell.models.real.tokenizer import RealText
+
+        for path, data in files.items():
+            Path(folder, Path(path).name).write_bytes(data)
+        written = ModelFiles(folder)
+        written.name = name
+        return RealText(written)
 
 
 def for_many_users(name: str, text: Text) -> Text:

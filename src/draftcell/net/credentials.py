@@ -1,4 +1,7 @@
-"""Tokens signed with the fleet's secret. Each is good for one audience, so a phone's cannot open an admin call."""
+"""Tokens signed with the fleet's secret. Each is good for one audience, so a phone's cannot open an admin call.
+
+A phone's may also come from the operator's identity provider, whose keys are tried for no other audience.
+"""
 
 import ipaddress
 import math
@@ -11,9 +14,11 @@ from typing import Any, Literal
 
 import jwt
 
-from draftcell.errors import TokenError, UserError, WrongDateError
+from draftcell.errors import TokenError, UncheckedError, UserError
+from draftcell.net.rider_keys import ALGORITHMS, RiderKeys
 from draftcell.protocol.access import Grant
 from draftcell.protocol.limits import MAX_NAME_CHARS
+from draftcell.settings import RiderSettings
 from draftcell.textfile import read_text
 
 Audience = Literal["phone", "peer", "admin", "metrics", "reload"]
@@ -33,6 +38,7 @@ class Credentials:
         """Tokens are signed with the first secret, and accepted if signed with any."""
         self._secrets = dict(_read_secret(Path(name)) for name in (secret_file, *others) if name)
         self._revoked = frozenset(revoked)
+        self.riders = RiderKeys()
 
     def become(self, newer: "Credentials") -> None:
         self._secrets, self._revoked = newer._secrets, newer._revoked
@@ -62,16 +68,25 @@ class Credentials:
             raise TokenError("the token has been revoked")
         if grant.expires <= time.time():
             raise TokenError("the token has expired")
-        if self._secrets and grant.signer not in self._secrets:
-            raise TokenError(NOT_SIGNED)
+        if self._secrets and grant.signer not in self._secrets and grant.signer not in self.riders.keys:
+            raise self.riders.missed(grant.signer) if self.riders.settings else TokenError(NOT_SIGNED)
 
     def _verify(self, audience: Audience, token: str) -> Grant:
         for signer, secret in self._secrets.items():
-            if (claims := _claims(token, secret, audience)) is not None:
-                if int(claims["exp"]) > time.time() + (MOST_DAYS + 1) * DAY_S:
-                    raise _too_early(f"the token's exp is over {MOST_DAYS} days away: it must be in seconds since 1970")
-                return Grant(claims["sub"], int(claims["exp"]), signer)
+            if (claims := _claims(token, secret, ["HS256"], audience)) is not None:
+                return _grant(claims, signer)
+        if audience == "phone" and (settings := self.riders.settings) is not None:
+            return self._verify_rider(token, settings)
         raise TokenError(NOT_SIGNED)
+
+    def _verify_rider(self, token: str, settings: RiderSettings) -> Grant:
+        header = jwt.get_unverified_header(token)  # a malformed one was refused as the secrets were tried
+        if header.get("alg") not in ALGORITHMS:
+            raise TokenError(NOT_SIGNED)
+        for signer, key in self.riders.named(header.get("kid")):
+            if (claims := _claims(token, key, ALGORITHMS, settings.audience, settings.issuer)) is not None:
+                return _grant(claims, signer)
+        raise self.riders.missed(header.get("kid"))
 
     def subject(self, audience: Audience, credential: str) -> str | None:
         """Whose credential this is, or None if it is not good."""
@@ -109,10 +124,22 @@ def is_loopback(host: str) -> bool:
     return all(ipaddress.ip_address(address).is_loopback for address in addresses)
 
 
-def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any] | None:
-    """None if another secret signed it."""
+def _grant(claims: dict[str, Any], signer: bytes) -> Grant:
+    if int(claims["exp"]) > time.time() + (MOST_DAYS + 1) * DAY_S:
+        raise _too_early(f"the token's exp is over {MOST_DAYS} days away: it must be in seconds since 1970")
+    return Grant(claims["sub"], int(claims["exp"]), signer)
+
+
+def _claims(
+    token: str, key: jwt.Key | jwt.PyJWK, algorithms: list[str], audience: str, issuer: str | None = None
+) -> dict[str, Any] | None:
+    """None if another key signed it."""
     try:
-        return jwt.decode(token, secret, ["HS256"], {"require": ["sub", "exp"]}, audience=audience, leeway=LEEWAY_S)
+        return jwt.decode(
+            token, key, algorithms, {"require": ["sub", "exp"]}, audience=audience, issuer=issuer, leeway=LEEWAY_S
+        )
+    except jwt.InvalidIssuerError:
+        raise TokenError(f'the token is from another issuer: its iss must be "{issuer}"') from None
     except jwt.ExpiredSignatureError:
         raise TokenError("the token has expired") from None
     except jwt.ImmatureSignatureError:
@@ -129,7 +156,7 @@ def _claims(token: str, secret: jwt.Key, audience: Audience) -> dict[str, Any] |
 
 def _too_early(reason: str) -> TokenError:
     if (now := time.time()) < EARLIEST_DATE:
-        return WrongDateError(f"the token cannot be checked, as this server's clock says {time.gmtime(now).tm_year}")
+        return UncheckedError(f"the token cannot be checked, as this server's clock says {time.gmtime(now).tm_year}")
     return TokenError(reason)
 
 

@@ -8,7 +8,7 @@ from typing import Any
 
 from draftcell.net.pacing import Handshake, PacedLoop
 from draftcell.protocol.limits import HELLO_WITHIN_S, MAX_STRANGERS
-from draftcell.protocol.strangers import Strangers
+from draftcell.protocol.strangers import Strangers, crowd_of
 
 ACCEPTS_A_TURN = 16  # about as many as a turn has handshakes, so that the first of a rush do not wait for the last
 # More than a whole cell's phones is a flood. The kernel's queue knows no fairness, so it is then emptied into this one.
@@ -16,9 +16,15 @@ FLOOD = 1024
 ACCEPTS_IN_A_FLOOD = 128
 
 
+def listening_socket(host: str, port: int) -> socket.socket:
+    """`::` takes both kinds of address. A name that has both stands for its IPv4 address."""
+    family, *_, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM), key=lambda info: info[0])
+    return socket.create_server(address, family=family, dualstack_ipv6=address[0] == "::")
+
+
 class Gate(socket.socket):
     def __init__(self, host: str, port: int) -> None:
-        super().__init__(fileno=socket.create_server((host, port)).detach())
+        super().__init__(fileno=listening_socket(host, port).detach())
         self._handshakes: dict[int, Handshake] = {}  # by file number
         self._strangers = Strangers[Handshake]()
         self._paced: PacedLoop | None = None
@@ -50,8 +56,8 @@ class Gate(socket.socket):
             raise BlockingIOError from error
         self._this_turn, self._crowd = self._this_turn + 1, self._crowd + 1
         self.let_through(number := connection.fileno())  # one that closed in its handshake may have had this number
-        handshake = self._handshakes[number] = Handshake(next(self._serials), address[0], connection, number)
-        self._drop(self._strangers.add(handshake, address[0], MAX_STRANGERS))
+        handshake = self._handshakes[number] = Handshake(next(self._serials), crowd_of(address[0]), connection, number)
+        self._drop(self._strangers.add(handshake, handshake.address, MAX_STRANGERS))
         return connection, address
 
     def let_through(self, file_number: int) -> None:

@@ -15,6 +15,7 @@ from typing import cast
 import picows
 from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
+from draftcell.net.fork import Fork
 from draftcell.net.gate import Gate
 from draftcell.net.names import addresses
 from draftcell.ports import TOKEN_REFUSED, Acceptor, Receiver
@@ -26,6 +27,7 @@ CLOSE_WITHIN_S = 0.5
 HEAD_START_S = 0.25  # as RFC 8305 advises
 PAUSED_BUFFER_BYTES = 1 << 16
 MOST_PINGS = 16  # unanswered on one link
+MAPPED_IPV4 = "::ffff:"  # as a listener on `::` sees such an address
 BINARY = WSMsgType.BINARY
 
 Opener = Callable[[str, int], Awaitable[socket.socket]]
@@ -93,7 +95,7 @@ class WebSocketLink(picows.WSListener):
         self.dialling = None
         self._transport = transport
         self.file_number = transport.underlying_transport.get_extra_info("socket").fileno()
-        self.address = (transport.underlying_transport.get_extra_info("peername") or [""])[0]
+        self.address = (transport.underlying_transport.get_extra_info("peername") or [""])[0].removeprefix(MAPPED_IPV4)
         transport.underlying_transport.set_write_buffer_limits(high=4 * self._most_bytes)
         self._receiver = self._attach(self)
         for data in self._early:
@@ -253,10 +255,12 @@ async def listen(
     most_bytes: int = BETWEEN_SERVERS_BYTES,
     authorized: Callable[[str], bool] = lambda header: True,
     page_allowed: Callable[[str], bool] = lambda origin: False,
+    divert: Callable[[bytes], asyncio.Protocol | None] | None = None,
 ) -> asyncio.Server:
     """Accept links whose Authorization header passes, and whose messages have `most_bytes` at most.
 
     A web page, which its browser marks with an Origin header, must also pass `page_allowed`.
+    `divert` sees each request's start, and may give another protocol for it.
     """
     gate = Gate(host, port)
 
@@ -287,4 +291,7 @@ async def listen(
         read_buffer_init_size=2048,
         start_serving=False,
     )
+    if divert is not None:  # picows has no call for this, and can itself answer only with a whole body at once
+        usual = listener._protocol_factory  # type: ignore[attr-defined]
+        listener._protocol_factory = partial(Fork, lambda start: divert(start) or usual())  # type: ignore[attr-defined]
     return await gate.open(listener)

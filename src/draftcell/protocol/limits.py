@@ -17,6 +17,8 @@ MAX_TEMPERATURE = 10
 MAX_STOPS = 8
 MAX_STOP_CHARS = 64
 MAX_NAME_CHARS = 64
+MAX_CREDENTIAL_CHARS = 8192
+MAX_STATION_CHARS = 100
 MAX_MESSAGE_BYTES = 139_264  # before the padding that drafts may carry
 
 TOO_OFTEN = "this phone is asking too often"  # why a phone is refused that has overdrawn its account

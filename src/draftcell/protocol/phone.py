@@ -17,6 +17,7 @@ STAMP_MS = 65_536  # stamps are milliseconds modulo this
 
 Count = Annotated[int, Meta(ge=0, lt=2**31)]
 StopString = Annotated[str, Meta(min_length=1, max_length=limits.MAX_STOP_CHARS)]
+Credential = Annotated[str, Meta(min_length=1, max_length=limits.MAX_CREDENTIAL_CHARS)]
 SessionId = Annotated[bytes, Meta(min_length=SESSION_ID_BYTES, max_length=SESSION_ID_BYTES)]
 
 
@@ -117,10 +118,18 @@ class Message(Struct, array_like=True, omit_defaults=True, gc=False):
 class Hello(Message, tag=0):
     version: int
     cell: Count
-    credential: Annotated[str, Meta(min_length=1, max_length=1024)]  # a signed token, or a name if there are none
+    credential: Credential  # a signed token, or a name if there are none
     tokenizer: int = 0  # the drafter's tokenizer fingerprint; 0 leaves it unchecked
     prefixes: int | None = None  # the version of the named prefixes that it has; None if it cannot take them
     relays: bool = False  # it asks for a relay when it loses the primary
+
+
+class Find(Message, tag=9):
+    """Sent in place of a hello, to any server of the fleet. It answers once, and closes the link."""
+
+    version: int
+    station: Annotated[str, Meta(max_length=limits.MAX_STATION_CHARS)]  # empty for that server's own
+    credential: Credential
 
 
 class Ask(Message, tag=1):
@@ -251,9 +260,24 @@ class Prefixes(Message, tag=24):
     texts: dict[str, str]
 
 
+class File(Struct, array_like=True, frozen=True):
+    sha256: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+    size: Count
+
+
+class Found(Message, tag=25):
+    station: str
+    cell: Count
+    servers: list[str]
+    model: str
+    tokenizer: int  # its fingerprint
+    context_tokens: int  # 0 for no limit
+    files: dict[str, File]  # each is at the URL that was dialled, with ?file=SHA256
+
+
 MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
 
-FromPhone = Hello | Ask | Compose | Resume | Draft | Alive | Leave
+FromPhone = Hello | Find | Ask | Compose | Resume | Draft | Alive | Leave
 ToPhone = Status | Prefixes | Admit | Ack | Refuse | Error
 
 # A server that closes a link because dialling again cannot help starts its reason with this.

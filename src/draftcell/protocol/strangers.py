@@ -1,8 +1,17 @@
 """Connections that have yet to show a token. Only their addresses tell them apart."""
 
+from ipaddress import IPv6Address
 from typing import Generic, TypeVar
 
 T = TypeVar("T")
+
+
+def crowd_of(address: str) -> str:
+    """One IPv6 machine may use every address of its /64, so those count as one."""
+    if ":" not in address:
+        return address
+    parsed = IPv6Address(address)
+    return str(parsed.ipv4_mapped or parsed.packed[:8].hex())
 
 
 class Strangers(Generic[T]):
@@ -29,7 +38,7 @@ class Strangers(Generic[T]):
 
     def add(self, stranger: T, address: str, room: int) -> T | None:
         """Returns the one that must give way, if there is not `room` for all."""
-        self._addresses[stranger] = address
+        address = self._addresses[stranger] = crowd_of(address)
         self._crowds.setdefault(address, {})[stranger] = None
         return self.least_wanted if len(self._addresses) > room else None
 

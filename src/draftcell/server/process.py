@@ -17,6 +17,7 @@ from draftcell.engine.batch_event import batch_event
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.models.base import Job, Verified, Verifier
+from draftcell.models.load import files_for_phones
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import is_loopback
 from draftcell.net.process import crash, stop_signal
@@ -29,10 +30,12 @@ from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
 from draftcell.server.candidates_file import former_candidates
 from draftcell.server.corpus import CorpusLoader, glance
+from draftcell.server.directory import check_file
 from draftcell.server.front.port import PhonePort
 from draftcell.server.front.wire import Options
 from draftcell.server.host import HostChecks
 from draftcell.server.peer_access import PeerAccess
+from draftcell.server.provider import Provider
 from draftcell.server.reload import Reloader, most_padding
 from draftcell.server.stopping import Stopping, ask_for_time
 from draftcell.server.trial import TrialRecord
@@ -81,11 +84,15 @@ async def run_server(launch: Launch) -> None:
         raise UserError(f"records.sqlite must lie outside the data folder {launch.data}, or the two are lost together")
     if fleet.corpus:
         glance(fleet.corpus)
+    for path in fleet.publish.values():
+        check_file(Path(path))
     check_addresses(fleet)
     host, security = launch.listen or server.host, Security(fleet)
     security.credentials.check_listening(host)
     if not (fleet.tls or fleet.plaintext or is_loopback(host)):
         raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
+    provider = Provider(launch.name, security.credentials.riders, launch.data)
+    provider.start(fleet.riders)
     asyncio.get_running_loop().set_exception_handler(crash)
     early = {signal.SIGHUP: stop_signal(signal.SIGHUP)}  # signals that are kept until the start is over
     ending = asyncio.Event()
@@ -95,10 +102,12 @@ async def run_server(launch: Launch) -> None:
         phones = PhonePort(clock, partial(_phone_options, host, server.port, most_bytes))
         stack.push_async_callback(phones.close)
         node, store, binding = await _build_node(launch, fleet, security, clock, stack, ending)
+        texts = files_for_phones(fleet.model.name, node.resources.verifier.text)  # before it has a cell to stall
         corpus, checks = CorpusLoader(launch.name, node.resources), node.host_concerns
-        node.host_concerns = lambda: (*checks(), *corpus.concerns())
+        node.host_concerns = lambda: (*checks(), *corpus.concerns(), *provider.concerns())
+        stack.callback(asyncio.create_task(provider.follow()).cancel)
         stack.callback(asyncio.create_task(corpus.start()).cancel)
-        reloader = Reloader(launch.fleet_file, node, security, store, phones, corpus, launch.listen is None)
+        reloader = Reloader(launch.fleet_file, node, security, store, phones, corpus, provider, launch.listen is None)
         app = admin_app(node, security.credentials, reloader.reload, phones.pid)
         access = PeerAccess(launch.name, security.credentials)
         peers = partial(listen, tls=security.server_tls, authorized=access.allows)
@@ -108,6 +117,8 @@ async def run_server(launch: Launch) -> None:
         await _until_placed(node)
         stack.push_async_callback(phones.close)  # again, since an open port must close before the folder does
         await phones.open(node.resources.fleet, node.accept_phone, node.resources.loop)
+        await phones.publish(node.resources.fleet, texts)
+        reloader.open_directory()
         with _listening_on(host):  # last, since whoever is told that it serves must find the phones' port open
             await stack.enter_async_context(admin_port(app, host, server.admin_port, security))
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
@@ -169,7 +180,7 @@ async def _build_node(
 
 def _phone_options(host: str, port: int, most_bytes: int, fleet: Fleet) -> Options:
     needs_token = fleet.secret_file is not None
-    return Options(host, port, most_bytes, fleet.tls, fleet.origins, needs_token)
+    return Options(host, port, most_bytes, fleet.tls, fleet.origins, needs_token, fleet.download_mbit_s)
 
 
 async def _until_placed(node: Node) -> None:

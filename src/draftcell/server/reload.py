@@ -10,7 +10,9 @@ from draftcell.errors import UserError
 from draftcell.net.security import Security
 from draftcell.replication.context import logger
 from draftcell.server.corpus import CorpusLoader
+from draftcell.server.directory import Directory
 from draftcell.server.front.port import PhonePort
+from draftcell.server.provider import Provider
 from draftcell.settings import PORTS, Fleet, check_addresses, load_fleet
 from draftcell.storage.store import Store
 
@@ -26,6 +28,7 @@ class Reloader:
         store: Store,
         phones: PhonePort,
         corpus: CorpusLoader,
+        provider: Provider,
         listens_on_host: bool,
     ) -> None:
         self._file = file
@@ -35,6 +38,7 @@ class Reloader:
         self._store = store
         self._phones = phones
         self._corpus = corpus
+        self._provider = provider
         self._started_with = node.resources.fleet
         (self._me,) = [server for server in self._started_with.servers if server.name == node.me.name]
         self._own_keys = (*PORTS, "host") if listens_on_host else PORTS
@@ -54,6 +58,7 @@ class Reloader:
             newer = self._security.read_again(fleet, (fleet.server(node.me.name) or self._me).host)
             self._check_rotation(newer)
             use_corpus = await self._corpus.prepare(fleet.corpus)
+            use_provider = await self._provider.prepare(fleet.riders)
             await self._store.reload(fleet.records)
             await self._phones.reload(fleet)
         except UserError as error:
@@ -61,9 +66,16 @@ class Reloader:
         self._security.become(newer)
         node.reload(fleet)
         use_corpus()
+        use_provider()
+        self.open_directory()
         later = _applies_later(before, fleet, node)
         logger.info("%s: reloaded%s", node.me.name, later and f"; {later}")
         return later
+
+    def open_directory(self) -> None:
+        resources = self._node.resources
+        tokenizer = resources.verifier.tokenizer
+        resources.listener.directory = Directory(resources.fleet, self._me.name, tokenizer, self._phones.files)
 
     def _needs_restart(self, fleet: Fleet) -> str | None:
         first, name = self._started_with, self._node.me.name

@@ -11,13 +11,13 @@ import msgspec
 
 from draftcell.engine.seating.account import MESSAGE_S, Account, Accounts
 from draftcell.engine.seating.prefixes import NamedPrefixes
-from draftcell.errors import TokenError, WrongDateError
+from draftcell.errors import TokenError, UncheckedError
 from draftcell.models.base import Verifier
 from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
 from draftcell.protocol.access import Grant, Tokens
 from draftcell.protocol.packed import read_phone
-from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, FromPhone, Hello
+from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, Find, Found, FromPhone, Hello, encode
 from draftcell.protocol.strangers import Strangers
 from draftcell.uplink import throttle as uplink
 from draftcell.uplink.throttle import MOST_WAITING_BYTES, Throttle
@@ -54,6 +54,7 @@ class PhoneListener:
         self.strangers = Strangers[PhoneConnection]()
         self.denials = Denials()
         self.accounts = Accounts()
+        self.directory: Callable[[str, str], Found | str] = lambda station, rider: "this server is starting"
         self._tokens = tokens
         self._verifier = verifier
         self._find = find
@@ -79,16 +80,27 @@ class PhoneListener:
         while (connection := self.strangers.oldest) and now - connection.opened_at >= limits.HELLO_WITHIN_S:
             connection.close(f"no hello within {limits.HELLO_WITHIN_S:.0f} s")
 
-    def greet(self, connection: "PhoneConnection", hello: Hello) -> None:
-        host = self._find(hello.cell)
-        if hello.version != VERSION:
+    def _identify(self, connection: "PhoneConnection", first: Hello | Find) -> bool:
+        if first.version != VERSION:
             self._deny(connection, f"this server speaks version {VERSION} of the protocol")
-            return
+            return False
         try:
-            connection.grant = self._tokens.grant("phone", hello.credential)
+            connection.grant = self._tokens.grant("phone", first.credential)
         except TokenError as error:
-            self._deny(connection, str(error), sure=not isinstance(error, WrongDateError))
+            self._deny(connection, str(error), sure=not isinstance(error, UncheckedError))
+            return False
+        return True
+
+    def direct(self, connection: "PhoneConnection", find: Find) -> None:
+        if self._identify(connection, find):
+            if isinstance(answer := self.directory(find.station, connection.grant.name), Found):
+                connection.send(encode(answer))
+            connection.close(answer if isinstance(answer, str) else "")
+
+    def greet(self, connection: "PhoneConnection", hello: Hello) -> None:
+        if not self._identify(connection, hello):
             return
+        host = self._find(hello.cell)
         if hello.tokenizer not in (0, self._verifier.tokenizer):
             self._deny(connection, "the phone's tokenizer is not the one that this server's model uses")
         elif host is None:
@@ -120,7 +132,7 @@ class PhoneListener:
         try:
             self._tokens.confirm(connection.grant)
         except TokenError as error:
-            self._deny(connection, str(error))
+            self._deny(connection, str(error), sure=not isinstance(error, UncheckedError))
             return False
         return True
 
@@ -251,6 +263,8 @@ class PhoneConnection:
                 self.host.heard(self, message, len(data), self._listener.clock.time())
         elif isinstance(message, Hello):
             self._listener.greet(self, message)
+        elif isinstance(message, Find):
+            self._listener.direct(self, message)
         else:
             self.close("the first message must be hello")
 

@@ -23,8 +23,9 @@ class ModelFiles:
         self.name = name
         self._repository = ""
         self.folder = Path(name) if Path(name).is_dir() else self._fetch(name)
-        settings = (path for pattern in (*_SETTINGS, "*.index.json") for path in sorted(self.folder.glob(pattern)))
-        for path in (self.folder / _TOKENIZER, *settings):
+        settings = (path for pattern in _SETTINGS for path in sorted(self.folder.glob(pattern)))
+        self.text_files = [self.folder / _TOKENIZER, *settings]
+        for path in (*self.text_files, *sorted(self.folder.glob("*.index.json"))):
             _check_text(path)
 
     def _fetch(self, name: str) -> Path:

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.seating.connections import PhoneConnection
@@ -23,6 +24,7 @@ from draftcell.net.clock import RealClock
 from draftcell.net.process import stop_at_once
 from draftcell.net.websocket import MOST_PINGS
 from draftcell.ports import Link
+from draftcell.protocol.phone import File
 from draftcell.server.front import MODULE, wire
 from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 from draftcell.settings import Fleet
@@ -73,6 +75,7 @@ class PhonePort:
     """Owns the front. The two fail as one: the server ends if the front does, and stands still while it is silent."""
 
     def __init__(self, clock: RealClock, options: Callable[[Fleet], Options]) -> None:
+        self.files: dict[str, File] = {}
         self._links: dict[int, FrontLink] = {}
         self._connections: dict[int, PhoneConnection] = {}
         self._clock = clock
@@ -90,7 +93,7 @@ class PhonePort:
         self._batches: BatchLoop
         self._events: list[Down] = []
         self._frames = wire.Frames()
-        self._answers: deque[asyncio.Future[str]] = deque()
+        self._answers: deque[asyncio.Future[wire.Answer]] = deque()
         self._heard_at = float("inf")
         self._watching = False
         self._gather_s = 0.0
@@ -102,12 +105,17 @@ class PhonePort:
             self._transport, _ = await self._loop.create_unix_connection(asyncio.Protocol, sock=self._down)
             self._clock.run_timer = self._run_timer
             self._watch(True)
-            await self._configure(fleet)
+            await self._configure(fleet, self._options(fleet))
 
-    async def reload(self, fleet: Fleet) -> None:
+    async def publish(self, fleet: Fleet, texts: dict[str, bytes]) -> None:
+        """Reading the files may take a second, for which a phone that resumes should not wait. So it follows `open`."""
         async with self._configuring:
             if self._transport is not None:
-                await self._configure(fleet)
+                options = replace(self._options(fleet), publish=fleet.publish, texts=texts)
+                self.files = await self._configure(fleet, options)
+
+    async def reload(self, fleet: Fleet) -> None:
+        await self.publish(fleet, {})
 
     async def close(self) -> None:
         """The front sends what it has been given, and ends."""
@@ -141,13 +149,14 @@ class PhonePort:
         callback()
         self._watch(self._transport is not None and not self._batches.occupied())
 
-    async def _configure(self, fleet: Fleet) -> None:
+    async def _configure(self, fleet: Fleet, options: Options) -> dict[str, File]:
         # The uplink is granted to heavy drafts tick by tick, as they are heard.
         self._gather_s = 0.0 if any(cell.bytes_per_draft_token for cell in fleet.cells) else GATHER_S
-        self._answers.append(answer := self._loop.create_future())
-        self.tell((OPTIONS, 0, wire.encode(self._options(fleet))))
-        if problem := await answer:
+        self._answers.append(answer := asyncio.Future[wire.Answer]())
+        self.tell((OPTIONS, 0, wire.encode(options)))
+        if problem := (await answer).problem:
             raise UserError(problem)
+        return answer.result().files
 
     def _flush(self) -> None:
         events, self._events = self._events, []
@@ -193,7 +202,7 @@ class PhonePort:
             self._connections[number] = self._accept(link)
         elif kind == OPTIONS:
             if not (answer := self._answers.popleft()).cancelled():
-                answer.set_result(content.decode())
+                answer.set_result(msgspec.msgpack.decode(content, type=wire.Answer))
         elif kind == PING:
             if number in self._links:
                 self._links[number].answered(content)

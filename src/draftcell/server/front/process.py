@@ -1,4 +1,4 @@
-"""The front's own process. It decides nothing and keeps nothing, and it ends when its server does."""
+"""The front's own process. It decides nothing and keeps no session, and it ends when its server does."""
 
 import asyncio
 import ctypes
@@ -9,6 +9,7 @@ import signal
 import socket
 import sys
 from functools import partial
+from pathlib import Path
 from time import monotonic
 
 import msgspec
@@ -21,6 +22,7 @@ from draftcell.net.tls import renew, server_context
 from draftcell.net.websocket import listen
 from draftcell.ports import Link
 from draftcell.server.front import wire
+from draftcell.server.front.downloads import Downloads, Held, hold
 from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 
 PR_SET_PDEATHSIG = 1
@@ -48,6 +50,8 @@ class PhoneLinks(asyncio.Protocol):
         self._frames = wire.Frames()
         self._opened = 0
         self._options: Options
+        self._downloads = Downloads()
+        self._texts: dict[str, Held] = {}
         self._listener: asyncio.Server | None = None
         self._configuring: asyncio.Task[None] | None = None  # the server waits for each answer
 
@@ -99,10 +103,14 @@ class PhoneLinks(asyncio.Protocol):
         os._exit(0)
 
     async def _configure(self, options: Options) -> None:
-        problem = ""
+        problem, files = "", {}
         try:
             tls = server_context(options.tls)
-            self._options = options
+            self._texts |= {name: await asyncio.to_thread(hold, name, data) for name, data in options.texts.items()}
+            files = {name: await asyncio.to_thread(hold, name, Path(path)) for name, path in options.publish.items()}
+            files = self._texts | files
+            self._options, self._downloads.bytes_s = options, options.download_mbit_s * 1e6 / 8
+            self._downloads.files = {held.file.sha256: held for held in files.values()}
             if self._listener is not None:
                 renew(self._listener, tls)
             else:
@@ -113,12 +121,13 @@ class PhoneLinks(asyncio.Protocol):
                     tls=tls,
                     most_bytes=options.most_bytes,
                     page_allowed=lambda origin: may_be_phone(origin, self._options.origins, self._options.needs_token),
+                    divert=self._downloads.protocol,
                 )
         except UserError as error:
             problem = str(error)
         except OSError as error:
             problem = f"cannot listen on {options.host}: {error}"
-        self.tell(OPTIONS, 0, problem.encode())
+        self.tell(OPTIONS, 0, wire.encode(wire.Answer(problem, {name: held.file for name, held in files.items()})))
 
     def _accept(self, link: Link) -> "Phone":
         self._opened += 1

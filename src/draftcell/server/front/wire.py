@@ -5,12 +5,13 @@ from collections.abc import Iterator
 import msgspec
 from msgspec import Struct
 
+from draftcell.protocol.phone import File
 from draftcell.settings import TlsSettings
 
 LENGTH_BYTES = 4
 BEAT_S = 0.05  # the front says something at least this often
 
-# A link's number is never used twice. PING comes back once the phone has answered, and OPTIONS with any error.
+# A link's number is never used twice. PING comes back once the phone has answered, and OPTIONS with an `Answer`.
 # OPEN carries the phone's address. PAUSE stops the reading of a link, and READ starts it again.
 # AWAY has, in place of a link, the microsecond by `time.monotonic` until which the server will read nothing.
 MESSAGE, OPEN, CLOSE, PING, OPTIONS, PAUSE, READ, AWAY = range(8)
@@ -20,7 +21,7 @@ Down = tuple[int, int, bytes]
 
 
 class Options(Struct, frozen=True):
-    """The first options open the port. Later ones change the certificate and the origins for new links."""
+    """The first options open the port. Later ones change the certificate, the origins and the files."""
 
     host: str
     port: int
@@ -28,6 +29,14 @@ class Options(Struct, frozen=True):
     tls: TlsSettings | None
     origins: tuple[str, ...] | None
     needs_token: bool
+    download_mbit_s: float
+    publish: dict[str, str] = {}  # paths, by name
+    texts: dict[str, bytes] = {}  # the model's files, which are sent once and kept
+
+
+class Answer(Struct, frozen=True):
+    problem: str = ""
+    files: dict[str, File] = {}
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -1,0 +1,117 @@
+"""Starting from one URL: a station's cell, servers and model, and the files that its operator publishes."""
+
+import asyncio
+import random
+import re
+import ssl
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+
+from draftcell.client.addresses import is_encrypted, no_weaker
+from draftcell.client.credential import Renewable, TokenSource
+from draftcell.client.errors import DeniedError, UnavailableError
+from draftcell.client.links import OPEN_WITHIN_S, REDIAL_S
+from draftcell.client.patience import awake_timeout
+from draftcell.client.phone import is_server
+from draftcell.client.tls import system_tls
+from draftcell.models.load import STAND_IN, TEXT_FOLDER, load_text, text_of_files
+from draftcell.models.text import Text
+from draftcell.net.websocket import WebSocketNetwork
+from draftcell.ports import Network
+from draftcell.protocol.limits import MAX_STATION_CHARS
+from draftcell.protocol.phone import DENIED, VERSION, Find, Found, encode
+
+
+class Station:
+    """What a fleet says of one of its stations. `servers` and `cell` are as `Client` and its `move` take them."""
+
+    def __init__(
+        self, url: str, found: Found, tls: ssl.SSLContext | None, patience_s: float, cache: Path | None
+    ) -> None:
+        self.name, self.cell, self.model = found.station, found.cell, found.model
+        self.context_tokens = found.context_tokens or None
+        self.servers = no_weaker(found.servers, [url])
+        self.files = found.files
+        self._url, self._tokenizer = url, found.tokenizer
+        self._tls, self._patience_s, self._cache = tls, patience_s, cache
+        if not self.servers:
+            advice = "give each server a url in the fleet file"
+            raise DeniedError(f"the fleet names only addresses that are less safe than {url}: {advice}")
+
+    async def file(self, name: str) -> bytes:
+        """One of `files`. It is downloaded only if the cache lacks it."""
+        from draftcell.client.download import download  # it imports aiohttp, which a phone does not otherwise need
+
+        return await download(f"http{self._url[2:]}", self.files[name], self._tls, self._patience_s, self._cache)
+
+    async def text(self) -> Text | None:
+        """The model's tokenizer and chat template. None for a plug-in, since a server may not choose code to run."""
+        if self.model == STAND_IN:
+            return load_text(STAND_IN)
+        if not (names := [name for name in self.files if name.startswith(TEXT_FOLDER)]):
+            return None
+        files = {name: await self.file(name) for name in names}
+        text = await asyncio.to_thread(text_of_files, self.model, files)
+        if text.tokenizer != self._tokenizer:
+            raise DeniedError(f"the tokenizer that {self._url} publishes is not the one that its model uses")
+        return text
+
+
+async def find_station(
+    url: str,
+    station: str,
+    credential: str | TokenSource,
+    *,
+    tls: ssl.SSLContext | None = None,
+    patience_s: float = 30.0,
+    cache: Path | None = None,
+    network: Network | None = None,
+) -> Station:
+    """Ask the fleet at `url`, which may lead to any of its servers. An empty name stands for that server's station.
+
+    `cache` is the folder for downloads, by default ~/.cache/draftcell/files.
+    """
+    address = re.sub(r"(?i)^(?:http|ws)(s?)(?=://)", lambda scheme: f"ws{scheme[1].lower()}", url.strip())
+    if not is_server(address):
+        raise ValueError(f"{url}: must be a URL like https://help.example")
+    if len(station) > MAX_STATION_CHARS:
+        raise ValueError(f"a station's name may have {MAX_STATION_CHARS} characters at most")
+    tls = tls or (system_tls() if is_encrypted(address) else None)
+    network = network or WebSocketNetwork(tls)
+    tokens = Renewable((lambda: credential) if isinstance(credential, str) else credential)
+    answer: Found | str = "no answer"
+    try:
+        async with awake_timeout(patience_s):
+            while isinstance(answer := await _Enquiry().make(network, address, station, tokens), str):
+                if answer.startswith(DENIED):
+                    raise DeniedError(answer.removeprefix(DENIED))
+                await asyncio.sleep(REDIAL_S * random.uniform(0.5, 1))
+    except TimeoutError:
+        raise UnavailableError(f"{url} did not name the station in {patience_s:g} s: {answer}") from None
+    return Station(address, answer, tls, patience_s, cache)
+
+
+class _Enquiry:
+    """One link, which ends in an answer or in the reason why there is none."""
+
+    def __init__(self) -> None:
+        self._outcomes = asyncio.Queue[Found | str]()
+
+    async def make(self, network: Network, url: str, station: str, tokens: Renewable) -> Found | str:
+        with closing(network.dial(url, self)) as link:
+            tokens.fetch(lambda token: link.send(encode(Find(VERSION, station, token))), self.closed)
+            try:
+                return await asyncio.wait_for(self._outcomes.get(), OPEN_WITHIN_S)
+            except TimeoutError:
+                return "no answer in time"
+
+    def received(self, data: bytes) -> None:
+        try:
+            self._outcomes.put_nowait(msgspec.msgpack.decode(data, type=Found))
+        except (msgspec.DecodeError, UnicodeError):
+            self.closed("it sent a message that is not in the protocol")
+
+    def closed(self, reason: str) -> None:
+        self._outcomes.put_nowait(reason)

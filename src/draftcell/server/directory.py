@@ -1,0 +1,65 @@
+"""What a phone that knows only a URL and a station's name is told. Every server can answer for the whole fleet."""
+
+import unicodedata
+from collections.abc import Mapping
+from hashlib import sha256
+from pathlib import Path
+
+from draftcell.errors import UserError
+from draftcell.models.load import PLUGIN, STAND_IN
+from draftcell.protocol.phone import DENIED, File, Found
+from draftcell.settings import CellSettings, Fleet, cell_urls
+from draftcell.textfile import LFS_POINTER, NOT_FETCHED
+
+MOST_FILE_BYTES = 512 << 20
+
+
+class Directory:
+    """One fleet file's stations, and the files that were published with it."""
+
+    def __init__(self, fleet: Fleet, me: str, tokenizer: int, files: Mapping[str, File]) -> None:
+        self._fleet = fleet
+        self._tokenizer = tokenizer
+        self._files = dict(files)
+        self._cells: dict[str, list[CellSettings]] = {}
+        for cell in fleet.cells:
+            self._cells.setdefault(_plain(cell.station_name), []).append(cell)
+        for cell in sorted(fleet.cells, key=lambda cell: cell.home != me)[:1]:
+            self._cells[""] = self._cells[_plain(cell.station_name)]
+
+    def __call__(self, station: str, rider: str) -> Found | str:
+        """The answer, or the reason to close the link with."""
+        if (cells := self._cells.get(_plain(station))) is None:
+            return f"{DENIED}there is no station named {station}"
+        # A rider's sessions are in one of a hub's cells, so it must always be given that one. Under this hash, a new
+        # cell takes only its own part of the riders.
+        cell = max(cells, key=lambda cell: sha256(f"{cell.id} {rider}".encode()).digest())
+        servers, model = cell_urls(self._fleet, cell.id), self._fleet.model
+        context = 0 if model.name == STAND_IN else model.context_tokens
+        return Found(cell.station_name, cell.id, servers, _shown(model.name), self._tokenizer, context, self._files)
+
+
+def _plain(name: str) -> str:
+    """As any keyboard would type it."""
+    return " ".join(unicodedata.normalize("NFKC", name).casefold().replace("\u2019", "'").split())
+
+
+def _shown(model: str) -> str:
+    """Without a server's folders, or a plug-in's argument, which may hold a key."""
+    if model.startswith(PLUGIN):
+        return PLUGIN + model.split(":")[1]
+    return Path(model).name if model.startswith(("/", ".")) else model
+
+
+def check_file(path: Path, whole: bool = False) -> bytes:
+    """The start of a file that may be published, or all of it."""
+    try:
+        if not (path.is_file() and 0 < path.stat().st_size <= MOST_FILE_BYTES):
+            raise UserError(f"publish: {path} must be a file of 1 byte to {MOST_FILE_BYTES >> 20} MiB")
+        with path.open("rb") as file:
+            data = file.read(-1 if whole else len(LFS_POINTER))
+    except OSError as error:
+        raise UserError(f"publish: {path}: cannot read the file: {error.strerror}") from None
+    if data.startswith(LFS_POINTER.encode()):
+        raise UserError(f"publish: {path}: {NOT_FETCHED}")
+    return data

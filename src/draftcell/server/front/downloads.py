@@ -1,0 +1,84 @@
+"""The files that phones fetch from their port: the tokenizer, and whatever the operator publishes.
+
+A file is asked for by its SHA-256, which only a phone with a good token is told. So a request needs no token, a browser
+sends no preflight, and any cache may keep the answer for good.
+"""
+
+import asyncio
+import gzip
+import re
+import socket
+from collections.abc import Mapping
+from contextlib import suppress
+from hashlib import sha256
+from pathlib import Path
+from time import monotonic
+from typing import NamedTuple
+
+from draftcell.protocol.phone import File
+from draftcell.server.directory import check_file
+
+# The HTTP library would slow the front's start, which phones wait for after a power cut.
+REQUEST_LINE = re.compile(rb"(GET|HEAD) \S*[?&]file=(\w*)")
+TAKES_GZIP = re.compile(rb"\naccept-encoding:.*gzip", re.IGNORECASE)
+CHUNK_BYTES = 32_768  # acks get in between two of these
+CATCH_UP_S = 0.01  # the front naps, so its timers are late
+STALLED_S = 60.0
+FOR_PAGES = "Access-Control-Allow-Origin: *\r\nCross-Origin-Resource-Policy: cross-origin\r\n"
+FOUND = (
+    f"HTTP/1.1 200 OK\r\n{FOR_PAGES}Content-Type: application/octet-stream\r\nX-Content-Type-Options: nosniff\r\n"
+    "Cache-Control: public, max-age=31536000, immutable\r\nVary: Accept-Encoding\r\n"
+)
+MISSING = f"HTTP/1.1 404 Not Found\r\n{FOR_PAGES}", b"there is no such file: find the station again\n"
+
+
+class Held(NamedTuple):
+    file: File
+    plain: bytes
+    zipped: bytes | None
+
+
+def hold(name: str, source: Path | bytes) -> Held:
+    """A copy in memory, so that the operator may write over the file. This takes time, but not the GIL."""
+    data = source if isinstance(source, bytes) else check_file(source, whole=True)
+    zipped = gzip.compress(data, 6, mtime=0) if name.endswith(".json") else None
+    return Held(File(sha256(data).hexdigest(), len(data)), data, zipped)
+
+
+class Downloads:
+    """Owns the files, and the one rate that all their downloads share by turns."""
+
+    def __init__(self) -> None:
+        self.files: Mapping[str, Held] = {}  # by SHA-256
+        self.bytes_s = 1.0
+        self._free_at = 0.0
+
+    def protocol(self, start: bytes) -> asyncio.Protocol | None:
+        """For a connection that begins by asking for a file."""
+        return asyncio.StreamReaderProtocol(asyncio.StreamReader(), self._serve) if REQUEST_LINE.match(start) else None
+
+    async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with suppress(OSError, EOFError, asyncio.LimitOverrunError):
+            # Or the kernel would take megabytes for each phone that is slow to read.
+            writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, CHUNK_BYTES)
+            while asked := REQUEST_LINE.match(await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), STALLED_S)):
+                head, body = self._answer(asked[2].decode(), TAKES_GZIP.search(asked.string) is not None)
+                writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode())
+                for start in range(0, len(body) if asked[1] == b"GET" else 0, CHUNK_BYTES):
+                    await self._turn(len(chunk := body[start : start + CHUNK_BYTES]))
+                    writer.write(chunk)
+                    async with asyncio.timeout(STALLED_S):
+                        await writer.drain()
+        writer.transport.abort()
+
+    def _answer(self, digest: str, takes_gzip: bool) -> tuple[str, bytes]:
+        if (held := self.files.get(digest)) is None:
+            return MISSING
+        return (
+            (f"{FOUND}Content-Encoding: gzip\r\n", held.zipped) if held.zipped and takes_gzip else (FOUND, held.plain)
+        )
+
+    async def _turn(self, size: int) -> None:
+        now = monotonic()
+        self._free_at = max(self._free_at, now - CATCH_UP_S) + size / self.bytes_s
+        await asyncio.sleep(self._free_at - now)
