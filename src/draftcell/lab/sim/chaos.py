@@ -3,7 +3,7 @@
 Every seed runs a small fleet, which most often meets a storm of faults. Most seeds then run a second fleet, whose
 faults come one at a time so that every wait can be judged. Some second fleets have hundreds of phones. A third
 fleet, in a quarter of the seeds, has verifiers with a cache. In a fifth of the seeds, a last fleet is under pressure.
-In a quarter, a fleet whose engines are not deterministic meets a storm.
+In a quarter, a fleet whose engines are not deterministic meets a storm. Every seed has a history of `restores`.
 """
 
 import logging
@@ -26,6 +26,7 @@ from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, UplinkSpec, 
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.pressures import PRESSURES, Pressure
+from draftcell.lab.sim.restores import Restores, draw_fleet
 from draftcell.lab.sim.strikes import Strikes
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.wavering import WaveringTrial
@@ -80,7 +81,7 @@ WAVERING_RUNS = {
 }
 
 
-FLEETS = ("first", "second", "third", "wavering", *(draw.__name__ for draw in PRESSURES))
+FLEETS = ("first", "second", "third", "wavering", "restores", *(draw.__name__ for draw in PRESSURES))
 
 
 class Failure(Struct):
@@ -91,6 +92,7 @@ class Failure(Struct):
 
 class Outcome(Struct):
     seed: int
+    failure: str = ""  # the first
     failures: list[Failure] = []  # one at most for each fleet
     excused: Counter[str] = Counter()  # sessions, by what no design could have done better
     faults: Counter[str] = Counter()
@@ -99,10 +101,7 @@ class Outcome(Struct):
     simulated_s: float = 0.0
     waits_judged: bool = False  # every wait of a run was held to the promises, also during its faults
     most_seated: int = 0  # in one cell at once
-
-    @property
-    def failure(self) -> str:
-        return self.failures[0].what if self.failures else ""
+    fleet: str = ""  # the first that failed, or else the last that ran
 
 
 def run_seed(seed: int, narrate: Callable[[str], object] | None = None, only: str | None = None) -> Outcome:
@@ -122,7 +121,6 @@ def run_seed(seed: int, narrate: Callable[[str], object] | None = None, only: st
 class Storm:
     def __init__(self, seed: int, narrate: Callable[[str], object] | None) -> None:
         self.outcome = Outcome(seed, faults=Counter(), excused=Counter())
-        self.fleet = ""  # that is running
         self.trial: Trial | None = None
         self._narrate = narrate
         self._rng = random.Random(f"storm/{seed}")
@@ -139,6 +137,8 @@ class Storm:
             self._rng = random.Random(f"{name}/{self.outcome.seed}")
             if (run := self._rng.choices(list(runs), list(runs.values()))[0]) and only in (None, name):
                 self._try(name, partial(self._run, run))
+        if only in (None, "restores"):
+            self._try("restores", self._restore)
         weights = [*PRESSURES.values(), 1 - sum(PRESSURES.values())]
         (drawn,) = random.Random(f"pressure/{self.outcome.seed}").choices([*PRESSURES, None], weights)
         for draw in PRESSURES:
@@ -148,7 +148,7 @@ class Storm:
 
     def _try(self, fleet: str, run: Callable[[], object]) -> None:
         """A failure ends only its own fleet, so a late wait in one cannot hide lost text in the next."""
-        self.trial, self.fleet = None, fleet
+        self.trial, self.outcome.fleet = None, fleet
         self.say(f"Fleet: {fleet}")
         try:
             run()
@@ -156,6 +156,8 @@ class Storm:
             self.outcome.failures.append(Failure(fleet, error.kind, str(error)))
         except Exception:
             self.outcome.failures.append(Failure(fleet, "crash", traceback.format_exc(limit=-4)))
+        for first in self.outcome.failures[:1]:
+            self.outcome.fleet, self.outcome.failure = first.fleet, first.what
         if self.trial is not None:
             self.outcome.excused.update({str(excuse): len(each) for excuse, each in self.trial.excused.items()})
 
@@ -176,10 +178,7 @@ class Storm:
         self.say(f"{scenario.servers} servers, {scenario.standbys} standbys, cells {scenario.cells}, {lending}")
         self.say(f"{' + '.join(str(group.count) for group in scenario.phones)} phones, {scenario.uplink}")
         self.say(f"{control.policy}, retention {scenario.retention_s} s, {scenario.verifier}, {hardware}")
-        with ExitStack() as stack:
-            if not orderly and not run.crowded and rng.random() < 0.5:
-                for module, name, value in SMALL_LIMITS:
-                    stack.enter_context(overridden(vars(module), {name: value}))
+        with _small_limits() if not orderly and not run.crowded and rng.random() < 0.5 else ExitStack():
             trial = self.trial = (WaveringTrial if run.wavering else Trial)(scenario, control, hardware, seed)
             custody = Custody(trial, sound=not run.wavering)
             strikes, waits_from_s = Strikes(trial, custody, rng, outcome.faults, self.say), 0.0
@@ -196,6 +195,14 @@ class Storm:
                     rng.choice(list(trial.machines.values())).node.drain()
                 custody.await_expiry()
         outcome.waits_judged |= orderly and control.policy not in BASELINES
+
+    def _restore(self) -> None:
+        rng, outcome = random.Random(f"restores/{self.outcome.seed}"), self.outcome
+        trial = self.trial = draw_fleet(rng, outcome.seed)
+        with _small_limits() if rng.random() < 0.5 else ExitStack():
+            Restores(trial, rng, outcome.faults, self.say).run()
+        outcome.checks += trial.watch.checks
+        outcome.simulated_s += trial.now_s
 
     def _press(self, pressure: Pressure) -> None:
         """Every wait is judged. With no fault, a cell has nothing to gain by moving."""
@@ -236,6 +243,13 @@ class _Narrator(logging.Handler):
 
     def emit(self, record: logging.LogRecord) -> None:
         self._storm.say(record.getMessage())
+
+
+def _small_limits() -> ExitStack:
+    stack = ExitStack()
+    for module, name, value in SMALL_LIMITS:
+        stack.enter_context(overridden(vars(module), {name: value}))
+    return stack
 
 
 def _draw_scenario(rng: random.Random, seed: int, orderly: bool) -> Scenario:

@@ -38,6 +38,9 @@ class Custody:
         self._ledger = trial.ledger
         self._sound = sound
         self._expiry = Expiry(trial)
+        self._first_store: dict[bytes, int] = {}  # by session: the last restore of the store before it was asked for
+        trial.watch.on_wanted.append(lambda _, session: self._first_store.setdefault(session, trial.store.restored_in))
+        trial.watch.on_lost = lambda session, what: self.differs(session, Harm.LOST, what)
         trial.watch.on_shown.insert(0, self._shown)  # ahead of the ledger
         self._audit()
 
@@ -60,6 +63,31 @@ class Custody:
             if owed:
                 needed.add(cell)
         return needed
+
+    def write_off(self, *given_up: Machine) -> None:
+        """Excuse what no other disk holds as it was last acknowledged. An older copy would rightly expire sooner."""
+        trial = self._trial
+        for cell, debts in self._ledger.debts.items():
+            copies = [each.folder.contents.get(cell) for each in trial.machines.values() if each not in given_up]
+            holdings = [(copy.memory, texts_in(copy)) for copy in copies if copy]
+            for session, debt in list(debts.items()):
+                if not any(memory.reaches(debt.slot) and debt.met_by(texts.get(session)) for memory, texts in holdings):
+                    if self._ledger.kept(cell, session, trial.world.now) and session not in trial.erased:
+                        trial.excused[Excuse.DESTROYED].add(session)
+                    del debts[session]
+                    trial.watch.excuse(session)
+        trial.watch.forget_epochs(given_up)
+
+    def differs(self, session: bytes, harm: Harm, what: str) -> None:
+        """Another copy has won. Once the store and the disks have forgotten an epoch, only dates can rank the two."""
+        trial, store = self._trial, self._trial.store.restored_in
+        wrong_dates = any(machine.date_error_s for machine in trial.machines.values())
+        if not wrong_dates or self._first_store.get(session, store) == store:
+            trial.fail(harm, what)
+        trial.excused[Excuse.WRONG_DATES].add(session)
+        trial.watch.excuse(session)
+        for debts in self._ledger.debts.values():
+            debts.pop(session, None)
 
     def erased(self, erasure: Erasure) -> None:
         """The command has said that no folder holds those sessions."""
@@ -89,9 +117,9 @@ class Custody:
             length, debt = message.position + len(message.tokens), self._ledger.debts[cell][session]
             what = f"{machine} acknowledged {length} tokens of {session.hex()} in cell {cell}"
             if length < debt.length:
-                self._trial.fail(Harm.LOST, f"{what}, after {debt.length}")
-            if message.position < debt.length and message.tokens[debt.length - 1 - message.position] != debt.last:
-                self._trial.fail(Harm.WRONG, f"{what}, which differ from the {debt.length} acknowledged before")
+                self.differs(session, Harm.LOST, f"{what}, after {debt.length}")
+            elif message.position < debt.length and message.tokens[debt.length - 1 - message.position] != debt.last:
+                self.differs(session, Harm.WRONG, f"{what}, which differ from the {debt.length} acknowledged before")
 
     def _owed(self, cell: int, session: bytes, epoch: int) -> bool:
         ledger = self._ledger
@@ -112,7 +140,7 @@ class Custody:
     def _audit_primary(self, machine: Machine, cell: int, epoch: int) -> None:
         trial, what = self._trial, f"{machine} serves cell {cell} in epoch {epoch}"
         held = {bytes.fromhex(row.session): row.tokens for row in machine.node.stored(cell) or ()}
-        for session, debt in self._ledger.debts[cell].items():
+        for session, debt in list(self._ledger.debts[cell].items()):
             if not debt.met_by(text := held.get(session)) and self._owed(cell, session, epoch):
                 self._unpaid(cell, session, text, what)
         for erasure in trial.erasures:
@@ -132,9 +160,9 @@ class Custody:
             saw = trial.primary(cell).folder.archive(cell).memory.through(self._ledger.debts[cell][session].slot)
             trial.fail(Harm.EARLY if saw else Harm.LOST, f"{what} with none {tokens}")
         elif len(text) < length:
-            trial.fail(Harm.LOST, f"{what} with {len(text)} {tokens}")
+            self.differs(session, Harm.LOST, f"{what} with {len(text)} {tokens}")
         else:
-            trial.fail(Harm.WRONG, f"{what} with other tokens in place {tokens}")
+            self.differs(session, Harm.WRONG, f"{what} with other tokens in place {tokens}")
 
 
 def texts_in(contents: CellContents) -> Texts:

@@ -30,6 +30,7 @@ class Life:
     used_at: float | None = None  # by the world's clock, for as long as it may have a seat
     idle: int = 0
     gone: int | None = None
+    overdue: bool = False  # at the last audit. A primary needs one write to drop what it has only just met.
 
 
 class Expiry:
@@ -49,29 +50,38 @@ class Expiry:
                     life.used_at = None
             if life.shown is None:
                 continue
+            was_overdue, life.overdue = life.overdue, False
             if session in held:
-                self._judge(primary, cell, session, life, memory.through(life.shown))
+                what, pasts = f"{primary} serves cell {cell} with session {session.hex()}", memory.through(life.shown)
+                if self._revived(cell, life, pasts):
+                    self._trial.fail(Harm.REVIVED, f"{what}, which had expired")
+                life.overdue = self._overdue(cell, session, life, pasts)
+                if life.overdue and was_overdue:
+                    age_s = served.steady_s(cell, life.idle)
+                    self._trial.fail(Harm.OVERDUE, f"{what}, which nobody has used in {age_s:.0f} s of service")
             elif life.gone is None and memory.through(life.shown) and session not in self._trial.erased:
                 life.gone = served.next_slot(cell)
 
-    def _judge(self, primary: Machine, cell: int, session: bytes, life: Life, pasts: list[int]) -> None:
+    def _revived(self, cell: int, life: Life, pasts: list[int]) -> bool:
+        """A primary may expire a session, and die before any other server hears."""
+        if (gone := life.gone) is None:
+            return False
+        return any(past >> gone & 1 and self._served.steady_s(cell, gone, past) > EXPIRY_MARGIN_S for past in pasts)
+
+    def _overdue(self, cell: int, session: bytes, life: Life, pasts: list[int]) -> bool:
         trial, served = self._trial, self._served
         due_s, recoveries = trial.fleet.retention_s * SLACK + EXPIRY_MARGIN_S, trial.watch.recoveries[cell]
-        what = f"{primary} serves cell {cell} with session {session.hex()}"
-        if life.gone is not None:  # a primary may expire it, and die before any other server hears
-            seen = (past for past in pasts if past >> life.gone & 1)
-            if any(served.steady_s(cell, life.gone, past) > EXPIRY_MARGIN_S for past in seen):
-                trial.fail(Harm.REVIVED, f"{what}, which had expired")
-        if (age_s := served.steady_s(cell, life.idle)) <= due_s:
-            return
-        if served.steady_s(cell, max(recoveries, default=0)) <= 2 * due_s:
-            if not any(served.steady_s(cell, life.idle, past) > due_s for past in pasts):
-                trial.excused[Excuse.TIME_FORGOTTEN].add(session)
-                return
-            if life.first_run < life.last_run < len(recoveries):
-                trial.excused[Excuse.USED_IN_TWO_RUNS].add(session)
-                return
-        trial.fail(Harm.OVERDUE, f"{what}, which nobody has used in {age_s:.0f} s of service")
+        if served.steady_s(cell, life.idle) <= due_s:
+            return False
+        if served.steady_s(cell, max(recoveries, default=0)) > 2 * due_s:
+            return True
+        if not any(served.steady_s(cell, life.idle, past) > due_s for past in pasts):
+            trial.excused[Excuse.TIME_FORGOTTEN].add(session)
+        elif life.first_run < life.last_run < len(recoveries):
+            trial.excused[Excuse.USED_IN_TWO_RUNS].add(session)
+        else:
+            return True
+        return False
 
     def _shown(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
         self._used(hello.cell, session).shown = self._served.next_slot(hello.cell)

@@ -22,6 +22,10 @@ class Memory(NamedTuple):
     def after(self, slot: int) -> Self:
         return self._replace(pasts=frozenset(past | slot for past in self.pasts))
 
+    def reaches(self, next_slot: int) -> bool:
+        """Whether it saw that slot, or the one before."""
+        return not next_slot or any(past >> next_slot - 1 & 0b11 for past in self.pasts)
+
     def through(self, next_slot: int) -> list[int]:
         """The pasts that include the moment before that slot."""
         around = 0b11 << next_slot >> 1

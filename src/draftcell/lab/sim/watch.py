@@ -8,7 +8,7 @@
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from functools import cache, lru_cache, partial
 from itertools import product
@@ -17,6 +17,7 @@ import msgspec
 
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.erasures import Erasures
+from draftcell.lab.sim.findings import Harm, TextError
 from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.memory import Memory
@@ -57,6 +58,7 @@ class Watch:
         self.listeners: list[Callable[[Machine, ToPhone], object]] = []
         self.on_shown: list[Callable[[Machine, Hello, bytes, Admit | Ack], object]] = []  # with the session
         self.on_wanted: list[Callable[[int, bytes], object]] = []  # a request for a cell's session has reached a server
+        self.on_lost: Callable[[bytes, str], object] = self._lost
         self._cluster = cluster
         self._served = served
         self._erasures = erasures
@@ -66,6 +68,7 @@ class Watch:
         self._ever_synced: defaultdict[int, defaultdict[str, Lengths]] = defaultdict(lambda: defaultdict(dict))
         self._on_disk: dict[tuple[int, Process], Lengths] = {}
         self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
+        self._given_up: Container[Machine] = ()
         self._records: dict[int, Record] = {}
         cluster.on_machine = self._attach
         cluster.store.on_change = self._recorded
@@ -83,6 +86,10 @@ class Watch:
     def give_up(self) -> None:
         """A script has destroyed every copy of what was shown so far, or its operator has gone on without them."""
         self._shown.clear()
+
+    def forget_epochs(self, given_up: Container[Machine]) -> None:
+        """Without those servers, an epoch that only their disks have seen may come again."""
+        self._given_up = given_up
 
     def _attach(self, machine: Machine) -> None:
         machine.tap = partial(self._overheard, machine)
@@ -183,10 +190,10 @@ class Watch:
         self._records[cell] = record
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
         disks = cache(lengths_on_disk)
-        for session, (length, shown_at) in self._shown[cell].items():
+        for session, (length, shown_at) in list(self._shown[cell].items()):
             owed = shown_at > kept_since and session not in self.erased
             if owed and (short := self._short(cell, session, length, disks)):
-                self._fail(f"cell {cell} listed {short}, which lacks tokens of {session.hex()} that were shown")
+                self.on_lost(session, f"cell {cell} listed {short}, which lacks tokens shown of {session.hex()}")
 
     def _forgotten(self, cell: int, record: Record) -> bool:
         """Its epoch was served by a process that has died, and no disk has any trace of that. So it may come again."""
@@ -204,7 +211,10 @@ class Watch:
         return {machine.member for machine in self._cluster.machines.values() if machine.process.alive}
 
     def _on_disks(self, cell: int) -> Iterable[Record]:
-        logs = (held.entries for each in self._cluster.machines.values() if (held := each.folder.contents.get(cell)))
+        machines = (
+            each for each in self._cluster.machines.values() if each.process.alive or each not in self._given_up
+        )
+        logs = (held.entries for each in machines if (held := each.folder.contents.get(cell)))
         return filter(None, (entries.decode(body).record for log in logs for body in log))
 
     def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine, int], Lengths]) -> str:
@@ -224,6 +234,9 @@ class Watch:
         if short and record.skips and record.reserve is not None and lacks(record.reserve):
             short.append(record.reserve)
         return " and ".join(member.name for member in short) if len(short) > record.skips else ""
+
+    def _lost(self, session: bytes, what: str) -> None:
+        raise TextError(Harm.LOST, f"at {self._cluster.now_s:.3f} s, {what}")
 
     def _fail(self, what: str) -> None:
         raise ViolationError(f"at {self._cluster.now_s:.3f} s, {what}")

@@ -12,9 +12,9 @@ import msgspec
 from draftcell.lab.check.checker import Checker
 from draftcell.lab.check.events import Ask
 from draftcell.lab.scenario.spec import Scenario
+from draftcell.lab.sim.findings import Harm
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
-from draftcell.lab.sim.world import ViolationError
 from draftcell.models.standin.hashed import END_TOKEN, VOCABULARY, first_state, next_state, next_token
 from draftcell.protocol.phone import Request
 from draftcell.settings import ControlSettings, Fleet
@@ -56,14 +56,17 @@ class WaveringTrial(Trial):
         return [row for row in rows if row["event"] != "stored" or _begins(texts[row["session"]], row["tokens"])]
 
     def _completed(self, ask: Ask, tokens: list[int]) -> list[int]:
-        """The text with the target's own ending. Raises unless an engine made it."""
         prompt = self.scenario.prefixes.get(ask.prefix or "", "") + ask.prompt
-        state, text = first_state(self.scenario.seed, Request(prompt, ask.seed, ask.max_tokens)), list(tokens)
-        for position in range(ask.max_tokens):
+        return self.completed(ask.session, Request(prompt, ask.seed, ask.max_tokens), tokens)
+
+    def completed(self, session: str, request: Request, tokens: list[int]) -> list[int]:
+        """The text with the target's own ending. Raises unless an engine made it."""
+        state, text = first_state(self.scenario.seed, request), list(tokens)
+        for position in range(request.max_tokens):
             if position == len(text):
                 text.append(next_token(state))
             if text[position] != next_token(state) and (state, text[position]) not in self._departures:
-                raise ViolationError(f"no engine made token {position} of session {ask.session} from those before it")
+                self.fail(Harm.WRONG, f"no engine made token {position} of session {session} from those before it")
             if text[position] == END_TOKEN:
                 break
             state = next_state(state, text[position])

@@ -1,0 +1,58 @@
+"""Riders who ask one question, leave, and may come back much later with the same one."""
+
+import random
+
+from msgspec.structs import replace
+
+from draftcell.client.errors import ClientError, ContradictionError
+from draftcell.client.phone import NoDrafter, Phone
+from draftcell.client.session import Listener
+from draftcell.lab.scenario.spec import draw_phones
+from draftcell.lab.sim.custody import Custody
+from draftcell.lab.sim.findings import Harm
+from draftcell.lab.sim.radio import Handset
+from draftcell.lab.sim.wavering import WaveringTrial
+from draftcell.protocol.phone import Request, session_id
+from draftcell.settings import cell_urls
+
+QUESTIONS = 3  # for each rider
+PATIENCE_S = (0.3, 3.0, 3.0)  # the first cuts a reply short
+
+
+class App(Phone):
+    def take_tickets_from(self, ticket: int) -> None:
+        """The watch tells a rider's sessions apart by their tickets."""
+        self._ticket = ticket
+
+
+class Visit(Listener):
+    """Owns one start of the app."""
+
+    def __init__(self, trial: WaveringTrial, custody: Custody, rng: random.Random, phone: int, cell: int) -> None:
+        seed = rng.randrange(QUESTIONS)
+        request = Request(f"Which platform at station {cell}?", seed, max_tokens=4 + 4 * seed)
+        self.session = session_id(str(phone), request)
+        self.over = False
+        self._trial = trial
+        self._custody = custody
+        self._name = phone
+        handset = Handset(replace(draw_phones(trial.scenario)[0], phone=phone), trial.stations[cell])
+        self._phone = App(trial.world, handset, NoDrafter(), cell_urls(trial.fleet, cell), cell, str(phone))
+        self._phone.take_tickets_from(rng.randrange(2**30))
+        self._reply = self._phone.ask(request, self)
+        trial.world.after(rng.choice(PATIENCE_S), self.leave)
+
+    def admitted(self) -> None:
+        self._trial.note(self._trial.world.now, "admit", phone=self._name, session=self.session.hex())
+
+    def ended(self, error: ClientError | None) -> None:
+        if error is not None and self.session not in self._trial.erased:
+            harm = Harm.WRONG if isinstance(error, ContradictionError) else Harm.LOST
+            self._custody.differs(self.session, harm, f"phone {self._name} was told: {error}")
+        self._trial.world.after(0, self.leave)
+
+    def leave(self) -> None:
+        if not self.over:
+            self.over = True
+            self._trial.completed(self.session.hex(), self._reply.request, self._reply.tokens)
+            self._phone.close()
