@@ -136,10 +136,34 @@ class Disk(Protocol):
         """Finish the scrubs of the writes that are done, and delete files that were set aside that long ago."""
 
 
+class ErasureFile(Protocol):
+    """The data folder's copy of the fleet's erasures, packed as in `sessions.erasures`. Writes are as a `Disk`'s."""
+
+    def load_erasures(self) -> bytes: ...
+
+    def save_erasures(self, packed: bytes, done: Callable[[], object]) -> None: ...
+
+
 class Reading(NamedTuple):
     value: bytes | None  # None means that the cell has no record
     era: str  # differs between two answers if the store may have been restored in between
     puts: int | None  # how often anyone has written the record; None if a write by hand would begin a new era
+    erasure_sums: bytes = b""  # of the store's erasures at that moment
+
+    def of_record(self) -> "Reading":
+        """The part that a swap compares."""
+        return self._replace(erasure_sums=b"")
+
+
+class StoredErasures(NamedTuple):
+    packed: bytes  # all that are in some parts of the set
+    sums: bytes | None  # of every part, at the same moment; None if the store has none
+
+
+class ErasureWrite(NamedTuple):
+    packed: bytes
+    old_sums: bytes | None
+    sums: bytes
 
 
 class Records(Protocol):
@@ -158,3 +182,16 @@ class Records(Protocol):
 
     def probe(self, done: Callable[[str], object]) -> None:
         """Call back with why a swap would fail, or with nothing. A store over its quota still answers reads."""
+
+
+class RecordsAndErasures(Records, Protocol):
+    """The whole store. Each erasure has its own key, and one more key has the sums of the set."""
+
+    def read_erasures(
+        self, parts: list[int], done: Callable[[StoredErasures], object], failed: Callable[[str], object]
+    ) -> None: ...
+
+    def write_erasures(
+        self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]
+    ) -> None:
+        """Add the erasures and replace the sums, in one step, if the store still has the old sums."""

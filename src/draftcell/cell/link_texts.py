@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from draftcell.protocol import peer
+from draftcell.protocol.erasures import ErasureNews
 from draftcell.protocol.lending import Borrow, Excerpt, Warm
 from draftcell.protocol.peer import PeerMessage, Piece
 from draftcell.protocol.phone import Request
@@ -25,14 +26,21 @@ class LinkTexts:
         self._count = self._chars = self._uses = 0
 
     def encode(self, message: PeerMessage) -> bytes:
+        self._forget_at(message)
         uses, packed = self._uses, _map_requests(message, self._pack_request)
         return PACKED + peer.encode(packed) if self._uses > uses else peer.encode(message)
 
     def decode(self, data: bytes) -> PeerMessage:
         if not data.startswith(PACKED):
-            return peer.messages.decode(data)
+            return self._forget_at(peer.messages.decode(data))
         message = peer.messages.decode(memoryview(data)[1:])
         return _map_requests(message, lambda request: _map_blocks(request, self._unpack))
+
+    def _forget_at(self, message: PeerMessage) -> PeerMessage:
+        """The table does not know whose texts it has, so an erasure empties it."""
+        if isinstance(message, ErasureNews):
+            self._texts, self._numbers, self._chars = OrderedDict(), {}, 0
+        return message
 
     def _pack_request(self, request: Request) -> Request:
         if len(request.prompt) < SHORT_PROMPT_CHARS:

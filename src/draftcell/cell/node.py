@@ -7,6 +7,9 @@ from draftcell import __version__
 from draftcell.cell.agreement import Agreement
 from draftcell.cell.audit import Audit
 from draftcell.cell.cell import Cell
+from draftcell.cell.erasures.kept import KeptErasures
+from draftcell.cell.erasures.links import ErasureLinks
+from draftcell.cell.erasures.store import ErasureStore
 from draftcell.cell.former import FormerCandidates
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.health import concerns
@@ -25,7 +28,7 @@ from draftcell.engine.seating.capacity import surviving
 from draftcell.engine.seating.connections import PhoneListener
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
-from draftcell.ports import Clock, Disk, Network, Records
+from draftcell.ports import Clock, Disk, ErasureFile, Network, RecordsAndErasures
 from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
@@ -39,6 +42,7 @@ from draftcell.replication.copies import Copies
 from draftcell.replication.standby import Standby
 from draftcell.replication.stored_record import StoredRecord
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
+from draftcell.sessions.erasures import owners
 from draftcell.settings import CellSettings, Fleet
 
 CALM_TICK_S = 2 * TICK_S  # on a busy server with nothing else under way
@@ -55,7 +59,8 @@ class Node:
         clock: Clock,
         network: Network,
         disk: Disk,
-        records: Records,
+        erasure_file: ErasureFile,
+        records: RecordsAndErasures,
         verifier: Verifier,
         tokens: Tokens,
         on_batch: OnBatch | None = None,
@@ -67,18 +72,21 @@ class Node:
         self.fleet_id = ""
         self._clock = clock
         self._stopped = self._emptied = False
-        self.records = records
+        self.erasures = KeptErasures(erasure_file)
+        self.records = ErasureStore(self.erasures, records, clock, start)
         self._former = former or FormerCandidates()
         self._stored: dict[int, StoredRecord] = {}  # kept while a cell is out of the fleet file, which is no break
         self.copies = Copies(disk, clock, fleet.retention_s)
         greeting = Greeting(VERSION, self.me, verifier.fingerprint, release=__version__)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
+        self._erasure_links = ErasureLinks(self.erasures, self._peers)
         self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
         cost = VerifierCost(slots(verifier))
         prefill = Prefill(verifier, cost)
         offers = Offers(cost, verifier.max_batch_tokens, clock, self._send)
         lender = self.lender = Lender(prefill, offers, cost, clock, self._send)
+        self.erasures.listeners.append(lambda new: lender.texts.erase(owners(new), clock.time()))
         runner = BatchRunner(verifier, prefill, cost, clock, on_batch)
         loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, clock)
         self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, self._listener, Stalls(clock))
@@ -135,6 +143,7 @@ class Node:
     def stop(self) -> None:
         """The disk is about to close, so nothing more is taken from peers whose links are still open."""
         self._stopped = True
+        self.erasures.listeners.clear()
 
     def undrain(self) -> None:
         if self.resources.draining:
@@ -230,6 +239,8 @@ class Node:
         self.resources.stalls.tick(now, next_at)
         self._clock.call_at(next_at, self._tick)
         self._peers.tick(now, elapsed_s)
+        self._erasure_links.tick(now)
+        self.records.tick(now)
         self._listener.tick(now, elapsed_s)
         self._probes.tick(now, self.cells, self.resources.fleet)
         for cell in self.cells.values():

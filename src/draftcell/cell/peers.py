@@ -60,6 +60,7 @@ class Peers:
         self.clock = clock
         self.receive = receive
         self.lost = lost
+        self.opening: Callable[[], list[PeerMessage]] = list  # what each new link carries first
         self.outbound: dict[str, Outbound] = {}
         self.inbound: dict[str, Inbound] = {}
         self.refused: set[Member] = set()
@@ -161,6 +162,8 @@ class Peers:
         outbound = self.outbound[name] = Outbound(self, name, self.fleet.peer_url(server), lasting)
         greeting = replace(self.greeting, link=next(self._links), to=name, replies=self.agreement.replies)
         outbound.send(peer.encode(greeting))
+        for message in self.opening():
+            outbound.send(outbound.texts.encode(message))
         return outbound
 
 

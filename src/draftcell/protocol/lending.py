@@ -32,6 +32,7 @@ class Excerpt(Struct, array_like=True, gc=False):
     start: Count
     tokens: bytes  # to the reply's end
     whole: int = 0  # the running hash of the reply up to there
+    owner: bytes = b""  # with the request: its phone's hash, by which an erasure finds it
 
 
 class Warm(Message):

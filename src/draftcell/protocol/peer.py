@@ -5,6 +5,7 @@
 import msgspec
 from msgspec import Struct
 
+from draftcell.protocol.erasures import ErasureNews
 from draftcell.protocol.lending import AboutLending
 from draftcell.protocol.message import Message
 from draftcell.protocol.phone import Count, Finish, Request
@@ -280,7 +281,16 @@ FromStandby = Join | Holdings | Filled | Confirm | Decline
 AboutHandover = Prepare | Prepared
 AboutRelays = FromRelay | ToRelay
 PeerMessage = (
-    FromPrimary | FromStandby | AboutHandover | AboutRelays | PreVote | Witness | Fetch | Fetched | AboutLending
+    FromPrimary
+    | FromStandby
+    | AboutHandover
+    | AboutRelays
+    | PreVote
+    | Witness
+    | Fetch
+    | Fetched
+    | AboutLending
+    | ErasureNews
 )
 
 encode = msgspec.msgpack.Encoder().encode

@@ -42,6 +42,7 @@ from draftcell.server.trial import TrialRecord
 from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, check_addresses, load_fleet
 from draftcell.storage.binding import Binding
+from draftcell.storage.erasure_file import ErasureLog
 from draftcell.storage.full_folder import FullFolder, open_folder
 from draftcell.storage.records import CellRecords, open_store
 from draftcell.storage.store import Store
@@ -161,7 +162,9 @@ async def _build_node(
         number = [server.name for server in fleet.servers].index(launch.name)
         on_batch = partial(_record_batch, History(launch.history), number, verifier, fleet)
     start = secrets.randbits(48) + 1
-    ports = clock, network, disk, records, verifier, security.credentials
+    erasures = ErasureLog(launch.data)
+    stack.callback(asyncio.create_task(erasures.run()).cancel)
+    ports = clock, network, disk, erasures, records, verifier, security.credentials
     node = Node(launch.name, start, fleet, *ports, on_batch, former_candidates(launch.data))
     node.compare_engines(trial.agreement)
     stack.callback(node.stop)

@@ -8,13 +8,17 @@ those sums, and send only the parts that differ. Erasures are always packed end 
 """
 
 import hashlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from itertools import groupby
 from operator import itemgetter
 
-OWNER_BYTES, ID_BYTES = 12, 8
-ERASURE_BYTES = OWNER_BYTES + ID_BYTES
-PARTS, SUM_BYTES = 256, 8
+from draftcell.ports import ErasureWrite, StoredErasures
+from draftcell.protocol.erasures import ERASURE_BYTES as ERASURE_BYTES
+from draftcell.protocol.erasures import ID_BYTES as ID_BYTES
+from draftcell.protocol.erasures import OWNER_BYTES as OWNER_BYTES
+from draftcell.protocol.erasures import PARTS, SUM_BYTES
+
+MOST_A_WRITE = 100  # etcd takes 128 steps in a transaction
 EMPTY_SUM = bytes(SUM_BYTES)
 NO_SUMS = EMPTY_SUM * PARTS
 
@@ -35,6 +39,25 @@ def owners(packed: bytes) -> set[bytes]:
 def sum_of(part: bytes) -> bytes:
     """The part must be sorted."""
     return hashlib.blake2b(part, digest_size=SUM_BYTES).digest() if part else EMPTY_SUM
+
+
+def from_part(parts: list[int], first: int) -> list[int]:
+    """In order from that one on, and round again. Work that begins at different parts is seldom done twice."""
+    return sorted(parts, key=lambda part: (part - first) % PARTS)
+
+
+def writes(parts: list[int], stored: StoredErasures, wanted: bytes) -> Iterator[ErasureWrite]:
+    """The steps that bring the wanted erasures into those parts of the store, and make their sums true."""
+    held, before = Erasures(stored.packed), stored.sums
+    sums = unpack((before or b"") + NO_SUMS, SUM_BYTES)[:PARTS]
+    missing = sorted(set(unpack(wanted)).difference(unpack(stored.packed)))
+    for first in range(0, len(missing) or 1, MOST_A_WRITE):
+        new = held.add(b"".join(missing[first : first + MOST_A_WRITE]))
+        for part in parts:
+            sums[part] = sum_of(held.packed([part]))
+        if (after := b"".join(sums)) != before or new:
+            yield ErasureWrite(new, before, after)
+        before = after
 
 
 class Erasures:
@@ -102,5 +125,7 @@ class Erasures:
         ]
 
     def differing(self, sums: bytes) -> list[int]:
+        if (sums or NO_SUMS) == self.sums:
+            return []
         pairs = zip(unpack(self.sums, SUM_BYTES), unpack(sums + NO_SUMS, SUM_BYTES), strict=False)
         return [number for number, (ours, theirs) in enumerate(pairs) if ours != theirs]

@@ -1,20 +1,35 @@
 """Cell records in etcd."""
 
 import asyncio
+import re
 from base64 import b64encode
+from binascii import unhexlify
 from pathlib import Path
 
 from draftcell.errors import UserError
 from draftcell.net.expiry import shown_chain_ends
 from draftcell.net.tls import client_context
-from draftcell.ports import Reading
+from draftcell.ports import ErasureWrite, Reading, StoredErasures
+from draftcell.protocol.erasures import ERASURE_BYTES
+from draftcell.sessions.erasures import unpack
 from draftcell.settings import RecordSettings
 from draftcell.storage.etcd_connections import Connections
 from draftcell.storage.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
-from draftcell.storage.store import ANSWER_WITHIN_S, LINEAGE, SERVERS, TRY_FOR_S, Identity, OtherStoreError, StoreError
+from draftcell.storage.store import (
+    ANSWER_WITHIN_S,
+    ERASURE_SUMS,
+    LINEAGE,
+    SERVERS,
+    TRY_FOR_S,
+    Identity,
+    OtherStoreError,
+    StoreError,
+)
 from draftcell.textfile import read_text
 
 ASK_ANOTHER_AFTER_S = 0.15
+NAMES = {LINEAGE: "lineage", SERVERS: "servers", ERASURE_SUMS: "erasures/sums"}
+ERASURE_KEY = re.compile(rb"erasures/([0-9a-f]{%d})\Z" % (2 * ERASURE_BYTES))
 OTHER = "it is another cluster, or has been emptied or restored"
 
 
@@ -87,20 +102,19 @@ class EtcdStore:
         return (await self.look(cell, expected)).value
 
     async def look(self, cell: int, expected: Identity | None = None) -> Reading:
-        return _reading((await self._call({"success": self._reads(cell)}, expected, _deadline()))[0])
+        reply, _ = await self._call({"success": self._reads(cell, ERASURE_SUMS)}, expected, _deadline())
+        return _reading(reply)._replace(erasure_sums=reply.responses[2].response_range.value() or b"")
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """The write is tied to the revision that held `old`, so of all its tries one at most can ever land."""
         until, reads = _deadline(), self._reads(cell)
         found, _ = await self._call({"success": reads}, expected, until)
         before = _record(found)
-        if old != (_reading(found) if isinstance(old, Reading) else before.value()):
+        if (old.of_record() != _reading(found)) if isinstance(old, Reading) else (old != before.value()):
             return False
-        compare = [self._equal(cell, "MOD", mod_revision=before.kvs[0].mod_revision if before.kvs else "0")]
-        if expected is not None and expected.lineage is not None:
-            compare.append(self._equal(LINEAGE, "VALUE", value=b64encode(expected.lineage).decode()))
-        put = {"request_put": {"key": self._key(cell), "value": b64encode(new).decode()}}
-        transaction = {"compare": compare, "success": [*reads, put], "failure": reads}
+        same = self._equal(cell, "MOD", mod_revision=before.kvs[0].mod_revision if before.kvs else "0")
+        put = _put(self._key(cell), new)
+        transaction = {"compare": [same, *self._guards(expected)], "success": [*reads, put], "failure": reads}
         reply, tries = await self._call(transaction, expected, until, found.era)
         if reply.succeeded:
             return True
@@ -111,9 +125,25 @@ class EtcdStore:
             return True  # an earlier try landed: a record names the process that wrote it
         raise StoreError("the record changed, perhaps after this swap landed")
 
+    async def read_erasures(self, parts: list[int], expected: Identity | None = None) -> StoredErasures:
+        spans = [{"key": self._erasure(f"{part:02x}"), "range_end": self._erasure(f"{part:02x}g")} for part in parts]
+        lists = [{"request_range": span | {"keys_only": True}} for span in spans]
+        reply, _ = await self._call({"success": [*self._reads(ERASURE_SUMS), *lists]}, expected, _deadline())
+        keys = (ERASURE_KEY.search(each.key) for step in reply.responses[2:] for each in step.response_range.kvs)
+        return StoredErasures(unhexlify(b"".join(key[1] for key in keys if key)), _record(reply).value())
+
+    async def write_erasures(self, write: ErasureWrite, expected: Identity | None = None) -> bool:
+        reads, same = self._reads(), self._equal(ERASURE_SUMS, "MOD", mod_revision="0")
+        if write.old_sums is not None:
+            same = self._equal(ERASURE_SUMS, "VALUE", value=b64encode(write.old_sums).decode())
+        puts = [_put(self._erasure(erasure.hex())) for erasure in unpack(write.packed)]
+        puts.append(_put(self._key(ERASURE_SUMS), write.sums))
+        transaction = {"compare": [same, *self._guards(expected)], "success": [*reads, *puts], "failure": reads}
+        return (await self._call(transaction, expected, _deadline()))[0].succeeded
+
     async def probe(self, expected: Identity | None = None) -> None:
         never = self._equal(LINEAGE, "MOD", mod_revision="-1")
-        put = {"request_put": {"key": self._key(LINEAGE)}}
+        put = _put(self._key(LINEAGE))
         await self._call({"compare": [never], "success": [put], "failure": self._reads(LINEAGE)}, expected, _deadline())
 
     async def close(self) -> None:
@@ -122,11 +152,18 @@ class EtcdStore:
         await self._connections.close()
 
     def _key(self, cell: int) -> str:
-        name = {LINEAGE: "lineage", SERVERS: "servers"}.get(cell, f"cells/{cell}")
-        return b64encode(f"{self._prefix}{name}".encode()).decode()
+        return b64encode((self._prefix + NAMES.get(cell, f"cells/{cell}")).encode()).decode()
 
-    def _reads(self, cell: int) -> list[object]:
-        return [{"request_range": {"key": self._key(key)}} for key in (LINEAGE, cell)]
+    def _erasure(self, name: str) -> str:
+        return b64encode(f"{self._prefix}erasures/{name}".encode()).decode()
+
+    def _reads(self, *cells: int) -> list[object]:
+        return [{"request_range": {"key": self._key(key)}} for key in (LINEAGE, *cells)]
+
+    def _guards(self, expected: Identity | None) -> list[object]:
+        if expected is None or expected.lineage is None:
+            return []
+        return [self._equal(LINEAGE, "VALUE", value=b64encode(expected.lineage).decode())]
 
     def _equal(self, cell: int, target: str, **value: str) -> dict[str, str]:
         return {"key": self._key(cell), "target": target, "result": "EQUAL", **value}
@@ -164,6 +201,10 @@ class EtcdStore:
                 task.cancel()
         kind = OtherStoreError if OTHER in reasons.values() else StoreError
         raise kind("; ".join(f"{members[member].url}: {why}" for member, why in sorted(reasons.items())))
+
+
+def _put(key: str, value: bytes = b"") -> object:
+    return {"request_put": {"key": key, "value": b64encode(value).decode()}}
 
 
 def _check_change(old: dict[str, Identity | str], new: dict[str, Identity | str], moving: bool) -> None:

@@ -35,6 +35,7 @@ CAUSES = {
 
 # The gateway leaves out whatever is zero, false or empty, and sends numbers as strings.
 class Stored(Struct):
+    key: bytes
     create_revision: str
     mod_revision: str
     version: str

@@ -7,7 +7,7 @@ from functools import partial
 from typing import TypeVar
 
 from draftcell.errors import UserError
-from draftcell.ports import Reading
+from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.settings import Fleet, RecordSettings
 from draftcell.storage.binding import Binding
 from draftcell.storage.registry import Registry
@@ -17,7 +17,7 @@ T = TypeVar("T")
 
 
 class CellRecords:
-    """Fills `ports.Records` from a store, which must go on being the one that `binding` expects."""
+    """Fills `ports.RecordsAndErasures` from a store, which must go on being the one that `binding` expects."""
 
     def __init__(self, store: Store, binding: Binding | None = None) -> None:
         self._binding = binding
@@ -42,6 +42,16 @@ class CellRecords:
         failed: Callable[[str], object],
     ) -> None:
         self._start(lambda: self._store.swap(cell, old, new, self._expected()), done, failed)
+
+    def read_erasures(
+        self, parts: list[int], done: Callable[[StoredErasures], object], failed: Callable[[str], object]
+    ) -> None:
+        self._start(lambda: self._store.read_erasures(parts, self._expected()), done, failed)
+
+    def write_erasures(
+        self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]
+    ) -> None:
+        self._start(lambda: self._store.write_erasures(write, self._expected()), done, failed)
 
     async def close(self) -> None:
         self._closed = True

@@ -16,12 +16,13 @@ from pathlib import Path
 from typing import Any
 
 from draftcell.errors import UserError
-from draftcell.ports import Reading
+from draftcell.ports import ErasureWrite, Reading, StoredErasures
+from draftcell.sessions.erasures import unpack
 from draftcell.settings import RecordSettings
-from draftcell.storage.store import LINEAGE, TRY_FOR_S, Identity, OtherStoreError, StoreError
+from draftcell.storage.store import ERASURE_SUMS, LINEAGE, TRY_FOR_S, Identity, OtherStoreError, StoreError
 
 WORKER = Path(__file__).with_name("sqlite_worker.py")
-MOST_LINE_BYTES = 1 << 20
+MOST_LINE_BYTES, MOST_UNSENT_BYTES = 1 << 26, 1 << 20
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 CLUSTER = "a SQLite file"
 
@@ -52,11 +53,19 @@ class SqliteStore:
 
     async def look(self, cell: int, expected: Identity | None = None) -> Reading:
         answer = await self._ask(expected, cell=cell)
-        return Reading(None if answer["value"] is None else bytes.fromhex(answer["value"]), answer["era"], None)
+        return Reading(_unhex(answer["value"]), answer["era"], None, _unhex(answer["sums"]) or b"")
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         value, era = (old.value, old.era) if isinstance(old, Reading) else (old, None)
         return bool((await self._ask(expected, cell=cell, old=_hex(value), new=new.hex(), era=era))["value"])
+
+    async def read_erasures(self, parts: list[int], expected: Identity | None = None) -> StoredErasures:
+        answer = await self._ask(expected, cell=ERASURE_SUMS, parts=parts)
+        return StoredErasures(bytes.fromhex(answer["erasures"]), _unhex(answer["value"]))
+
+    async def write_erasures(self, write: ErasureWrite, expected: Identity | None = None) -> bool:
+        sums = {"cell": ERASURE_SUMS, "old": _hex(write.old_sums), "new": write.sums.hex()}
+        return bool((await self._ask(expected, **sums, erasures=list(map(_hex, unpack(write.packed)))))["value"])
 
     async def probe(self, expected: Identity | None = None) -> None:
         await self.swap(LINEAGE, Reading(None, "no era", None), b"", expected)
@@ -81,6 +90,10 @@ def _hex(value: bytes | None) -> str | None:
     return None if value is None else value.hex()
 
 
+def _unhex(value: str | None) -> bytes | None:
+    return None if value is None else bytes.fromhex(value)
+
+
 class Worker:
     """One worker process. It exits when its socket closes, so it never outlives the server."""
 
@@ -101,7 +114,7 @@ class Worker:
         self._waiting[number] = waiting = asyncio.get_running_loop().create_future()
         try:
             _, writer = await asyncio.shield(self._streams)
-            if writer.is_closing() or writer.transport.get_write_buffer_size() > MOST_LINE_BYTES:
+            if writer.is_closing() or writer.transport.get_write_buffer_size() > MOST_UNSENT_BYTES:
                 raise StoreError("the worker process is not listening")
             line = json.dumps({"number": number, "until": time.monotonic() + TRY_FOR_S, **question})
             writer.write(line.encode() + b"\n")

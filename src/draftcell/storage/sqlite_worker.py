@@ -17,27 +17,50 @@ import signal
 import sqlite3
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from typing import Any, NamedTuple
 
 BUSY_RETRY_S = 0.002
 NOTE_BYTES = 128
+ERASURE_SUMS = -3  # as in `store`
 
-Guards = list[tuple[int, str | None]]  # rows that must hold these values
 Eras = dict[str, tuple[str, str]]  # by row: its era, and a digest of its value
 
 
+class Question(NamedTuple):
+    """A read, or with `new` a swap. Values are in hex."""
+
+    until: float
+    guards: list[tuple[int, str | None]]  # rows that must hold these values
+    cell: int
+    old: str | None = None
+    new: str | None = None
+    era: str | None = None
+    parts: Sequence[int] = ()  # of the erasures, to read as well
+    erasures: Sequence[str] = ()  # to add with the swap
+
+
+def has_table(db: sqlite3.Connection, name: str) -> bool:
+    return db.execute("SELECT 1 FROM sqlite_master WHERE name = ?", (name,)).fetchone() is not None
+
+
+def erasures_in(db: sqlite3.Connection, parts: Sequence[int]) -> str:
+    query = "SELECT erasure FROM erasures WHERE erasure GLOB ?"
+    listed = parts if parts and has_table(db, "erasures") else ()
+    return "".join(row[0] for part in listed for row in db.execute(query, (f"{part:02x}" + "[0-9a-f]" * 38,)))
+
+
 def current(db: sqlite3.Connection, cell: int) -> str | None:
-    if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'records'").fetchone() is None:
+    if not has_table(db, "records"):
         return None
     row = db.execute("SELECT lower(hex(value)) FROM records WHERE cell = ?", (cell,)).fetchone()
     return None if row is None else str(row[0])
 
 
-def transact(
-    path: str, eras: Eras, guards: Guards, cell: int, old: str | None, new: str | None, era: str | None
-) -> dict[str, object]:
+def transact(path: str, eras: Eras, question: Question) -> dict[str, object]:
+    _, guards, cell, old, new, era, parts, erasures = question
     with closing(sqlite3.connect(path, isolation_level=None, timeout=0)) as db:
         # EXTRA also syncs the folder after the journal is deleted, which is the moment of commit.
         writing = "PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; BEGIN EXCLUSIVE"
@@ -50,11 +73,14 @@ def transact(
             found = secrets.token_hex(8)
             eras[str(cell)] = found, digest(value)
         if new is None:
-            return {"era": found, "value": value}
+            return {"era": found, "value": value, "sums": current(db, ERASURE_SUMS), "erasures": erasures_in(db, parts)}
         db.execute("CREATE TABLE IF NOT EXISTS records (cell INTEGER PRIMARY KEY, value BLOB NOT NULL)")
         db.execute("INSERT OR REPLACE INTO records VALUES (?, ?)", (cell, bytes.fromhex(new)))
         if value != old or era not in (None, found):  # only now, so that a probe meets a full disk too
             return {"value": False}
+        if erasures:
+            db.execute("CREATE TABLE IF NOT EXISTS erasures (erasure TEXT PRIMARY KEY) WITHOUT ROWID")
+            db.executemany("INSERT OR IGNORE INTO erasures VALUES (?)", zip(erasures, strict=True))
         db.execute("COMMIT")
         eras[str(cell)] = found, digest(new)
         return {"value": True}
@@ -91,22 +117,15 @@ def noting(path: str) -> Iterator[Eras]:
             note.write(seal())
 
 
-def answer(
-    path: str,
-    until: float,
-    guards: Guards,
-    cell: int,
-    old: str | None = None,
-    new: str | None = None,
-    era: str | None = None,
-) -> dict[str, object]:
+def answer(path: str, *fields: Any, **named: Any) -> dict[str, object]:
+    question = Question(*fields, **named)
     # SQLite's own waiting backs off to 100 ms, which a takeover would feel.
-    while time.monotonic() < until:
+    while time.monotonic() < question.until:
         try:
             if os.geteuid() == 0:
                 make_for_owner(path)
             with noting(path) as eras:
-                return transact(path, eras, guards, cell, old, new, era)
+                return transact(path, eras, question)
         except BlockingIOError:
             pass
         except OSError as error:

@@ -2,12 +2,12 @@
 
 from typing import NamedTuple, Protocol
 
-from draftcell.ports import Reading
+from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.settings import RecordSettings
 
 ANSWER_WITHIN_S = 2.0
 TRY_FOR_S = 1.8  # a store gives up a little early, so that it can say why
-LINEAGE, SERVERS = -1, -2  # kept beside the cells' records, in the place of a cell's id
+LINEAGE, SERVERS, ERASURE_SUMS = -1, -2, -3  # kept beside the cells' records, in the place of a cell's id
 
 
 class StoreError(Exception):
@@ -48,6 +48,11 @@ class Store(Protocol):
 
         A whole reading must still hold in every part.
         """
+
+    async def read_erasures(self, parts: list[int], expected: Identity | None = None) -> StoredErasures: ...
+
+    async def write_erasures(self, write: ErasureWrite, expected: Identity | None = None) -> bool:
+        """False if the store has other sums, as it has after an earlier try that landed."""
 
     async def probe(self, expected: Identity | None = None) -> None:
         """Try a swap that can never land, which a store that takes none refuses all the same."""

@@ -26,6 +26,7 @@ from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S, PROMISED_WAI
 from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
+from draftcell.sessions.erasures import owner
 
 MOST_ASKED = 2  # hosts besides the neighbours, since offers cost the primary as much as a verifier of its own
 LACKING = Verdict([], Finish.NOT_YET)
@@ -155,7 +156,7 @@ class Borrower:
             waited_s = 0.0 if waits_s is None else float(waits_s[[seat.number for seat, _ in turns]].max())
             self._serial += 1
             hosted = (self._scheduler.placement.host == helper.number).item
-            loans = [helper.loan(seat.number, job, hosted(seat.number)) for seat, job in turns]
+            loans = [helper.loan(seat.number, job, hosted(seat.number), owner(seat.phone)) for seat, job in turns]
             hashes = [loan.excerpt.whole for loan in loans]
             self._out[self._serial] = Out(helper, turns, hashes, now, now + _patience_s(offer), room.due)
             offered_at = offer.sent_at if offer else None

@@ -1,6 +1,7 @@
 """The text that a server keeps for other servers' cells, to check it for them or to have it warm."""
 
 from collections import defaultdict
+from collections.abc import Container
 from dataclasses import dataclass, field
 
 from draftcell.engine.prefill.state import Prefill
@@ -50,7 +51,9 @@ class GuestTexts:
                 return None
             if not self._prefill.at_hand(excerpt.request.laid_out()):
                 return None  # the primary sees that it is not here, and sends it again
-            text = texts[excerpt.session] = self._prefill.cache.open(excerpt.session, excerpt.request)
+            text = texts[excerpt.session] = self._prefill.cache.open(
+                excerpt.session, excerpt.request, None, excerpt.owner
+            )
         text.swept = self._sweeps
         self._finished.pop((cell, excerpt.session), None)
         if (overlap := len(text.tokens) - excerpt.start) < 0:
@@ -112,6 +115,13 @@ class GuestTexts:
         self.cells[cell].sessions = 0
         for session in list(self.cells[cell].texts):
             self.forget(cell, session, now)
+
+    def erase(self, owners: Container[bytes], now: float) -> None:
+        """Their primaries may be gone, and so never say that these have ended."""
+        for cell, guest in self.cells.items():
+            for session in [session for session, text in guest.texts.items() if text.entry.owner in owners]:
+                self.forget(cell, session, now)
+        self._prefill.cache.erase(owners)
 
     def live(self, now: float) -> int:
         """How many of the texts are being checked here."""

@@ -93,16 +93,18 @@ class Helper:
         self.orders.pop(seat, None)
         self.known.pop(seat, None)
 
-    def excerpt(self, seat: int, session: bytes, request: Request, tokens: "array[int]") -> Excerpt:
+    def excerpt(
+        self, seat: int, session: bytes, request: Request, tokens: "array[int]", owner: bytes | None
+    ) -> Excerpt:
         """What it lacks of a session, which it is then taken to have."""
         had, start = self.known.get(seat, (b"", 0))
         self.known[seat] = session, len(tokens)
         if had != session:
-            return Excerpt(session, request, 0, tokens.tobytes(), hash_of(tokens))
+            return Excerpt(session, request, 0, tokens.tobytes(), hash_of(tokens), owner or b"")
         return Excerpt(session, None, min(start, len(tokens)), tokens[start:].tobytes(), hash_of(tokens))
 
-    def loan(self, seat: int, job: Job, hosted: bool) -> Loan:
-        excerpt = self.excerpt(seat, job.session, job.request, cast("array[int]", job.tokens))
+    def loan(self, seat: int, job: Job, hosted: bool, owner: bytes) -> Loan:
+        excerpt = self.excerpt(seat, job.session, job.request, cast("array[int]", job.tokens), owner)
         return Loan(excerpt, job.draft, job.parents[: len(job.draft)], hosted)
 
     def take_stock(self, stock: Stock, seats: Mapping[bytes, int]) -> None:
@@ -189,7 +191,8 @@ class Helpers:
         orders = []
         for seat, (rank, deadline) in helper.orders.items():
             text = texts[seat]
-            orders.append((helper.excerpt(seat, text.entry.key, text.request, text.tokens), int(rank), deadline - now))
+            excerpt = helper.excerpt(seat, text.entry.key, text.request, text.tokens, text.entry.owner)
+            orders.append((excerpt, int(rank), deadline - now))
         self._polls += 1
         state = helper.claim, helper.cold, helper.sessions, helper.most_sessions
         self._context.send(helper.name, Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state))

@@ -1,6 +1,7 @@
 """The server's account of its own verifier's KV cache. The verifier holds just what this says, and no more."""
 
 from array import array
+from collections.abc import Container
 from dataclasses import dataclass, field
 from math import inf
 
@@ -50,7 +51,9 @@ class Cache:
         self._holding: set[Entry] = set()  # each takes one of the verifier's sequences
         self._reserved = 0
 
-    def open(self, session: bytes, request: Request, tokens: "array[int] | None" = None) -> CachedText:
+    def open(
+        self, session: bytes, request: Request, tokens: "array[int] | None" = None, owner: bytes = b""
+    ) -> CachedText:
         entry, request = self._entries.get(session), request.laid_out()
         if entry is None:
             *shared, own = self._verifier.parts(session, request)
@@ -62,6 +65,8 @@ class Cache:
         parts = [entry]
         while parts[0].parent is not None:
             parts.insert(0, parts[0].parent)
+        for each in parts if owner else ():
+            each.owner = owner if each.owner in (b"", owner) else None
         prompt_tokens, reply = sum(part.tokens for part in parts), array(TOKEN_TYPE) if tokens is None else tokens
         longest = min(request.max_tokens, self._verifier.context_tokens - prompt_tokens)
         text = CachedText(entry, parts[:-1], request, reply, prompt_tokens, longest)
@@ -87,6 +92,12 @@ class Cache:
         """Forget the entries that nothing uses."""
         for entry in reversed(list(self._entries.values())):
             if not (entry.children or entry.texts) and (not entry.held or now > entry.used_at + UNUSED_KEPT_S):
+                self._remove(entry)
+
+    def erase(self, owners: Container[bytes]) -> None:
+        """Forget what it was keeping for those phones' next requests."""
+        for entry in reversed(list(self._entries.values())):
+            if entry.owner in owners and not (entry.children or entry.texts):
                 self._remove(entry)
 
     def check(self, text: CachedText, job: Job, most_prefill: int, space: Space) -> bool:

@@ -37,6 +37,7 @@ class Entry:
     used_at: float = 0.0
     request: Request | None = None  # a session's, as it was when the entry was made
     awaited: bool = False  # its phone fell silent, so it outlasts its texts until its room is needed
+    owner: bytes | None = b""  # the hash of the phone whose text it is, if known; None if several have used it
 
 
 @dataclass(slots=True, eq=False)

@@ -21,6 +21,7 @@ from draftcell.engine.recovery.bounds import hosting, may_host
 from draftcell.models.base import CRASHES, NO_LIMIT, Job
 from draftcell.protocol.lending import Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
+from draftcell.sessions.erasures import owner
 from draftcell.sessions.table import Session
 
 HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers
@@ -109,7 +110,7 @@ class Placement:
         return self.seats.get(session.id) == seat and self.texts[seat].tokens is session.tokens
 
     def add(self, seat: int, session: Session, new: bool, now: float) -> CachedText:
-        text = self.prefill.cache.open(session.id, session.head.request, session.tokens)
+        text = self.prefill.cache.open(session.id, session.head.request, session.tokens, owner(session.head.phone))
         text.prefilled = lambda: self._prefilled.append(seat)
         self.remove(seat, now)
         self.texts[seat], self.seats[session.id] = text, seat

@@ -18,6 +18,7 @@ class CellContents:
     def __init__(self) -> None:
         self.logs: list[list[bytes]] = [[]]
         self.archived: dict[bytes, Piece] = {}
+        self.erasures = b""  # only at `ERASURES`
         self.memory = Memory()
 
     @property
@@ -28,6 +29,7 @@ class CellContents:
         other = type(self)()
         other.logs, other.archived = [list(log) for log in self.logs], dict(self.archived)
         other.memory = self.memory
+        other.erasures = self.erasures
         return other
 
     def change(self, change: ArchiveChange) -> None:
@@ -67,6 +69,7 @@ class CellContents:
 
 
 Contents = dict[int, CellContents]
+ERASURES = -1  # their file is kept in the place of a cell, so backups and wipes carry it
 
 
 class Write(NamedTuple):
@@ -77,7 +80,7 @@ class Write(NamedTuple):
 
 
 class Folder:
-    """Fills `Disk` for each life of a server. Like the real one, it syncs together whatever has queued up."""
+    """Fills `Disk` and `ErasureFile` for each life of a server. It syncs together whatever has queued up."""
 
     def __init__(self, world: World, sync_s: float) -> None:
         self.contents: Contents = {}
@@ -119,6 +122,12 @@ class Folder:
     def load(self) -> dict[int, Stored]:
         return {cell: Stored(contents.entries) for cell, contents in self.contents.items() if contents.entries}
 
+    def load_erasures(self) -> bytes:
+        return self.contents[ERASURES].erasures if ERASURES in self.contents else b""
+
+    def save_erasures(self, packed: bytes, done: Callback) -> None:
+        self.append(ERASURES, packed, done)
+
     def archive(self, cell: int) -> CellContents:
         return self.contents.setdefault(cell, CellContents())
 
@@ -151,6 +160,9 @@ class Folder:
 
     def _land(self, write: Write) -> None:
         contents, compaction = self.contents.get(write.cell) or self.archive(write.cell), write.compaction
+        if write.cell == ERASURES:
+            contents.erasures += write.entry
+            return
         if compaction is not None:
             contents.change(compaction.archive)
             if compaction.rotate:

@@ -69,7 +69,8 @@ class Machine:
         self.verifier = Accelerator(fleet.model, world, self.name, process, self._batch)
         self.verifier.follow(self._last_verifier)
         self.verifier.waver, self._last_verifier = self.waver, self.verifier
-        ports = process, Dialler(backhaul, self.host), self.folder, RecordClient(self._store, self.name, process)
+        records = RecordClient(self._store, self.name, process)
+        ports = process, Dialler(backhaul, self.host), self.folder, self.folder, records
         self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
         self.load_corpus(fleet)
         backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, self.tap))

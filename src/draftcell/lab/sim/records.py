@@ -7,11 +7,14 @@ from functools import partial
 import msgspec
 
 from draftcell.lab.sim.world import Process, World
-from draftcell.ports import Reading
+from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.protocol.peer import Record
+from draftcell.sessions.erasures import unpack
+from draftcell.storage.store import ERASURE_SUMS
 
 TIMEOUT_S = 2.0
 LATEST_LANDING_S = 8.0
+ERASURES = -100  # like their sums they are kept among the values, so a restore takes them back too
 
 
 class RecordStore:
@@ -43,6 +46,16 @@ class RecordStore:
     def reading(self, cell: int) -> Reading:
         return Reading(self.values.get(cell), str(self.era), self.puts[cell])
 
+    def erasures(self, parts: list[int]) -> StoredErasures:
+        listed = (erasure for erasure in unpack(self.values.get(ERASURES, b"")) if erasure[0] in parts)
+        return StoredErasures(b"".join(listed), self.values.get(ERASURE_SUMS))
+
+    def write_erasures(self, write: ErasureWrite) -> bool:
+        if landed := write.old_sums == self.values.get(ERASURE_SUMS):
+            self.values |= {ERASURES: self.values.get(ERASURES, b"") + write.packed, ERASURE_SUMS: write.sums}
+            self.snapshots.append(dict(self.values))
+        return landed
+
     def swap(self, cell: int, old: Reading | bytes | None, new: bytes) -> bool:
         """A swap that was sent before a break may still land after it, unless the store was restored."""
         if isinstance(old, Reading):
@@ -61,6 +74,7 @@ class RecordStore:
         """This can also undo a stale swap that landed after an earlier restore, which then is not the latest."""
         self.values, self.tampered, self.era = dict(values), True, self.era + 1
         self.restored_in = self.era
+        values = {cell: value for cell, value in values.items() if cell >= 0}
         self.puts = Counter({cell: msgspec.json.decode(value).get("puts", 0) for cell, value in values.items()})
         for cell, value in values.items():
             restored, last = (msgspec.json.decode(each, type=Record) for each in (value, self.versions[cell][-1]))
@@ -75,7 +89,7 @@ class RecordStore:
 
 
 class RecordClient:
-    """Fills `Records` for one life of a server."""
+    """Fills `RecordsAndErasures` for one life of a server."""
 
     def __init__(self, store: RecordStore, name: str, process: Process) -> None:
         self._store = store
@@ -84,8 +98,25 @@ class RecordClient:
         self._rng = store.world.rng
 
     def read(self, cell: int, done: Callable[[Reading], object], failed: Callable[[str], object]) -> None:
+        store = self._store
+        store.reads += 1
+
+        def serve() -> Callable[[], object]:
+            return partial(done, store.reading(cell)._replace(erasure_sums=store.values.get(ERASURE_SUMS, b"")))
+
+        self._call(serve, failed)
+
+    def read_erasures(
+        self, parts: list[int], done: Callable[[StoredErasures], object], failed: Callable[[str], object]
+    ) -> None:
         self._store.reads += 1
-        self._call(lambda: partial(done, self._store.reading(cell)), failed)
+        self._call(lambda: partial(done, self._store.erasures(parts)), failed)
+
+    def write_erasures(
+        self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]
+    ) -> None:
+        self._store.swaps += 1
+        self._call(lambda: partial(done, self._store.write_erasures(write)), failed)
 
     def probe(self, done: Callable[[str], object]) -> None:
         self._store.reads += 1

@@ -1,0 +1,105 @@
+"""Erasures between a server and the record store. Each reading has the sums of the store's set, so no call is needed
+until the two differ.
+"""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import NamedTuple
+
+from draftcell.ports import Clock, ErasureWrite, Reading, Records, RecordsAndErasures, StoredErasures
+from draftcell.protocol.erasures import SUM_BYTES
+from draftcell.replication.timing import ABSENT_S, AUDIT_S, LATE_S
+from draftcell.sessions.erasures import Erasures, from_part, unpack, writes
+
+PARTS_A_READ = 8  # 3,000 keys of a set of 100,000
+LOOK_EVERY_S = 2 * AUDIT_S  # where no cell reads its record
+
+
+class Held(NamedTuple):
+    sums: bytes
+    until: float
+    done: Callable[[], object]
+    failed: Callable[[str], object]
+
+
+class ErasureStore(Records):
+    """The records as cells see them. Owns the readings that wait for the store's erasures, and one call about those."""
+
+    def __init__(self, erasures: Erasures, store: RecordsAndErasures, clock: Clock, phase: int) -> None:
+        """`phase` differs between servers, so that they do not all do the same work."""
+        self._erasures = erasures
+        self._store = store
+        self._clock = clock
+        self._phase = phase
+        self._held: list[Held] = []
+        self._sums: bytes | None = None  # the store's, until it has been found to agree or has refused a write
+        self._listed: set[bytes] = set()  # sums whose parts have been read, in case a key was deleted by hand
+        self._busy = False
+        self._retry_at = self._put_back_at = clock.time()
+        self._look_at = clock.time() + LATE_S
+
+    def read(self, cell: int, done: Callable[[Reading], object], failed: Callable[[str], object]) -> None:
+        def answered(reading: Reading) -> None:
+            now, self._sums = self._clock.time(), reading.erasure_sums
+            self._held.append(Held(self._sums, now + ABSENT_S, partial(done, reading.of_record()), failed))
+            self.tick(now)
+
+        self._look_at = self._clock.time() + LOOK_EVERY_S
+        self._store.read(cell, answered, failed)
+
+    def swap(
+        self, cell: int, old: Reading, new: bytes, done: Callable[[bool], object], failed: Callable[[str], object]
+    ) -> None:
+        self._store.swap(cell, old, new, done, failed)
+
+    def probe(self, done: Callable[[str], object]) -> None:
+        self._store.probe(done)
+
+    def tick(self, now: float) -> None:
+        while self._held and (not (unread := self._unread(self._held[0].sums)) or now > self._held[0].until):
+            held = self._held.pop(0)
+            held.failed("this server is still reading the fleet's erasures") if unread else held.done()
+        if now >= self._look_at:
+            self.read(0, lambda reading: None, lambda reason: None)
+        if not self._busy and now >= self._retry_at and (parts := self._next_parts(now)):
+            self._busy, parts = True, from_part(parts, self._phase)[:PARTS_A_READ]
+            self._store.read_erasures(parts, partial(self._compare, parts), self._failed)
+
+    def _unread(self, sums: bytes) -> list[int]:
+        if lacking := self._erasures.lacking(sums):
+            each = unpack(sums, SUM_BYTES)
+            return [part for part in lacking if each[part] not in self._listed]
+        return []
+
+    def _next_parts(self, now: float) -> list[int]:
+        if (sums := self._held[0].sums if self._held else self._sums) is None:
+            return []
+        parts = self._unread(sums) or (self._erasures.differing(sums) if now >= self._put_back_at else [])
+        self._sums = sums if parts else None
+        return parts
+
+    def _compare(self, parts: list[int], stored: StoredErasures) -> None:
+        self._erasures.add(stored.packed)
+        self._sums = sums = stored.sums or b""
+        self._listed.update(each for part, each in enumerate(unpack(sums, SUM_BYTES)) if part in parts)
+        self._write(writes(parts, stored, self._erasures.packed(parts)), self._clock.time() >= self._put_back_at)
+
+    def _write(self, steps: Iterator[ErasureWrite], may: bool) -> None:
+        """Every server finds a restored store wanting. Each that loses a write to another leaves the work to it."""
+        now, step = self._clock.time(), next(steps, None)
+        if step and may:
+            self._sums = step.sums
+            self._store.write_erasures(step, partial(self._write, steps), lambda reason: self._give_way())
+        elif may:
+            self._busy = False
+            self.tick(now)
+        else:
+            self._give_way()
+
+    def _give_way(self) -> None:
+        now, self._busy = self._clock.time(), False
+        if now >= self._put_back_at:
+            self._put_back_at = now + LOOK_EVERY_S * (1 + self._phase % 100 / 100)
+
+    def _failed(self, reason: str) -> None:
+        self._busy, self._sums, self._retry_at = False, None, self._clock.time() + LATE_S

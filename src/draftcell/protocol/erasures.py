@@ -1,0 +1,24 @@
+"""The message with which servers pass erasures on, and the sizes of its parts. `sessions.erasures` has the rules."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from draftcell.protocol.message import Message
+
+OWNER_BYTES, ID_BYTES = 12, 8
+ERASURE_BYTES = OWNER_BYTES + ID_BYTES
+PARTS, SUM_BYTES = 256, 8
+MOST_WANTED = 32  # parts in one message: 250 kB of a set of 100,000
+
+
+class ErasureNews(Message):
+    """It is about no cell."""
+
+    erasures: bytes = b""  # new ones, or the whole parts that were wanted
+    sums: bytes = b""  # of the sender's set, unless this link has had them and every erasure since
+    wanted: Annotated[bytes, Meta(max_length=MOST_WANTED)] = b""  # the numbers of parts
+
+    def __post_init__(self) -> None:
+        if len(self.erasures) % ERASURE_BYTES or len(self.sums) not in (0, PARTS * SUM_BYTES):
+            raise ValueError("erasures or their sums have an impossible length")
