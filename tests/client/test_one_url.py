@@ -2,7 +2,9 @@
 
 import asyncio
 import os
+import re
 import socket
+import subprocess
 import time
 from collections import Counter
 from contextlib import closing
@@ -15,7 +17,7 @@ from real_fleet import real_fleet
 
 from draftcell.client import Client, DeniedError, Request, UnavailableError, find_station, phone_tls
 from draftcell.lab.cluster.certificates import local_tls
-from draftcell.lab.cluster.processes import Ports
+from draftcell.lab.cluster.processes import DRAFTCELL, Ports, running
 from draftcell.protocol.strangers import Strangers
 from draftcell.server.directory import Directory
 from draftcell.settings import CellSettings, Fleet, ModelSettings, ServerSettings
@@ -30,10 +32,15 @@ def fleet(tmp_path_factory):
     folder = tmp_path_factory.mktemp("fleet")
     (folder / "table").write_bytes(TABLE)
     (folder / "rules").write_text("[" + "1," * 9999 + "1]")
-    publish = {"drafter.onnx": "table", "drafter.json": "rules"}
+    publish = {"drafter.onnx": "table", "drafter.json": "rules", "ngrams": "table"}
     with real_fleet(folder, secure=True, cells=CELLS, publish=publish, download_mbit_s=40) as fleet:
         fleet.url = f"https://127.0.0.1:{fleet.settings.server('c').port}"
         yield fleet
+
+
+@pytest.fixture(autouse=True)
+def empty_cache(tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
 
 
 def find(fleet, station="", token=None, **options):
@@ -53,6 +60,41 @@ def test_any_server_names_any_station_however_it_is_typed(fleet):
     assert station.servers[0] == fleet.settings.phone_url(fleet.settings.server("b"))
     assert asyncio.run(reply_at(station, fleet.credentials.issue("phone", "ada"), fleet.tls)) == REPLY
     assert asyncio.run(find(fleet, "A")).cell == 0
+
+
+@pytest.mark.cluster
+def test_a_client_connects_although_the_published_table_is_no_table(fleet, caplog):
+    async def run():
+        token = fleet.credentials.issue("phone", "bo")
+        async with await Client.connect(fleet.url, "King's Cross", lambda: token, tls=fleet.tls) as client:
+            return [token async for token in client.ask(REQUEST)]
+
+    assert asyncio.run(run()) == REPLY
+    assert "going without the published n-grams" in caplog.text
+
+
+@pytest.mark.cluster
+def test_chat_and_the_gateway_start_from_a_url(fleet, tmp_path):
+    (tmp_path / "token").write_text(fleet.credentials.issue("phone", "cy"))
+    options = "--url", fleet.url, "--token-file", tmp_path / "token", "--ca", fleet.settings.tls.ca, "--station"
+
+    def chat(*options):
+        command = [*DRAFTCELL, "chat", "Hi", "--seed", "1", "--max-tokens", "5", *options]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    async def move():
+        async with running("gateway", "--port", "0", *options, "a", "--station", "King's Cross") as gateway:
+            url = re.search(r"http://\S+(?=/v1)", (await gateway.stdout.readline()).decode())[0]
+            async with aiohttp.ClientSession(url) as http:
+                assert (await http.put("/station", json={"cell": "Kenton"})).status == 400
+                assert (await (await http.put("/station", json={"cell": "King's Cross"})).json())["cell"] == 7
+                return (
+                    await http.post("/v1/completions", json={"model": "any", "prompt": "Hi", "max_tokens": 2})
+                ).status
+
+    assert chat(*options, "King's Cross").stdout == chat("--fleet", fleet.file).stdout != ""
+    assert chat(*options, "Kenton").stderr == "draftcell: there is no station named Kenton\n"
+    assert asyncio.run(move()) == 200
 
 
 @pytest.mark.cluster

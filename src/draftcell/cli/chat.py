@@ -29,6 +29,7 @@ def chat(
     /,
     *,
     connection: Connection | None = None,
+    station: str | None = None,
     system: str | None = None,
     max_tokens: Annotated[int, Parameter(validator=validators.Number(gte=1, lte=MAX_REPLY_TOKENS))] = 256,
     temperature: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=MAX_TEMPERATURE))] = 0.0,
@@ -42,6 +43,8 @@ def chat(
     ----------
     question
         Answer this and exit. Without it, each line of input is a turn of one conversation.
+    station
+        With --url, the station's name. Default: that of the server that answers.
     system
         A system message to begin the conversation with.
     max_tokens
@@ -51,7 +54,7 @@ def chat(
     seed
         The same seed and conversation give the same reply. Default: a new one each turn.
     """
-    source = Phones(connection or Connection())
+    source = Phones(connection or Connection(), [station] if station else [])
     text, notes = source.text, Console(stderr=True, markup=False, highlight=False, emoji=False)
     interactive = question is None and sys.stdin.isatty()
     conversation = Conversation(text, system, max_tokens)

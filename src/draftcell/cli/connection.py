@@ -1,5 +1,6 @@
 """The options that `chat` and `gateway` share: where the cell is, who is asking, and with which models."""
 
+import asyncio
 import contextlib
 import secrets
 from collections.abc import Sequence
@@ -11,17 +12,21 @@ from typing import Annotated
 from cyclopts import Parameter, validators
 
 from draftcell.cli.fleet_option import LOCAL_FLEET
+from draftcell.cli.screen import printable
 from draftcell.cli.token_file import TokenFile
-from draftcell.client import Client, load_drafter, load_text, phone_tls
+from draftcell.client import Client, ClientError, find_station, load_drafter, load_text, phone_tls
+from draftcell.client.credential import TokenSource
 from draftcell.client.phone import check_station
 from draftcell.errors import UserError
 from draftcell.gateway.stations import Stations
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.load import STAND_IN, is_table
+from draftcell.models.ngrams.drafter import NgramDrafter
+from draftcell.models.ngrams.table import Table
 from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
-from draftcell.settings import ModelSettings, cell_urls, load_fleet
+from draftcell.settings import Fleet, ModelSettings, cell_urls, load_fleet
 
 LOCAL_SERVERS = ["ws://127.0.0.1:7400", "ws://127.0.0.1:7403", "ws://127.0.0.1:7406"]
 STAND_IN_TOKENS_S = 60.0
@@ -31,6 +36,8 @@ STAND_IN_AGREEMENT = 0.8
 @Parameter(name="*")
 @dataclass(kw_only=True)
 class Connection:
+    url: str | None = None
+    """The fleet's URL, such as https://help.example, which gives a station's cell, servers, model and drafter."""
     server: Annotated[list[str] | None, Parameter(negative=())] = None
     """A server of the cell, as ws://HOST:PORT or wss://HOST:PORT; may be repeated."""
     fleet: Path | None = None
@@ -53,12 +60,30 @@ class Phones:
     """The options, checked and filled in, as a source of clients."""
 
     def __init__(self, options: Connection, stations: Sequence[str] = ()) -> None:
-        path = options.fleet or (LOCAL_FLEET if not options.server and LOCAL_FLEET.exists() else None)
-        fleet = None if path is None else load_fleet(path)
+        local = not (options.server or options.url) and LOCAL_FLEET.exists()
+        self._fleet_file = options.fleet or (LOCAL_FLEET if local else None)
+        fleet = None if self._fleet_file is None else load_fleet(self._fleet_file)
         self._options = options
         self._target = fleet.model if fleet else ModelSettings()
-        self.model = options.model or self._target.name
+        ca = options.ca or (fleet.tls.ca if fleet and fleet.tls else None)
+        self._tls = phone_tls(ca) if ca else None
+        self.tokens = None if options.token_file is None else TokenFile(options.token_file)
+        self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
+        self._published: Table | None = None
+        if options.url is None:
+            self._read_stations(fleet, stations)
+        elif options.server or options.cell:
+            raise UserError("--url finds the cell and its servers, so give --station in place of --cell and --server")
+        else:
+            try:
+                asyncio.run(self._find_stations(options.url, stations or [""]))
+            except (ClientError, ValueError) as error:
+                raise UserError(printable(str(error))) from None
         self.drafter = options.drafter or (STAND_IN if self.model == STAND_IN else "none")
+
+    def _read_stations(self, fleet: Fleet | None, stations: Sequence[str]) -> None:
+        options = self._options
+        self.model: str = options.model or self._target.name
         real = fleet is not None and self.model == fleet.model.name != STAND_IN
         self.context_tokens = self._target.context_tokens if real else None
         servers = (
@@ -66,14 +91,22 @@ class Phones:
         )
         servers |= dict(map(_station, stations)) | ({options.cell: options.server} if options.server else {})
         if options.cell not in servers:
-            raise UserError(f"{path}: cells: there is no cell {options.cell}")
+            raise UserError(f"{self._fleet_file}: cells: there is no cell {options.cell}")
         self.stations = Stations(servers, options.cell)
-        ca = options.ca or (fleet.tls.ca if fleet and fleet.tls else None)
-        self._tls = phone_tls(ca) if ca else None
-        self.tokens = None if options.token_file is None else TokenFile(options.token_file)
-        self._fleet_file = path
-        self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
         self.text = load_text(self.model)
+
+    async def _find_stations(self, url: str, names: Sequence[str]) -> None:
+        options, token = self._options, self._credential(0)
+        found = [await find_station(url, name, token, tls=self._tls, patience_s=options.patience_s) for name in names]
+        first, cells = found[0], {name: each.cell for name, each in zip(names, found, strict=True) if name}
+        self.stations = Stations({each.cell: each.servers for each in found}, first.cell, cells)
+        self.model, self.context_tokens = options.model or first.model, first.context_tokens
+        if (text := load_text(options.model) if options.model else await first.text()) is None:
+            raise UserError(printable(f"the fleet's model is {first.model}: install it here, and name it with --model"))
+        self.text, self._published = text, None if options.drafter else await first.ngrams()
+
+    def _credential(self, number: int) -> TokenSource:
+        return partial(self.tokens.current, number) if self.tokens else partial(self._issue, secrets.token_hex(4))
 
     @property
     def drafts_with_a_model(self) -> bool:
@@ -81,11 +114,10 @@ class Phones:
 
     def client(self, number: int = 0) -> Client:
         """Call inside the event loop. With a token file, `number` picks the token."""
-        credential = partial(self.tokens.current, number) if self.tokens else partial(self._issue, secrets.token_hex(4))
         try:
             return Client(
                 self.stations.servers[self.stations.cell],
-                credential,
+                self._credential(number),
                 cell=self.stations.cell,
                 text=self.text,
                 drafter=self._new_drafter(number),
@@ -103,6 +135,8 @@ class Phones:
         return self._issuer.issue("phone", name)
 
     def _new_drafter(self, number: int) -> Drafter | RankedDrafter | None:
+        if self._published is not None:
+            return NgramDrafter(self._published, self.text)
         if self.drafter == STAND_IN:
             return HashDrafter(RealClock(), self._target.seed, number, STAND_IN_TOKENS_S, STAND_IN_AGREEMENT)
         return None if self.drafter == "none" else load_drafter(self.drafter, text=self.text)
@@ -113,5 +147,5 @@ def _station(option: str) -> tuple[int, list[str]]:
     try:
         check_station(urls.split(","), int(cell))
     except ValueError as error:
-        raise UserError(f"--station {option}: must be CELL=URL,URL: {error}") from None
+        raise UserError(f"--station {option}: must be CELL=URL,URL, or a name if --url is given: {error}") from None
     return int(cell), urls.split(",")

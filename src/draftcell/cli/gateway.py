@@ -70,7 +70,8 @@ def gateway(
     plaintext
         Serve plain HTTP beyond loopback, on a network that is encrypted or your own.
     station
-        Another station that `PUT /station` may move to, as CELL=URL,URL; may be repeated. A fleet file gives them all.
+        A station that `PUT /station` may move to; may be repeated. With --url, its name, and the gateway starts at the
+        first. Otherwise CELL=URL,URL. A fleet file gives them all.
     phones
         How many requests run at once. Default: one for each token, else 256, or 2 with a real drafter.
     queue

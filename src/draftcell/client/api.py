@@ -4,7 +4,6 @@ import asyncio
 import math
 import ssl
 from collections.abc import AsyncIterator, Sequence
-from functools import cache
 from typing import Self
 
 from msgspec import Struct
@@ -15,8 +14,10 @@ from draftcell.client.errors import ClientError, DeniedError, RefusedError, Unav
 from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import Listener
-from draftcell.client.tls import phone_tls
+from draftcell.client.station import find_station
+from draftcell.client.tls import system_tls
 from draftcell.models.base import Drafter, RankedDrafter
+from draftcell.models.ngrams.drafter import NgramDrafter
 from draftcell.models.text import ReplyText, Text
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
@@ -25,8 +26,6 @@ from draftcell.protocol.phone import Finish, Request
 
 SHOWN_DRAFT_TOKENS = 8  # a quiet cell orders no drafts, and a reader who wants them would see none
 LOOK_EVERY_S = 0.01
-
-_system_tls = cache(phone_tls)  # reading the system's authorities takes tens of milliseconds
 
 
 class Update(Struct):
@@ -192,17 +191,38 @@ class Client:
     ) -> None:
         if text is not None and drafter is not None and drafter.tokenizer != text.tokenizer:
             raise ValueError("the drafter's tokenizer is not the model's")
+        self.text = text
         self._clock = RealClock()
-        self._text = text
         self._patience_s = patience_s
         self._reply: Reply | None = None
         self._closed = False
         if tls is None and any(map(is_encrypted, servers)):
-            tls = _system_tls()
+            tls = system_tls()
         network = network or WebSocketNetwork(tls)
         drafter = drafter or NoDrafter(0 if text is None else text.tokenizer)
         token = credential if isinstance(credential, str) else Renewable(credential)
         self._phone = Phone(self._clock, network, drafter, servers, cell, token, text)
+
+    @classmethod
+    async def connect(
+        cls,
+        url: str,
+        station: str,
+        credential: str | TokenSource,
+        *,
+        text: Text | None = None,
+        drafter: Drafter | RankedDrafter | None = None,
+        tls: ssl.SSLContext | None = None,
+        patience_s: float = 30.0,
+    ) -> Self:
+        """A client at that station. Unless given its own, it has the fleet's tokenizer and any published n-grams."""
+        found = await find_station(url, station, credential, tls=tls, patience_s=patience_s)
+        text = text or await found.text()
+        if drafter is None and (table := await found.ngrams()) is not None:
+            drafter = NgramDrafter(table, text)
+        return cls(
+            found.servers, credential, cell=found.cell, text=text, drafter=drafter, tls=tls, patience_s=patience_s
+        )
 
     @property
     def primary(self) -> str | None:
@@ -213,7 +233,7 @@ class Client:
     def ask(self, request: Request, *, seat_within_s: float = math.inf) -> Reply:
         """Start a reply. If refused it asks again when told, unless those waits add up to over `seat_within_s`."""
         self._check_open()
-        self._reply = Reply(self._clock, self._phone, self._text, request, self._patience_s, seat_within_s)
+        self._reply = Reply(self._clock, self._phone, self.text, request, self._patience_s, seat_within_s)
         return self._reply
 
     async def prefixes(self) -> dict[str, str]:

@@ -1,6 +1,7 @@
 """Starting from one URL: a station's cell, servers and model, and the files that its operator publishes."""
 
 import asyncio
+import logging
 import random
 import re
 import ssl
@@ -16,12 +17,18 @@ from draftcell.client.links import OPEN_WITHIN_S, REDIAL_S
 from draftcell.client.patience import awake_timeout
 from draftcell.client.phone import is_server
 from draftcell.client.tls import system_tls
-from draftcell.models.load import STAND_IN, TEXT_FOLDER, load_text, text_of_files
+from draftcell.errors import UserError
+from draftcell.models.load import PLUGIN, STAND_IN, TEXT_FOLDER, load_text, text_of_files
+from draftcell.models.ngrams.table import Table
 from draftcell.models.text import Text
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Network
 from draftcell.protocol.limits import MAX_STATION_CHARS
 from draftcell.protocol.phone import DENIED, VERSION, Find, Found, encode
+
+NGRAMS = "ngrams"
+
+log = logging.getLogger(__name__)
 
 
 class Station:
@@ -50,13 +57,25 @@ class Station:
         """The model's tokenizer and chat template. None for a plug-in, since a server may not choose code to run."""
         if self.model == STAND_IN:
             return load_text(STAND_IN)
-        if not (names := [name for name in self.files if name.startswith(TEXT_FOLDER)]):
+        names = [name for name in self.files if name.startswith(TEXT_FOLDER)]
+        if self.model.startswith(PLUGIN) or not names:
             return None
         files = {name: await self.file(name) for name in names}
         text = await asyncio.to_thread(text_of_files, self.model, files)
         if text.tokenizer != self._tokenizer:
             raise DeniedError(f"the tokenizer that {self._url} publishes is not the one that its model uses")
         return text
+
+    async def ngrams(self) -> Table | None:
+        """The operator's table for drafting. Drafts only make a reply faster, so a bad one is logged and left out."""
+        try:
+            table = Table(await self.file(NGRAMS), NGRAMS) if NGRAMS in self.files else None
+            if table is not None and table.tokenizer != self._tokenizer:
+                raise UserError("they were built with another model's tokenizer")
+        except (UserError, UnavailableError) as error:
+            log.warning("going without the published n-grams: %s", error)
+            return None
+        return table
 
 
 async def find_station(

@@ -132,11 +132,12 @@ class Gateway:
 
     async def _move(self, stations: Stations, http: web.Request) -> web.Response:
         try:
-            cell = msgspec.json.decode(await http.read(), type=Move).cell
+            asked = msgspec.json.decode(await http.read(), type=Move).cell
         except (msgspec.DecodeError, UnicodeError) as error:
-            raise bad_field("cell", f'send {{"cell": NUMBER}}: {error}') from None
-        if cell not in stations.servers:
-            raise bad_field("cell", f"cell {cell} is not in the gateway's fleet file, nor named by --station")
+            raise bad_field("cell", f'send {{"cell": NUMBER or NAME}}: {error}') from None
+        cell = stations.names.get(asked) if isinstance(asked, str) else asked
+        if cell is None or cell not in stations.servers:
+            raise bad_field("cell", f"cell {asked} is not in the gateway's fleet file, nor named by --station")
         if cell != stations.cell:
             stations.cell = cell
             self._pool.move(stations.servers[cell], cell)

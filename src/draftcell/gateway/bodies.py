@@ -30,7 +30,7 @@ def _decode(data: bytes) -> dict[str, Any]:
 
 
 class Move(Strict):
-    cell: int
+    cell: int | str  # or its station's name
 
 
 class StreamOptions(Strict):

@@ -1,7 +1,7 @@
 """The stations that a gateway may be at."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass
@@ -10,3 +10,4 @@ class Stations:
 
     servers: Mapping[int, Sequence[str]]
     cell: int
+    names: Mapping[str, int] = field(default_factory=dict)  # the cells of those that were found by name
