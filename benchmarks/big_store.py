@@ -21,6 +21,7 @@ import uvloop
 from msgspec.structs import replace
 
 from draftcell.client import Client, Request
+from draftcell.disk.folder import DataFolder
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.fleet import cluster_for
 from draftcell.lab.scenario.spec import load_scenario
@@ -30,7 +31,6 @@ from draftcell.protocol.peer import Head, Piece
 from draftcell.protocol.phone import Finish, session_id
 from draftcell.replication.session_log import SessionLog
 from draftcell.settings import ControlSettings
-from draftcell.storage.folder import DataFolder
 
 SCENARIO = replace(load_scenario("rush-hour"), retention_s=900)
 FILLED_S = 600  # of the retention time, so that nothing expires during the cuts
@@ -108,7 +108,7 @@ class Cell:
 
 
 def forget_cached(folder):
-    for path in folder.iterdir():
+    for path in filter(Path.is_file, folder.rglob("*")):
         with path.open("rb") as file:
             os.fsync(file)
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
@@ -149,7 +149,7 @@ async def main(folder):
             while not all(cell.times):
                 await asyncio.sleep(0.1)
             await asyncio.sleep(10)
-            disk_bytes = sum(path.stat().st_blocks * 512 for path in first.iterdir())
+            disk_bytes = sum(path.stat().st_blocks * 512 for path in first.rglob("*"))
             print(
                 f"{SESSIONS:,} sessions; load average {psutil.getloadavg()[0]:.0f}; {disk_bytes / 1e6:,.0f} MB of disk"
             )

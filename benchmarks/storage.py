@@ -17,12 +17,12 @@ from tempfile import TemporaryDirectory
 import psutil
 import uvloop
 
+from draftcell.disk.folder import DataFolder
 from draftcell.net.clock import RealClock
 from draftcell.ports import Stored
 from draftcell.protocol.peer import Head, Member, Piece, Record
 from draftcell.protocol.phone import Finish, Request
 from draftcell.replication.session_log import SessionLog
-from draftcell.storage.folder import DataFolder
 
 RUNNING, BATCH, WRITES_A_SECOND, TOKENS_A_TURN = 800, 64, 33, 2
 RETENTION_S, MEASURED_S = 900, 300

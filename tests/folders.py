@@ -1,15 +1,16 @@
 """A copy of one cell on a real data folder, and sessions to put in it."""
 
 import asyncio
+import shutil
 from array import array
 from contextlib import asynccontextmanager, closing
 
+from draftcell.disk.folder import DataFolder
 from draftcell.net.clock import RealClock
 from draftcell.ports import Stored
 from draftcell.protocol.peer import Head, Member, Piece, Record
 from draftcell.protocol.phone import Finish, Request, session_id
 from draftcell.replication.session_log import SessionLog
-from draftcell.storage.folder import DataFolder
 
 RECORD = Record(7, 9, Member("a", 1), ())
 LENGTH = 20
@@ -80,3 +81,39 @@ def reopened(path):
 
 def files_bytes(path):
     return b"".join(file.read_bytes() for file in sorted(path.rglob("*")) if file.is_file())
+
+
+def by_id(*groups):
+    return {each.session: each for group in groups for each in group}
+
+
+def started(path):
+    """What a start finds: the sessions, whether the copy is whole, and what is reported."""
+
+    async def start():
+        async with opened(path) as (folder, copy):
+            return everything(copy), copy.whole, folder.damage
+
+    return asyncio.run(start())
+
+
+def as_a_kill_leaves(path, name="killed"):
+    return shutil.copytree(path, path.with_name(name))
+
+
+def file_of(path, kind):
+    """Cell 0's largest file whose name begins so."""
+    return max(path.glob(f"cell-0/{kind}*"), key=lambda file: file.stat().st_size)
+
+
+def flip(path, place, bit=0):
+    with path.open("r+b") as file:
+        file.seek(place)
+        (value,) = file.read(1)
+        file.seek(place)
+        file.write(bytes([value ^ 1 << bit]))
+
+
+def used(path):
+    """A file's bytes, without the zeros that a log has after its last write."""
+    return path.read_bytes().rstrip(b"\0")

@@ -1,10 +1,8 @@
 """Who can reach what, on real servers."""
 
 import random
-import sqlite3
 import ssl
 import time
-from contextlib import closing
 
 import jwt
 import psutil
@@ -15,7 +13,6 @@ from real_fleet import front_of, real_fleet, until
 
 from draftcell.net.credentials import Credentials
 from draftcell.protocol.phone import DENIED, Admit, Ask, Error, Request, Resume
-from draftcell.storage.entries import FILE_NAME
 
 pytestmark = pytest.mark.cluster
 PROMPT = "Meet me at the marmalade kiosk"
@@ -175,8 +172,7 @@ def test_logs_hold_no_prompt_token_or_secret(fleet):
 def test_a_server_refuses_a_newer_data_folder_in_one_line(fleet):
     folder = fleet.folder / "newer"
     folder.mkdir()
-    with closing(sqlite3.connect(folder / FILE_NAME)) as db:
-        db.execute("PRAGMA user_version = 99")
+    (folder / "format-99").touch()
     refused = fleet.run("serve", "--name", "c", "--data", folder)
     assert (refused.returncode, refused.stderr.count("\n")) == (2, 1)
     assert "has format 99, and this draftcell reads up to" in refused.stderr

@@ -96,7 +96,7 @@ class Faults:
             content = bytearray((data / "lineage.json").read_bytes())
             content[self.rng.choice([at for at, byte in enumerate(content) if byte in b"23456789"])] ^= 1
             (data / "lineage.json").write_bytes(content)
-        for path in sorted(filter(Path.is_file, data.iterdir())) if how == "corrupt" else ():
+        for path in sorted(filter(Path.is_file, data.rglob("*"))) if how == "corrupt" else ():
             content = bytearray(path.read_bytes())
             for _ in range(self.rng.choice([3, 30, 300]) if content else 0):
                 content[self.rng.randrange(len(content))] ^= 1 << self.rng.randrange(8)

@@ -128,15 +128,15 @@ def test_an_intermediate_authority_that_ends_first_sets_the_end(tmp_path):
     assert ends_at == shown_chain_ends(tls) == int(soon.timestamp())
 
 
-def test_a_flipped_bit_in_the_wal_reaches_status_and_a_metric(tmp_path):
+def test_a_flipped_bit_in_the_log_reaches_status_and_a_metric(tmp_path):
     with real_fleet(tmp_path) as fleet:
         with riders(fleet, ["ada"]) as times:
             until(lambda: len(times) > 30)
             fleet.kill("c")
-        flip(tmp_path / "c" / "entries.sqlite-wal", 100)
+        flip(min(tmp_path.glob("c/cell-0/log-*")), 100)
         fleet.start("c")
         fleet.settled("a")
-        told(fleet, "c", "damage", "entries.sqlite-wal is damaged")
+        told(fleet, "c", "damage", "is damaged or missing")
 
 
 def test_a_jump_of_the_system_clock_exports_no_wait(tmp_path):

@@ -15,14 +15,16 @@ pytestmark = pytest.mark.cluster
 LINGERING = """
 import asyncio
 from draftcell.cli.main import main
-from draftcell.storage.folder import DataFolder
+from draftcell.disk.folder import DataFolder
 from draftcell.storage.records import CellRecords
 
 close_folder, close_records = DataFolder.close, CellRecords.close
 
 def close(folder):
     close_folder(folder)
-    folder._contents = None
+    for queue in folder._queues.values():
+        queue.files.segments = None
+    folder._queues = None
 
 async def linger(records):
     await asyncio.sleep(1.5)

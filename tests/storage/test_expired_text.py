@@ -57,10 +57,9 @@ def test_an_expired_prompt_leaves_every_file_of_an_idle_cell(tmp_path):
     with real_fleet(tmp_path, retention_s=15, model=QUICK) as fleet:
         ask(fleet)
         fleet.kill("c")
-        for path in (tmp_path / "c").glob("entries.sqlite"):
-            path.write_bytes(b"damaged" + path.read_bytes()[7:])
-        for path in (tmp_path / "c").glob("entries.sqlite-wal"):
-            path.write_bytes(b"damaged" + path.read_bytes()[7:])
+        for path in holding(fleet, "c"):  # each frame that has the text is now one that nothing can read
+            path.write_bytes(path.read_bytes().replace(f"{SECRET} ".encode(), f"{SECRET}!".encode()))
+        shutil.copytree(tmp_path / "c/cell-0", tmp_path / "c/corrupt-replaced")
         fleet.start("c")
         until(lambda: fleet.cell("c").get("role") == "standby")
         assert any("corrupt-" in str(path) for path in holding(fleet, "c"))

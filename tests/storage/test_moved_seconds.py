@@ -91,6 +91,6 @@ def test_a_purge_waits_for_expired_text_that_a_move_keeps_on_the_disk(tmp_path, 
                 await asyncio.sleep(0)
             copy._compact = lambda pieces: None  # so that the disk is seen as it is now
             await swept(folder)
-            assert [each.name for each in tmp_path.iterdir() if b"<prompt 0>" in each.read_bytes()] == []
+            assert [each.name for each in tmp_path.glob("*/*") if b"<prompt 0>" in each.read_bytes()] == []
 
     asyncio.run(run())

@@ -211,7 +211,7 @@ def test_every_field_of_a_request_comes_back_from_the_archive(tmp_path, small_st
     ):
         each.head = replace(each.head, request=replace(each.head.request, **change))
     fill(tmp_path, pieces)
-    assert list(tmp_path.glob("sessions-*"))
+    assert list(tmp_path.glob("*/sessions-*"))
     assert reopened(tmp_path) == {each.session: each for each in pieces}
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from draftcell.cell.former import Candidates, FormerCandidates
-from draftcell.storage.files import write_durably
+from draftcell.disk.files import write_durably
 
 FILE_NAME = "candidates.json"
 

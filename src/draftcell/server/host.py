@@ -5,12 +5,11 @@ import time
 from collections.abc import Iterator
 from math import inf
 
+from draftcell.disk.folder import DataFolder
 from draftcell.net.expiry import verified_chain_ends
 from draftcell.net.security import Security
 from draftcell.net.tls import handshake_problem
 from draftcell.protocol.admin import Concern
-from draftcell.storage.folder import DataFolder
-from draftcell.storage.full_folder import FullFolder
 from draftcell.storage.store import Store
 
 CERTIFICATE_WARNING_S = 14 * 86_400
@@ -22,7 +21,7 @@ LEAST_FREE_BYTES = 256_000_000
 class HostChecks:
     """Owns the last look at the certificates in use, which are not always those in the files."""
 
-    def __init__(self, security: Security, store: Store, host: str, disk: DataFolder | FullFolder) -> None:
+    def __init__(self, security: Security, store: Store, host: str, disk: DataFolder) -> None:
         self._damage, self._damage_until = disk.damage, time.monotonic() + DAMAGE_SHOWN_S
         self._security = security
         self._store = store

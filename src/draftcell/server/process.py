@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from draftcell.cell.node import Node
+from draftcell.disk.folder import DataFolder
 from draftcell.engine.batch_event import batch_event
 from draftcell.errors import UserError
 from draftcell.history import History
@@ -43,7 +44,6 @@ from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, check_addresses, load_fleet
 from draftcell.storage.binding import Binding
 from draftcell.storage.erasure_file import ErasureLog
-from draftcell.storage.full_folder import FullFolder, open_folder
 from draftcell.storage.records import CellRecords, open_store
 from draftcell.storage.store import Store
 from draftcell.streams import finish_log
@@ -150,7 +150,7 @@ async def _build_node(
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
     await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
-    disk = open_folder(launch.data, fleet.retention_s, partial(_start_again, ending))
+    disk = DataFolder(launch.data, fleet.retention_s, partial(_start_again, ending))
     stack.callback(disk.close)
     trial.save()
     headers = partial(security.credentials.headers, "peer", launch.name)
@@ -171,12 +171,12 @@ async def _build_node(
     stack.callback(clock.stop)
     (me,) = [server for server in fleet.servers if server.name == launch.name]
     node.host_concerns = HostChecks(security, store, me.host, disk)
-    if isinstance(disk, FullFolder):
+    if disk.full:
         for copy in node.copies.values():
             copy.stall()
     else:
         disk.keep_stamp = binding.keep_stamp
-        disk.in_memory = lambda: {cell: copy.remnant() for cell, copy in node.copies.items()}
+        disk.in_memory = lambda cell: [node.copies[cell].remnant()]
     binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
     return node, store, binding
 

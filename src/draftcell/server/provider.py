@@ -10,6 +10,7 @@ from time import monotonic
 import aiohttp
 import msgspec
 
+from draftcell.disk.files import write_durably
 from draftcell.errors import UserError
 from draftcell.net.resolver import Resolver
 from draftcell.net.rider_keys import RiderKeys, read_keys
@@ -17,7 +18,6 @@ from draftcell.net.tls import client_context
 from draftcell.protocol.admin import Concern
 from draftcell.replication.context import logger
 from draftcell.settings import RiderSettings, TlsSettings
-from draftcell.storage.files import write_durably
 from draftcell.textfile import read_text
 
 FILE_NAME = "rider-keys.json"

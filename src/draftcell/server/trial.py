@@ -15,6 +15,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from draftcell.cell.agreement import Agreement
+from draftcell.disk.files import write_durably
+from draftcell.disk.preview import has_sessions
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
 from draftcell.models.load import PLUGIN, load_verifier, try_engine
@@ -22,9 +24,7 @@ from draftcell.models.plugin.identity import files_of, identity
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.ports import Clock
 from draftcell.settings import ModelSettings
-from draftcell.storage.files import write_durably
 from draftcell.storage.lineage import decoded
-from draftcell.storage.preview import has_sessions
 
 if TYPE_CHECKING:
     from draftcell.models.plugin.verifier import PluginVerifier

@@ -5,6 +5,8 @@ from math import inf
 from pathlib import Path
 
 from draftcell.control.estimates.cost import VerifierCost
+from draftcell.disk.layout import session_files
+from draftcell.disk.preview import unfinished
 from draftcell.engine.prefill.state import Prefill, slots
 from draftcell.engine.replay import Replay
 from draftcell.errors import UserError
@@ -13,15 +15,12 @@ from draftcell.models.load import STAND_IN, load_verifier
 from draftcell.net.clock import RealClock
 from draftcell.sessions.table import Session
 from draftcell.settings import ModelSettings
-from draftcell.storage.entries import FILE_NAME
-from draftcell.storage.files import look
-from draftcell.storage.preview import unfinished
 from draftcell.storage.registry import SWITCH
 
 
 async def check_sessions(folder: Path, settings: ModelSettings, verifier: Verifier) -> None:
     """Verify every unfinished reply again, since only those could be continued by another model."""
-    if not ((found := look(folder / FILE_NAME)) and found.st_size):  # a start on a full disk leaves it empty
+    if not session_files(folder):
         return
     if settings.name == STAND_IN:
         verifier = load_verifier(ModelSettings(seed=settings.seed, fixed_ms=0), RealClock())

@@ -9,13 +9,13 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
+from draftcell.disk.aside import set_aside
+from draftcell.disk.files import NO_ROOM, lock
+from draftcell.disk.layout import session_files
+from draftcell.disk.preview import has_generation
 from draftcell.errors import UserError
 from draftcell.settings import Fleet
-from draftcell.storage.contents import session_files
-from draftcell.storage.damaged import set_aside
-from draftcell.storage.files import NO_ROOM, lock
 from draftcell.storage.lineage import Lineage, Stamp, erase_sessions, read_stamp, write_stamp
-from draftcell.storage.preview import has_generation
 from draftcell.storage.registry import SWITCH, Registry
 from draftcell.storage.store import Identity, OtherStoreError, Store, StoreError
 

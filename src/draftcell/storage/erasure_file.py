@@ -10,10 +10,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from draftcell.disk.files import look, unusable, write_durably
 from draftcell.disk.frames import scan, seal_all
+from draftcell.disk.writer_process import version
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.sessions.erasures import unpack
-from draftcell.storage.files import look, unusable, version, write_durably
 
 log = logging.getLogger(__name__)
 

@@ -8,10 +8,10 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from draftcell.disk import aside
+from draftcell.disk.files import sync, write_durably
+from draftcell.disk.layout import session_files
 from draftcell.errors import UserError
-from draftcell.storage import damaged
-from draftcell.storage.contents import session_files
-from draftcell.storage.files import sync, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -90,9 +90,9 @@ def write_stamp(folder: Path, stamp: Stamp) -> None:
 
 
 def erase_sessions(folder: Path) -> None:
-    found = [*session_files(folder), *folder.glob(f"{damaged.PREFIX}*")]
+    found = [*session_files(folder), *folder.glob(f"{aside.PREFIX}*")]
     for path in found:
-        damaged.delete(path)
+        aside.delete(path)
     if found:
         sync(folder)
         log.warning("%s: erased its sessions, which are from before the model was switched", folder)

@@ -1,12 +1,13 @@
 """The real `draftcell`, whose disk, verifier and clock can fail: `python -m draftcell.lab.cluster.rigged serve …`
 
 Each line on standard input lists the faults now in force. They are planted beneath the server's own code, at the
-write to SQLite, the verifier's wait and the system's time, so the product carries no switch for them.
+write to a file, the verifier's wait and the system's time, so the product carries no switch for them.
 """
 
 import asyncio
+import errno
 import json
-import sqlite3
+import os
 import sys
 import threading
 import time
@@ -14,35 +15,35 @@ from collections.abc import Callable
 from functools import partial
 
 from draftcell.cli.main import main
+from draftcell.disk.cell_files import CellFiles
+from draftcell.disk.open_file import OpenFile
 from draftcell.models.standin.hashed import HashVerifier
-from draftcell.storage.entries import EntryFile, Place
-from draftcell.storage.writer import Done, Writer
+from draftcell.ports import Compaction
 
 SLOW_WRITE_S = 1.0
 JUMP_S = 3600
 POLL_S = 0.01
 
 _in_force: set[str] = set()
-_write, _write_apart, _time, _time_ns = EntryFile.write, Writer.write, time.time, time.time_ns
+_write, _commit, _for_writer = OpenFile.write, CellFiles.commit, CellFiles.for_writer
+_time, _time_ns = time.time, time.time_ns
 
 
-def _failing_write(file: EntryFile, values: list[str]) -> None:
+def _failing_write(file: OpenFile, parts: list[tuple[int, bytes]], size: int | None = None) -> None:
     if "full_disk" in _in_force:
-        raise sqlite3.OperationalError("database or disk is full")
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    _write(file, parts, size)
+
+
+def _slow_commit(files: CellFiles, entries: list[bytes], compaction: Compaction | None = None) -> None:
     if "slow_disk" in _in_force:
         time.sleep(SLOW_WRITE_S)
-    _write(file, values)
+    _commit(files, entries, compaction)
 
 
-def _failing_write_apart(writer: Writer, statements: list[str], last: Place, done: Done) -> bool:
-    """On a full disk the writer process fails, and on a slow one it answers late."""
-
-    def late(took_s: float | None) -> None:
-        asyncio.get_running_loop().call_later(SLOW_WRITE_S, done, took_s and took_s + SLOW_WRITE_S)
-
-    if "full_disk" in _in_force:
-        return _write_apart(writer, [*statements, "SELECT a_full_disk"], last, done)
-    return _write_apart(writer, statements, last, late if "slow_disk" in _in_force else done)
+def _kept_from_writer(files: CellFiles, entries: list[bytes]) -> tuple[bytes, bytes] | None:
+    """The writer process has no faults planted in it."""
+    return None if _in_force & {"full_disk", "slow_disk"} else _for_writer(files, entries)
 
 
 _stuck: list[Callable[[], object]] = []
@@ -79,8 +80,9 @@ def _obey() -> None:
 
 
 if __name__ == "__main__":
-    setattr(EntryFile, "write", _failing_write)  # noqa: B010
-    setattr(Writer, "write", _failing_write_apart)  # noqa: B010
+    setattr(OpenFile, "write", _failing_write)  # noqa: B010
+    setattr(CellFiles, "commit", _slow_commit)  # noqa: B010
+    setattr(CellFiles, "for_writer", _kept_from_writer)  # noqa: B010
     for name in ("submit", "forget"):
         setattr(HashVerifier, name, _hanging(getattr(HashVerifier, name)))
     time.time = lambda: _time() + _jump_s()

@@ -7,10 +7,10 @@ from pathlib import Path
 import psutil
 from msgspec import Struct
 
+from draftcell.disk.writer import PROGRAM as WRITER
 from draftcell.lab.cluster.fleet import Cluster
 from draftcell.lab.report.report import ProcessReport
 from draftcell.server.front import MODULE as FRONT
-from draftcell.storage.writer import PROGRAM as WRITER
 
 MOST_POINTS = 150
 PARTS = {"front": FRONT, "writer": str(WRITER)}  # of a server

@@ -21,11 +21,11 @@ from typing import assert_never
 import msgspec
 import psutil
 
+from draftcell.disk.writer import PROGRAM as WRITER
 from draftcell.lab.cluster.fleet import RIGGED, Cluster
 from draftcell.lab.cluster.processes import Child
 from draftcell.lab.faults import records as fault_records
 from draftcell.lab.scenario.spec import Fault
-from draftcell.storage.writer import PROGRAM as WRITER
 
 DRAIN_WITHIN_S = 30.0
 BLOCK_BYTES = 4096
@@ -177,7 +177,7 @@ def _writer_paused(server: Child) -> Iterator[None]:
 
 
 def _garble(data: Path, rng: random.Random) -> None:
-    for path in sorted(path for path in data.glob("*") if path.is_file()):
+    for path in sorted(path for path in data.rglob("*") if path.is_file()):
         blocks = range(path.stat().st_size // BLOCK_BYTES)
         with path.open("r+b") as file:
             for block in rng.sample(blocks, min(len(blocks), GARBLED_BLOCKS)):

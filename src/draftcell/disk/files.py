@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 from draftcell.errors import UserError
 
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+SPARE_BYTES = 1 << 20
 LOCK_TRIES, LOCK_AGAIN_S = 100, 0.005  # for the writer process of a server that has just been killed to end
 
 
@@ -30,16 +32,12 @@ def write_durably(path: Path, content: bytes) -> None:
     sync(path.parent)
 
 
-def look(path: Path | str) -> os.stat_result | None:
+def look(path: Path) -> os.stat_result | None:
     """None if the name leads nowhere."""
     try:
-        return os.stat(path)  # noqa: PTH116, since this is on the path of every write
+        return path.stat()
     except OSError:
         return None
-
-
-def version(found: os.stat_result) -> tuple[int, ...]:
-    return found.st_dev, found.st_ino, found.st_size, found.st_mtime_ns
 
 
 def leads_to(path: Path, file: int) -> bool:
@@ -73,3 +71,15 @@ def lock(path: Path) -> int:
 
 def unusable(path: Path, error: Exception) -> UserError:
     return UserError(f"{path}: cannot use the data folder: {getattr(error, 'strerror', error)}")
+
+
+def is_full(folder: Path) -> bool:
+    """Whether its disk lacks `SPARE_BYTES`. Only a write meets a quota too."""
+    try:
+        with tempfile.TemporaryFile(dir=folder) as file:
+            file.write(os.urandom(SPARE_BYTES))
+            file.flush()
+            os.fsync(file.fileno())
+    except OSError as error:
+        return error.errno in NO_ROOM
+    return False

@@ -11,16 +11,15 @@ import psutil
 import pytest
 from folders import no_restart, reopened
 
-from draftcell.errors import BrokenPromiseError
-from draftcell.storage.folder import DataFolder
-from draftcell.storage.writer import PROGRAM
+from draftcell.disk import cell_queue
+from draftcell.disk.folder import DataFolder
+from draftcell.disk.writer import PROGRAM
 
 ENTRIES = [bytes([number]) * 3000 for number in range(60)]
 
 
-def writer_of(process, path):
-    commands = ((child, child.cmdline()) for child in process.children() if child.status() != psutil.STATUS_ZOMBIE)
-    (writer,) = [child for child, command in commands if str(PROGRAM) in command and str(path) in command[-1]]
+def writer_of(process):
+    (writer,) = [child for child in process.children() if str(PROGRAM) in child.cmdline()]
     return writer
 
 
@@ -40,11 +39,14 @@ def run(path, steps):
                     while len(saved) < count:
                         await asyncio.sleep(0.001)
 
-            await steps(writer_of(psutil.Process(), path), append, until_saved, saved)
+            first = asyncio.Event()  # the thread makes the first write, which begins the log
+            folder.append(0, b"first", first.set)
+            await first.wait()
+            await steps(psutil.Process(folder._writer.process.pid), append, until_saved, saved)
 
     async def load():
         with closing(DataFolder(path, 900, no_restart)) as folder:
-            return folder.load()[0].entries
+            return folder.load()[0].entries[1:]
 
     asyncio.run(write())
     return saved, asyncio.run(load())
@@ -80,7 +82,7 @@ def test_writes_go_on_if_it_ends_between_two(tmp_path):
         append(ENTRIES[:10])
         await until_saved(10)
         writer.kill()
-        while writer.is_running():
+        while writer.status() != psutil.STATUS_ZOMBIE:
             await asyncio.sleep(0.001)
         append(ENTRIES[10:])
         await until_saved(len(ENTRIES))
@@ -88,21 +90,19 @@ def test_writes_go_on_if_it_ends_between_two(tmp_path):
     assert run(tmp_path, steps) == (ENTRIES, ENTRIES)
 
 
-def test_the_server_stops_if_it_ends_during_a_write(tmp_path):
+@pytest.mark.parametrize("written", [False, True])
+def test_a_write_during_which_it_ends_is_saved_once(tmp_path, monkeypatch, written):
     async def steps(writer, append, until_saved, saved):
-        loop = asyncio.get_running_loop()
-        stopped = loop.create_future()
-        loop.set_exception_handler(lambda _, context: stopped.set_result(context["exception"]))
-        append(ENTRIES[:10])
-        await until_saved(10)
-        writer.suspend()
-        append(ENTRIES[10:])
-        writer.kill()
-        assert isinstance(await asyncio.wait_for(stopped, 20), BrokenPromiseError)
+        if written:  # but its answer is lost
+            monkeypatch.setattr(cell_queue, "ANSWER_BYTES", 0)
+        else:
+            writer.suspend()
+        append(ENTRIES)
+        if not written:
+            writer.kill()
+        await until_saved(len(ENTRIES))
 
-    saved, found = run(tmp_path, steps)
-    assert saved == ENTRIES[:10]
-    assert found in (ENTRIES[:10], ENTRIES[:11])
+    assert run(tmp_path, steps) == (ENTRIES, ENTRIES)
 
 
 def test_closing_finishes_the_writes_behind_its_own(tmp_path):
@@ -114,7 +114,7 @@ def test_closing_finishes_the_writes_behind_its_own(tmp_path):
 
 SERVER = """
 import asyncio, pathlib, sys
-from draftcell.storage.folder import DataFolder
+from draftcell.disk.folder import DataFolder
 async def main():
     folder = DataFolder(pathlib.Path(sys.argv[1]), 900, sys.exit)
     print(flush=True)
@@ -130,6 +130,6 @@ def test_it_ends_with_a_killed_server_and_frees_the_folder(tmp_path, paused):
     with subprocess.Popen([sys.executable, "-c", SERVER, tmp_path], stdout=subprocess.PIPE) as server:
         server.stdout.readline()
         if paused:
-            writer_of(psutil.Process(server.pid), tmp_path).suspend()
+            writer_of(psutil.Process(server.pid)).suspend()
         server.kill()
     assert reopened(tmp_path) == {}

@@ -1,28 +1,26 @@
 """A start on a full disk. A limit on the size of files stands in for one."""
 
 import asyncio
+import os
 import resource
 import shutil
 from contextlib import closing, contextmanager
 
 import psutil
 import pytest
-from folders import RECORD, everything, fill, no_restart, opened, piece, reopened, synced, take
+from folders import RECORD, everything, file_of, fill, no_restart, opened, piece, reopened, synced, take
 from real_fleet import contents, first_tokens, real_fleet, resumed, until
 
 from draftcell.client import Request
-from draftcell.errors import UserError
+from draftcell.disk.folder import DataFolder
 from draftcell.lab.check.target import target_reply
 from draftcell.net.clock import RealClock
 from draftcell.ports import Stored
 from draftcell.replication.session_log import SessionLog
-from draftcell.storage import full_folder, wal
-from draftcell.storage.full_folder import FullFolder, open_folder
-from draftcell.storage.watch import SHM, WAL
 
 PIECES = [piece(n, stop=20 - n % 2, prompt=f"<prompt {n}>".ljust(10_000)) for n in range(120)]
 WHOLE = {each.session: each for each in PIECES}
-NO_ROOM_AT_ALL, ROOM_FOR_THE_INDEX = 0, 1 << 15
+NO_ROOM_AT_ALL, LITTLE_ROOM = 0, 1 << 15
 
 
 @contextmanager
@@ -37,7 +35,7 @@ def full(most_bytes=NO_ROOM_AT_ALL):
 
 @pytest.fixture
 def crashed(tmp_path):
-    """A folder whose writes are still in SQLite's log."""
+    """A folder as a kill leaves it."""
 
     async def write():
         async with opened(tmp_path / "running") as (_, copy):
@@ -52,32 +50,26 @@ def crashed(tmp_path):
 
 def given(path, most_bytes=NO_ROOM_AT_ALL):
     async def load():
-        with full(most_bytes), closing(open_folder(path, 900, no_restart)) as folder:
-            assert isinstance(folder, FullFolder)
+        with full(most_bytes), closing(DataFolder(path, 900, no_restart)) as folder:
+            assert folder.full
             copy = SessionLog(0, folder, RealClock(), folder.load().get(0, Stored([])), 900)
             return everything(copy), copy.whole
 
     return asyncio.run(load())
 
 
-def kept(path):
-    return {name: data for name, data in contents(path).items() if name.name != SHM and data}
-
-
-@pytest.mark.parametrize("most_bytes", [NO_ROOM_AT_ALL, ROOM_FOR_THE_INDEX])
+@pytest.mark.parametrize("most_bytes", [NO_ROOM_AT_ALL, LITTLE_ROOM])
 def test_the_whole_copy_is_given_and_is_still_there_afterwards(crashed, most_bytes):
-    log = (crashed / WAL).read_bytes()
-    assert log and list(crashed.glob("sessions-*"))
+    before = contents(crashed)
     assert given(crashed, most_bytes) == given(crashed, most_bytes) == (WHOLE, True)
-    assert (crashed / WAL).read_bytes() == log and not list(crashed.glob("corrupt-*"))
+    assert contents(crashed) == before and file_of(crashed, "sessions")
     assert reopened(crashed) == WHOLE
 
 
 def test_so_is_that_of_a_server_that_was_stopped(tmp_path):
     fill(tmp_path, PIECES)
-    until(lambda: not (tmp_path / WAL).exists())
-    before = kept(tmp_path)
-    assert given(tmp_path) == (WHOLE, True) and kept(tmp_path) == before
+    before = contents(tmp_path)
+    assert given(tmp_path) == (WHOLE, True) and contents(tmp_path) == before
 
 
 def test_a_new_folder_gives_a_copy_that_is_not_whole(tmp_path):
@@ -85,42 +77,29 @@ def test_a_new_folder_gives_a_copy_that_is_not_whole(tmp_path):
     assert reopened(tmp_path) == {}
 
 
-@pytest.mark.parametrize("frames_left", [0, 100])
-def test_a_copy_whose_log_was_cut_does_not_pass_for_whole(crashed, frames_left):
-    (crashed / WAL).write_bytes((crashed / WAL).read_bytes()[: wal.HEADER.size + frames_left * wal.FRAME_BYTES])
-    before = kept(crashed)
-    if frames_left:
-        sessions, whole = given(crashed)
-        assert 0 < len(sessions) < len(WHOLE) and not whole
-    else:
-        assert given(crashed) == ({}, False)
-    assert kept(crashed) == before
+@pytest.mark.parametrize(("kind", "kept_bytes"), [("log", 0), ("log", 300_000), ("sessions", 0)])
+def test_a_copy_with_a_cut_file_does_not_pass_for_whole(crashed, kind, kept_bytes):
+    os.truncate(file_of(crashed, kind), kept_bytes)
+    before = contents(crashed)
+    sessions, whole = given(crashed)
+    assert sessions and sessions.items() < WHOLE.items() and not whole
+    assert contents(crashed) == before and reopened(crashed) == sessions
 
 
-def test_damage_is_not_given_as_a_copy(crashed):
-    (segment,) = crashed.glob("sessions-*")
-    segment.write_bytes(segment.read_bytes().replace(b"<prompt 2>", b"<prompt 3>"))
-    before = kept(crashed)
-    with pytest.raises(UserError, match=r"is corrupt .* and its disk is full"):
-        given(crashed)
-    assert kept(crashed) == before
-
-
-@pytest.mark.xfail(strict=True, raises=UserError, reason="taking them back needs room, so the server does not start")
 def test_the_sound_sessions_of_a_corrupt_folder_are_given(crashed):
-    (segment,) = crashed.glob("sessions-*")
+    segment = file_of(crashed, "sessions")
     segment.write_bytes(segment.read_bytes().replace(b"<prompt 2>", b"<prompt 3>"))
     sessions, whole = given(crashed)
     assert len(sessions) == len(WHOLE) - 1 and not whole
 
 
 def test_no_write_is_done_and_the_server_starts_again_only_when_there_is_room(crashed, monkeypatch):
-    monkeypatch.setattr(full_folder, "LOOK_EVERY_S", 0.01)
+    monkeypatch.setattr("draftcell.disk.folder.LOOK_FOR_ROOM_EVERY_S", 0.01)
 
     async def run():
         restarted, done = asyncio.Event(), asyncio.Event()
         with full():
-            folder = open_folder(crashed, 900, restarted.set)
+            folder = DataFolder(crashed, 900, restarted.set)
             folder.append(0, b"entry", done.set)
             folder.sweep(0, done.set)
             await asyncio.sleep(0.2)
@@ -144,7 +123,7 @@ def test_a_recovery_takes_the_only_copy_from_a_full_disk_whose_server_carries_on
             shutil.rmtree(tmp_path / name)
             fleet.start(name)
         (tmp_path / "logs" / "a.log").write_text("")  # so that it stays under the limit
-        with full(ROOM_FOR_THE_INDEX - 1):
+        with full(LITTLE_ROOM):
             fleet.start("a")
         primary = until(lambda: next((name for name in "bc" if fleet.cell(name).get("serving")), None))
         until(lambda: "listening for phones" in fleet.log(primary).partition("listening for phones")[2])
@@ -156,11 +135,3 @@ def test_a_recovery_takes_the_only_copy_from_a_full_disk_whose_server_carries_on
             resource.RLIMIT_FSIZE, resource.getrlimit(resource.RLIMIT_FSIZE)
         )
         fleet.settled("a")
-
-
-def test_a_corrupt_folder_is_left_as_it_is_until_there_is_room_to_take_its_sound_sessions_back(crashed):
-    next(crashed.glob("sessions-*")).unlink()
-    with pytest.raises(UserError, match=r"is corrupt .* and its disk is full"):
-        given(crashed, most_bytes=1 << 16)  # enough to open the files, and to move them
-    assert not list(crashed.glob("corrupt-*"))
-    assert reopened(crashed)

@@ -1,19 +1,18 @@
-"""Reading a data folder before it is known to be this server's. A copy is read, since opening a folder changes it."""
+"""Reading a data folder, without changing it, before it is known to be this server's."""
 
 import shutil
 from collections.abc import Callable, Iterable
-from contextlib import closing
 from itertools import chain, islice
 from pathlib import Path
 
+from draftcell.disk.aside import scratch
+from draftcell.disk.conversion import convert
+from draftcell.disk.layout import is_converted, old_files
+from draftcell.disk.waiting_disk import WaitingDisk
 from draftcell.net.clock import RealClock
 from draftcell.protocol.phone import session_id
 from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.table import Session, Table
-from draftcell.storage.contents import session_files
-from draftcell.storage.damaged import scratch
-from draftcell.storage.entries import CorruptError
-from draftcell.storage.folder import DataFolder
 
 ANY_RETENTION_S = 900
 
@@ -33,13 +32,16 @@ def has_generation(folder: Path, generation: int) -> bool:
 
 
 def _sessions(folder: Path, choose: Callable[[Table], Iterable[Session]]) -> list[Session]:
+    if not old_files(folder) or is_converted(folder):
+        return _read(folder, choose)
     with scratch(folder, "trial") as trial:
-        for path in session_files(folder):
+        for path in old_files(folder):
             shutil.copy(path, trial)
-        try:
-            with closing(DataFolder(trial, ANY_RETENTION_S, lambda: None)) as disk:
-                logs = disk.load().items()
-                copies = [SessionLog(cell, disk, RealClock(), log, ANY_RETENTION_S) for cell, log in logs]
-                return [session for copy in copies for session in choose(copy.table)]
-        except CorruptError:
-            return []  # the files are set aside, once the server finds the same
+        convert(trial, ANY_RETENTION_S)
+        return _read(trial, choose)
+
+
+def _read(folder: Path, choose: Callable[[Table], Iterable[Session]]) -> list[Session]:
+    disk = WaitingDisk(folder)
+    copies = [SessionLog(cell, disk, RealClock(), log, ANY_RETENTION_S) for cell, log in disk.load().items()]
+    return [session for copy in copies for session in choose(copy.table)]

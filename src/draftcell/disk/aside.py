@@ -8,32 +8,18 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from draftcell.storage.files import sync
+from draftcell.disk.files import sync
 
 PREFIX = "corrupt-"
-UNSALVAGED = "not-yet-taken-back"
 
 
-def set_aside(folder: Path, files: Iterable[Path], kind: str = "") -> Path:
-    """`kind` begins the new folder's name, unless the files failed their checks."""
-    files = list(files)
-    # A crash may have cut the last move short, and an index must stay with its sessions.
-    begun = (each for each in unsalvaged(folder)[:1] if not kind and not any((each / f.name).exists() for f in files))
-    aside = next(begun, None) or _new(folder, kind)
-    if not kind:
-        (aside / UNSALVAGED).touch(0o600)
+def set_aside(folder: Path, files: Iterable[Path], kind: str) -> Path:
+    aside = Path(tempfile.mkdtemp(prefix=f"{PREFIX}{kind}-{time.strftime('%Y%m%d-%H%M%S-')}", dir=folder))
     for file in files:
         file.rename(aside / file.name)
     sync(aside)
     sync(folder)
     return aside
-
-
-def copy_aside(folder: Path, files: Iterable[Path], kind: str) -> None:
-    aside = _new(folder, kind)
-    for file in files:
-        sync(Path(shutil.copy(file, aside)))
-    sync(aside)
 
 
 @contextmanager
@@ -48,16 +34,6 @@ def scratch(folder: Path, purpose: str) -> Iterator[Path]:
         shutil.rmtree(path, ignore_errors=True)
 
 
-def last_set_aside(folder: Path) -> Path | None:
-    """Of those that failed their checks."""
-    return max(folder.glob(f"{PREFIX}[0-9]*"), default=None)
-
-
-def unsalvaged(folder: Path) -> list[Path]:
-    """Those whose sound sessions have yet to be taken back, the latest first."""
-    return sorted((note.parent for note in folder.glob(f"{PREFIX}*/{UNSALVAGED}")), reverse=True)
-
-
 def delete_set_aside(folder: Path, older_than_s: float) -> None:
     for aside in folder.glob(f"{PREFIX}*"):
         age_s = time.time() - aside.lstat().st_mtime
@@ -70,8 +46,3 @@ def delete_set_aside(folder: Path, older_than_s: float) -> None:
 def delete(path: Path) -> None:
     """An operator may have put a file or a link there, such as an archive of what was set aside."""
     (shutil.rmtree if path.is_dir() and not path.is_symlink() else Path.unlink)(path)
-
-
-def _new(folder: Path, kind: str) -> Path:
-    name = f"{PREFIX}{kind}{'-' * bool(kind)}{time.strftime('%Y%m%d-%H%M%S-')}"
-    return Path(tempfile.mkdtemp(prefix=name, dir=folder))

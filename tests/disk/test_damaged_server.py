@@ -6,12 +6,12 @@ import shutil
 import signal
 
 import pytest
-from folders import opened, piece, synced, take
+from folders import file_of, opened, piece, synced, take
 from real_fleet import first_tokens, real_fleet, resumed, riders, until
 
 from draftcell.client import Request
+from draftcell.disk.cell_files import CHECKED_AT_START_BYTES
 from draftcell.lab.check.target import target_reply
-from draftcell.storage.contents import CHECKED_AT_START_BYTES
 
 pytestmark = pytest.mark.cluster
 
@@ -26,13 +26,13 @@ def test_a_server_that_finds_damage_while_running_starts_again_and_catches_up(tm
     with real_fleet(tmp_path) as fleet, riders(fleet, ["rider"]):
         fleet.kill("c")
         asyncio.run(fill())
-        (oldest,) = (tmp_path / "c").glob("sessions-0-0-*")  # the start checks the newest first
+        (oldest,) = (tmp_path / "c").glob("cell-0/sessions-0-*")  # the start checks the newest first
         oldest.write_bytes(oldest.read_bytes().replace(b"<prompt 7>", b"<prompt 8>"))
         fleet.start("c")
-        until(lambda: "fails its checksum" in fleet.log("c"), within_s=60)
-        until(lambda: "caught up" in fleet.log("c").partition("fails its checksum")[2], within_s=60)
+        until(lambda: "is damaged" in fleet.log("c"), within_s=60)
+        until(lambda: "caught up" in fleet.log("c").partition("is damaged")[2], within_s=60)
         fleet.settled("a")
-        until(lambda: "listening for phones" in fleet.log("c").partition("fails its checksum")[2])  # it opens last
+        until(lambda: "listening for phones" in fleet.log("c").partition("is damaged")[2])  # it opens last
         assert fleet.servers["c"].running
 
 
@@ -42,7 +42,7 @@ def test_a_reply_outlasts_the_same_accident_to_every_folder_and_then_a_power_cut
 
     def mended(name):
         if accident == "cut short":
-            return "listening for phones" in fleet.log(name).partition("moved its files to")[2]
+            return "listening for phones" in fleet.log(name).partition("is damaged")[2]
         return "written again" in fleet.http(name, "/status")[1]
 
     with real_fleet(tmp_path) as fleet:
@@ -51,7 +51,7 @@ def test_a_reply_outlasts_the_same_accident_to_every_folder_and_then_a_power_cut
             if accident == "deleted":
                 shutil.rmtree(tmp_path / name, ignore_errors=True)  # the server may refill it before it is gone
             else:
-                os.truncate(tmp_path / name / "entries.sqlite-wal", 0)
+                os.truncate(file_of(tmp_path / name, "log"), 0)
         until(lambda: all(map(mended, "abc")))
         for name in "abc":
             fleet.kill(name)
@@ -70,6 +70,6 @@ def test_a_server_that_finds_damage_after_sigterm_stops(tmp_path):
         fleet.kill("c")  # so that its drain lasts
         fleet.servers["a"].process.send_signal(signal.SIGTERM)
         until(lambda: "draining" in fleet.log("a"))
-        os.truncate(tmp_path / "a" / "entries.sqlite-wal", 0)
+        os.truncate(file_of(tmp_path / "a", "log"), 0)
         until(lambda: not fleet.servers["a"].running, within_s=40)
-        assert "moved its files to" in fleet.log("a")
+        assert "is damaged" in fleet.log("a")

@@ -19,7 +19,7 @@ def test_expired_text_leaves_a_segment_that_also_has_live_sessions(tmp_path):
                 copy.save([])
                 await synced(copy)
                 await swept(folder)
-                assert len(list(tmp_path.glob("sessions-*"))) == 1
+                assert len(list(tmp_path.glob("*/sessions-*"))) == 1
                 copy.retention_s = 15
             assert everything(copy) == {live.session: live}
             assert not any(text in files_bytes(tmp_path) for text in (b"<prompt 1>", b"<private block>"))

@@ -1,0 +1,280 @@
+"""One cell's folder, opened and changed by plain calls that wait for the disk.
+
+A compaction first adds to the segments and syncs them. It then appends its entries to the log, and last a manifest,
+which lists the files and how much of each counts. Only after that sync is anything deleted. So a start that finds the
+logs sound goes by their last manifest, and a start that does not takes every sound frame of every file.
+"""
+
+import logging
+import marshal
+import os
+import re
+import struct
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from draftcell.disk import frames, index
+from draftcell.disk.aside import set_aside
+from draftcell.disk.files import leads_to, look, sync
+from draftcell.disk.log import MANIFEST, Log
+from draftcell.disk.open_file import STEP_BYTES, OpenFile, new_file, sync_folder
+from draftcell.disk.segment import Extent, Segment, drop_repeats
+from draftcell.disk.writer_process import Version, leave_note
+from draftcell.ports import ArchiveChange, Compaction, Stored
+from draftcell.protocol.peer import Piece, encode
+
+logger = logging.getLogger(__name__)
+
+LOG, SEGMENT = re.compile(r"log-\d+-[0-9a-f]{8}"), re.compile(r"sessions-\d+-\d+-[0-9a-f]{8}")
+# A log that is cut between two writes looks whole, so this file names the last write. It is written after each sync.
+# No write waits for it to be synced too, so after a power cut it may be a few seconds behind.
+NOTE_NAME, NOTE, NOTE_BYTES = "last-write", struct.Struct("<qq"), 48
+FULL_SEGMENT_BYTES = 1 << 30
+CHECKED_AT_START_BYTES = 24 << 20  # the rest is checked while the server runs
+FRAME_COST_BYTES = 1000  # checking one takes as long as checking this much more text
+NO_CHANGE = ArchiveChange([], [], 0, 1)
+
+
+class Manifest(Struct, array_like=True):
+    logs: dict[str, int] = {}  # and how long each was before this write
+    segments: dict[str, Extent] = {}
+
+
+class CellFiles:
+    """Owns the open files. One thread at a time may change them, while others read."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.segments: list[Segment] = []  # replaced, and never changed in place
+        self.lost = ""  # what the start found
+        self.untidy = False  # the next write must have a manifest, and delete what that leaves out
+        self._logs: list[Log] = []
+        self._damaged_log: Log | None = None
+        self._note = str(path / NOTE_NAME)
+        self._leftovers: list[Path] = []  # to delete after the next manifest
+        self._dropped: list[OpenFile] = []
+        self._unlinked: list[OpenFile] = []
+        self._others: list[tuple[str, Version]] = []  # than the newest log, for the writer process to look at
+
+    @property
+    def damage(self) -> str:
+        """What has been found since the start."""
+        hit = self._damaged_log or next((segment for segment in self.segments if segment.damaged), None)
+        return f"{hit.file.path} is damaged" if hit else ""
+
+    def open(self, check_all: bool = False) -> Stored:
+        """Load all that is sound. It writes nothing."""
+        paths = sorted(self._listed())
+        self._logs = sorted((Log(OpenFile(p)) for p in paths if LOG.fullmatch(p.name)), key=lambda log: log.number)
+        self.segments = [Segment(OpenFile(path)) for path in paths if SEGMENT.fullmatch(path.name)]
+        read = {log: log.read() for log in self._logs}
+        manifests = [body for bodies, _ in read.values() for body in bodies if body.startswith(MANIFEST)]
+        manifest = msgspec.msgpack.decode(manifests[-1][1:], type=Manifest) if manifests else Manifest()
+        if sound_logs := self._judge_logs(manifest, {log: at for log, (_, at) in read.items() if at is not None}):
+            self._logs = [log for log in self._logs if log.file.path.name in manifest.logs]
+            self.segments = [segment for segment in self.segments if segment.file.path.name in manifest.segments]
+        self._load_segments(manifest, sound_logs, check_all)
+        self._leftovers, self.untidy = sorted(set(paths) - {file.path for file in self._files()}), True
+        entries = [body[1:] for log in self._logs for body in read[log][0] if not body.startswith(MANIFEST)]
+        return Stored(entries, sound_logs and not self.lost)
+
+    def check(self) -> Iterator[int]:
+        """Read the segments in steps, the latest first. Yields what each step cost, in bytes."""
+        for segment in sorted(self.segments, key=lambda segment: -segment.file.seen[2]):
+            for count in segment.check():
+                yield min(STEP_BYTES, segment.extent.size) + count * FRAME_COST_BYTES
+
+    def commit(self, entries: list[bytes], compaction: Compaction | None = None) -> None:
+        """Write and sync. After an error it can be called again. Then call `tidy`."""
+        if compaction is None and self._logs and not self.untidy:
+            if entries:
+                self._append(self._logs[-1].sealed(entries))
+            return
+        self.untidy = True
+        if not self._logs:
+            self._make_folder()
+        if not self._logs or (compaction and compaction.rotate and self._logs[-1].end):
+            number = self._logs[-1].number + 1 if self._logs else 0
+            self._logs = [*self._logs, Log(new_file(self.path, f"log-{number}"))]
+        kept = self._write_segments(compaction.archive if compaction else NO_CHANGE)
+        logs = self._logs[-1:] if compaction and compaction.trim else self._logs
+        sync_folder(self.path)
+        extents = {segment.file.path.name: extent for segment, (_, extent) in kept.items()}
+        self._append(logs[-1].sealed(entries, encode(Manifest({log.file.path.name: log.end for log in logs}, extents))))
+        before = self._files()
+        for segment in self.segments:
+            segment.rows, segment.extent = kept.get(segment) or (index.as_array([]), Extent())
+        self._logs, self.segments = logs, list(kept)
+        self._dropped += set(before) - set(self._files())
+
+    def tidy(self) -> None:
+        """Delete what the last manifest leaves out."""
+        if self.untidy:
+            for segment in self.segments:
+                segment.zero_holes()
+            ours = {file.path for file in self._files()}
+            if paths := {*self._leftovers, *(file.path for file in self._dropped)} - ours:
+                for path in paths:
+                    path.unlink(missing_ok=True)
+                sync_folder(self.path)
+            self._unlinked += self._dropped
+            self._leftovers, self._dropped, self._others, self.untidy = [], [], [], False
+
+    def for_writer(self, entries: list[bytes]) -> tuple[bytes, bytes] | None:
+        """The frames, and a request for the writer process to append them. None if this write needs `commit`."""
+        if self.untidy or not (self._logs and entries):
+            return None
+        file, data = (log := self._logs[-1]).file, log.sealed(entries)
+        self._others = self._others or [(str(it.file.path), it.file.seen) for it in self._parts() if it is not log]
+        append = str(file.path), file.seen, log.end, log.padded(data), self._others
+        return data, marshal.dumps((append, (self._note, _note(log.number, log.end + len(data)))))
+
+    def written_elsewhere(self, data: bytes, seen: Version) -> None:
+        self._logs[-1].file.seen = seen
+        self._logs[-1].advance(data)
+
+    def in_place(self) -> bool:
+        """Whether a restart would read these files, and no others."""
+        return all(file.in_place() for file in self._files()) and not self._strangers()
+
+    def mend(self, mend_top: Callable[[], object]) -> bool:
+        """Check the files that something else has changed, and put back those that it took away. True if any was.
+
+        It can be repeated after errors. A crash at any step leaves no less for a restart than there was before.
+        """
+        if self._logs and self.in_place():
+            return False
+        mend_top()
+        self._make_folder()
+        for log in self._logs:
+            if log.file.accept_changes():
+                self._check_log(log)
+                log.file.write([], log.end)  # a write may have failed half way
+        for segment in self.segments:
+            if [file.accept_changes() for file in segment.files][:1] == [True]:  # a start checks the index
+                sum(segment.check())
+        if strangers := self._strangers():
+            set_aside(self.path.parent, strangers, "replaced")
+        astray, self._others = [file for file in self._files() if not leads_to(file.path, file.descriptor)], []
+        for file in astray:
+            file.put_back()
+        if astray and self._logs:
+            leave_note(self._note, _note(self._logs[-1].number, self._logs[-1].end))
+        return bool(strangers or astray)
+
+    def sweep(self) -> None:
+        """The slow work that no write needs. Any one thread may do it, at any time."""
+        while self._unlinked:  # another program may still have them open
+            os.ftruncate(self._unlinked[0].descriptor, 0)
+            del self._unlinked[0]
+        with suppress(OSError):
+            sync(self.path / NOTE_NAME)
+        for log in self._logs:  # a file's time cannot show a change that was made at the same moment as ours
+            self._check_log(log)
+
+    def distrust_indexes(self) -> None:
+        """Make the next start read the damaged segments whole. This needs no room."""
+        for segment in self.segments:
+            for file in segment.files[1:] * segment.damaged:
+                file.path.unlink(missing_ok=True)
+
+    def _judge_logs(self, manifest: Manifest, skipped: dict[Log, int]) -> bool:
+        """True if no frame is skipped or missing."""
+        noted, ends = (0, 0), {log.file.path.name: log.end for log in self._logs}
+        with suppress(OSError):
+            notes = (NOTE.unpack(body) for _, _, body in frames.scan(Path(self._note).read_bytes()) if body)
+            noted = next(notes, noted)
+        hit = [log.file.path.name for log, place in skipped.items() if (log.number, place) < noted or not any(noted)]
+        if hit := hit + [name for name, end in manifest.logs.items() if ends.get(name, -1) < end]:
+            self.lost = f"{self.path / hit[0]} is damaged or missing"
+        elif max(((log.number, log.end) for log in self._logs), default=(0, 0)) < noted:
+            self.lost = f"the log in {self.path} is cut short or missing"
+        elif self.segments and not manifest.logs:
+            self.lost = f"the log in {self.path} is empty or missing"
+        elif skipped:
+            logger.warning("%s: its last write is incomplete or damaged, as after a power cut", self.path)
+        return not (self.lost or skipped)
+
+    def _load_segments(self, manifest: Manifest, trusted: bool, check_all: bool) -> None:
+        for segment in self.segments:
+            extent = manifest.segments.get(segment.file.path.name, Extent())
+            size = extent.size if trusted else max(extent.size, segment.file.size)
+            if not segment.load(extent) or size > extent.size:
+                segment.rebuild(size)
+        left_bytes, suspect = CHECKED_AT_START_BYTES, check_all or self._short_segment(manifest)
+        for cost_bytes in self.check():  # all of a bad disk, since each later find would cost a restart
+            if (left_bytes := left_bytes - cost_bytes) < 0 and not (suspect or self.damage):
+                break
+        for segment in self.segments:
+            if segment.damaged:
+                segment.rebuild(segment.extent.size)
+        if name := self._short_segment(manifest):
+            self.lost = self.lost or f"{self.path / name} is damaged or missing"
+        if self.lost or not trusted:
+            drop_repeats(self.segments)
+
+    def _short_segment(self, manifest: Manifest) -> str:
+        held = {segment.file.path.name: len(segment.rows) for segment in self.segments}
+        return next((name for name, extent in manifest.segments.items() if held.get(name, 0) != extent.frames), "")
+
+    def _write_segments(self, change: ArchiveChange) -> dict[Segment, tuple[np.ndarray, Extent]]:
+        """What becomes of those that stay."""
+        spans: dict[int, list[Piece]] = {}
+        for piece in (latest := {piece.session: piece for piece in change.added}).values():
+            spans.setdefault(piece.touched - piece.touched % change.span_s, []).append(piece)
+        added = {self._covering(since, since + change.span_s): pieces for since, pieces in spans.items()}
+        removed = {*latest, *(session for session, _ in change.removed)}
+        staying = [segment for segment in self.segments if segment in added or segment.until > change.mark]
+        return {segment: segment.write(removed, change.mark, added.get(segment, [])) for segment in staying}
+
+    def _covering(self, since: int, until: int) -> Segment:
+        for segment in self.segments:
+            if (segment.since, segment.until) == (since, until) and segment.extent.size < FULL_SEGMENT_BYTES:
+                return segment
+        self.segments = [*self.segments, Segment(new_file(self.path, f"sessions-{since}-{until}"))]
+        return self.segments[-1]
+
+    def _append(self, data: bytes) -> None:
+        log = self._logs[-1]
+        try:
+            log.file.write([(log.end, log.padded(data))])
+        except OSError:
+            with suppress(OSError):
+                log.file.write([], log.end)
+            raise
+        log.advance(data)
+        leave_note(self._note, _note(log.number, log.end))
+
+    def _check_log(self, log: Log) -> None:
+        if not log.is_sound():
+            self._damaged_log = log
+
+    def _make_folder(self) -> None:
+        self.path.mkdir(0o700, exist_ok=True)
+        sync_folder(self.path.parent)
+
+    def _parts(self) -> list[Segment | Log]:
+        return [*self.segments, *self._logs]
+
+    def _files(self) -> list[OpenFile]:
+        return [*(file for segment in self.segments for file in segment.files), *(log.file for log in self._logs)]
+
+    def _listed(self) -> list[Path]:
+        return [path for path in self.path.iterdir() if path.name.startswith(("log-", "sessions-", "index-"))]
+
+    def _strangers(self) -> list[Path]:
+        """Files such as ours that something else has put here."""
+        ours = {file.path: file.seen[:2] for file in (*self._files(), *self._dropped)}
+        with suppress(OSError):
+            found = ((path, look(path)) for path in self._listed() if path in ours or path not in self._leftovers)
+            return [path for path, it in found if it is not None and (it.st_dev, it.st_ino) != ours.get(path)]
+        return []
+
+
+def _note(number: int, end: int) -> bytes:
+    return frames.seal(NOTE.pack(number, end), 0).ljust(NOTE_BYTES, b"\0")

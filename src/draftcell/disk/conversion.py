@@ -1,0 +1,72 @@
+"""Rewrites a data folder of an earlier format.
+
+The cells' folders are made beside the old files, and count for nothing until the format's marker is there. Only then
+are the old files deleted. So a conversion that is cut short is either begun again or finished by the next start.
+"""
+
+import logging
+import sqlite3
+from contextlib import closing
+from itertools import islice
+from pathlib import Path
+
+from draftcell.disk import layout
+from draftcell.disk.aside import delete, set_aside
+from draftcell.disk.cell_files import CellFiles
+from draftcell.disk.files import sync
+from draftcell.disk.old_formats import OldFolder
+from draftcell.disk.waiting_disk import WaitingDisk
+from draftcell.errors import UserError
+from draftcell.net.clock import RealClock
+from draftcell.ports import ArchiveChange, Compaction
+from draftcell.replication.session_log import SessionLog
+from draftcell.sessions.archive import span_s
+
+log = logging.getLogger(__name__)
+
+SAVED_AT_ONCE = 5000
+
+
+def convert(folder: Path, retention_s: int) -> None:
+    layout.refuse_later_formats(folder)
+    if not layout.old_files(folder):
+        return
+    if not layout.is_converted(folder):
+        log.info("%s: upgrading the data folder to format %d", folder, layout.FORMAT)
+        try:
+            intact = _rewrite(folder, retention_s)
+        except (OSError, sqlite3.Error) as error:
+            _delete_drafts(folder)
+            raise UserError(f"{folder}: cannot upgrade the data folder, which is left as it was: {error}") from None
+        layout.mark_format(folder)
+        if not intact:
+            aside = set_aside(folder, layout.old_files(folder), "upgrade")
+            log.error("%s was damaged: kept what is sound, and moved the old files to %s", folder, aside.name)
+    for path in folder.glob(f"{layout.SQLITE}-*"):  # SQLite would read its old log in place of the new file
+        path.unlink()
+    layout.shut_out_older_releases(folder)
+    for path in layout.old_files(folder):
+        path.unlink()
+    sync(folder)
+
+
+def _rewrite(folder: Path, retention_s: int) -> bool:
+    """False if anything was damaged."""
+    _delete_drafts(folder)
+    with closing(OldFolder(folder)) as old:
+        for cell, entries in (logs := old.logs()).items():
+            files, pieces = CellFiles(layout.cell_folder(folder, cell)), old.archived(cell)
+            files.commit(entries)
+            while page := list(islice(pieces, SAVED_AT_ONCE)):
+                files.commit([], Compaction(ArchiveChange([], page, 0, span_s(retention_s)), False, b"", False, False))
+    disk = WaitingDisk(folder)
+    for cell, stored in disk.load().items():
+        SessionLog(cell, disk, RealClock(), stored._replace(intact=old.intact), retention_s)
+    disk.finish()
+    return old.intact and bool(logs or not any(folder.glob("sessions-*")))
+
+
+def _delete_drafts(folder: Path) -> None:
+    (folder / layout.MARKER).unlink(missing_ok=True)
+    for cell in layout.cells_in(folder):
+        delete(layout.cell_folder(folder, cell))

@@ -1,0 +1,43 @@
+"""Where each frame of a segment lies. The rows are in memory. Their file only spares a start from reading every frame.
+
+That file is rows end to end. A later row for the same frame replaces an earlier one, and a size of 0 deletes it.
+"""
+
+import numpy as np
+
+# `order` is the first four bytes of an id, and then the frame's place. `second` counts from the start of the span.
+ROW = np.dtype([("order", "<i8"), ("size", "<u4"), ("second", "<i4"), ("owner", "<i4"), ("uses", "<u4")])
+BLOCK = -1  # the second of a block of text that sessions share. `uses` counts them.
+PLACES = 1 << 32
+
+Row = tuple[int, int, int, int, int]
+
+
+def key(name: bytes) -> int:
+    """Of a session's id, an owner or a digest. Others may have the same."""
+    return int.from_bytes(name[:4], signed=True)
+
+
+def as_array(rows: list[Row]) -> np.ndarray:
+    return np.array(rows, ROW)
+
+
+def merged(written: bytes) -> np.ndarray:
+    """The rows that stand, in order."""
+    rows = np.frombuffer(written, ROW)
+    order = rows["order"].argsort(kind="stable")
+    stands = rows["size"][order] > 0
+    stands[:-1] &= np.diff(rows["order"][order]) != 0
+    return rows.take(order[stands])
+
+
+def with_keys(rows: np.ndarray, keys: list[int]) -> list[Row]:
+    firsts = np.array(keys, np.int64) * PLACES
+    starts, ends = rows["order"].searchsorted(firsts), rows["order"].searchsorted(firsts + (PLACES - 1))
+    return [row for each in (starts < ends).nonzero()[0] for row in rows[starts[each] : ends[each]].tolist()]
+
+
+def has_key(rows: np.ndarray, wanted: int) -> bool:
+    """Several times as fast as `with_keys`, for the search that every new session makes."""
+    at = (orders := rows["order"]).searchsorted(wanted * PLACES)
+    return bool(at < len(orders) and orders.item(at) // PLACES == wanted)

@@ -1,0 +1,114 @@
+"""Files that a server keeps open. Writes go on succeeding after one is deleted, replaced or cut, so each is watched."""
+
+import errno
+import os
+import secrets
+import weakref
+from contextlib import suppress
+from pathlib import Path
+from zlib import crc32
+
+from draftcell.disk.files import look, reopen, sync
+from draftcell.disk.writer_process import sync_data, version, write_all
+
+STEP_BYTES = 1 << 20
+BLOCK_BYTES = 4096
+SPARE_FILES = 8  # so that a crowd of connections, using up the limit on open files, cannot stop a write
+
+_spares: list[int] = []
+
+
+class CorruptError(Exception):
+    """A file does not hold what was written to it."""
+
+
+class OpenFile:
+    """Owns one descriptor. It is closed once no thread refers to it, so a read never meets a closed file."""
+
+    def __init__(self, path: Path, flags: int = 0) -> None:
+        with suppress(IndexError):
+            os.close(_spares.pop())
+        self.descriptor = os.open(path, os.O_RDWR | flags, 0o600)
+        weakref.finalize(self, _close, self.descriptor)
+        _keep_spares()
+        self.path = path
+        self.salt = crc32(path.name.encode())
+        self.seen = version(os.fstat(self.descriptor))  # as this server left it
+
+    @property
+    def size(self) -> int:
+        return self.seen[-1]
+
+    def in_place(self) -> bool:
+        """Whether its name leads to it, and nothing else has changed it."""
+        return (found := look(self.path)) is not None and version(found) == self.seen
+
+    def accept_changes(self) -> bool:
+        """True if something else has changed it. The caller must then check what it holds."""
+        before, self.seen = self.seen, version(os.fstat(self.descriptor))
+        return before != self.seen
+
+    def read(self, place: int, size: int) -> bytes:
+        """A block that the disk cannot read comes as zeros, and so costs only its own frames."""
+        try:
+            return os.pread(self.descriptor, size, place)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+        if (first := place // BLOCK_BYTES) >= (last := (place + size - 1) // BLOCK_BYTES):
+            return bytes(size)
+        middle = (first + last + 1) // 2 * BLOCK_BYTES
+        return self.read(place, middle - place) + self.read(middle, place + size - middle)
+
+    def write(self, parts: list[tuple[int, bytes]], size: int | None = None) -> None:
+        """Write each part at its place, give the file that size, and sync.
+
+        Call it again after an error. That dirties the same pages, which a second sync alone would not write.
+        """
+        untouched = version(os.fstat(self.descriptor)) == self.seen
+        try:
+            for place, data in parts:
+                write_all(self.descriptor, place, data)
+            if size is not None:
+                os.ftruncate(self.descriptor, size)
+        finally:
+            if untouched:  # our own change must not hide another's
+                self.accept_changes()
+        sync_data(self.descriptor)
+
+    def put_back(self) -> None:
+        """Give its name to a copy, and go on with that."""
+        copy = OpenFile(self.path.with_name(f"{self.path.name}.new"), os.O_CREAT | os.O_TRUNC)
+        for place in range(0, self.size, STEP_BYTES):
+            write_all(copy.descriptor, place, self.read(place, STEP_BYTES))
+        sync_data(copy.descriptor)
+        seen = version(os.fstat(copy.descriptor))
+        if version(os.fstat(self.descriptor)) != self.seen:
+            raise OSError("its files keep being disturbed")
+        copy.path.replace(self.path)
+        sync(self.path.parent)
+        reopen(self.descriptor, os.dup(copy.descriptor))
+        self.seen = seen
+
+
+def new_file(folder: Path, name: str) -> OpenFile:
+    """The name gets a random end, so that no rider knows the file's salt."""
+    return OpenFile(folder / f"{name}-{secrets.token_hex(4)}", os.O_CREAT | os.O_EXCL)
+
+
+def sync_folder(folder: Path) -> None:
+    with suppress(IndexError):
+        os.close(_spares.pop())
+    sync(folder)
+    _keep_spares()
+
+
+def _close(descriptor: int) -> None:
+    os.close(descriptor)
+    _keep_spares()
+
+
+def _keep_spares() -> None:
+    with suppress(OSError):
+        while len(_spares) < SPARE_FILES:
+            _spares.append(os.open(os.devnull, os.O_RDONLY))

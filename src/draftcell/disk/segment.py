@@ -1,0 +1,227 @@
+"""A file of the sessions that were last touched in one span of seconds, and of the blocks of text that they share.
+
+Frames are only added, and overwritten with zeros when they are deleted. Each holds all that is needed to read it.
+"""
+
+import os
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import NamedTuple
+from zlib import crc32
+
+import msgspec
+import numpy as np
+from msgspec.structs import astuple, replace
+
+from draftcell.disk import frames, index
+from draftcell.disk.index import BLOCK, PLACES, Row
+from draftcell.disk.open_file import STEP_BYTES, OpenFile
+from draftcell.protocol.peer import Head, Piece, encode
+from draftcell.protocol.phone import Request
+from draftcell.sessions import texts
+from draftcell.sessions.table import owner
+
+SESSION, TEXT = b"S", b"T"  # a frame's first byte. A whole piece follows, or a digest and its text.
+TEXT_START = len(TEXT) + texts.DIGEST_CHARS
+
+Hole = tuple[int, int]  # a place and a size
+
+_pieces = msgspec.msgpack.Decoder(Piece)
+
+
+class Extent(NamedTuple):
+    """What a manifest says of a segment."""
+
+    size: int = 0
+    frames: int = 0
+    index_size: int = 0
+    index_crc: int = 0
+    holes: tuple[Hole, ...] = ()  # deleted, but perhaps not yet overwritten
+
+
+class Segment:
+    """Owns the file and its index. Any thread may read, while one at a time does the rest."""
+
+    def __init__(self, file: OpenFile) -> None:
+        self.file = file
+        self.since, self.until = map(int, file.path.name.split("-")[1:3])
+        self.rows, self.extent = index.as_array([]), Extent()
+        self.damaged = False  # a frame that has a row cannot be read
+        self._index_path = file.path.with_name(file.path.name.replace("sessions", "index"))
+        self._index: OpenFile | None = None
+
+    @property
+    def files(self) -> list[OpenFile]:
+        return [self.file] if self._index is None else [self.file, self._index]
+
+    def load(self, extent: Extent) -> bool:
+        """Take the rows from the index file. False if the files are not as the manifest says."""
+        self.extent = extent
+        with suppress(FileNotFoundError):
+            self._index = OpenFile(self._index_path)
+        written = self._index.read(0, extent.index_size) if self._index else b""
+        if (len(written), crc32(written)) != (extent.index_size, extent.index_crc) or self.file.size < extent.size:
+            return False
+        self.rows = index.merged(written)
+        return True
+
+    def rebuild(self, size: int) -> None:
+        """Take the rows from the sound frames in that many bytes. Whatever else is there becomes a hole."""
+        holes, rows, self.extent = set(self.extent.holes), [], Extent(size)
+        blocks: dict[str, Hole] = {}
+        uses: Counter[str] = Counter()
+        for place, length, body in (frame for step in self._steps() for frame in step):
+            if body is None or (place, length) in holes:
+                holes.add((place, length))
+            elif body.startswith(TEXT):
+                blocks[body[len(TEXT) : TEXT_START].decode()] = place, length
+                holes.add((place, length))
+            elif (digests := _digests(piece := _pieces.decode(body[1:]))) <= blocks.keys():
+                rows.append(self._row(piece, place, length))
+                uses.update(digests)
+            else:
+                holes.add((place, length))
+        rows += [_block_row(digest, *blocks[digest], count) for digest, count in uses.items()]
+        self.rows, self.damaged = index.merged(index.as_array(rows).tobytes()), False
+        self.extent = Extent(size, len(rows), holes=tuple(holes - {blocks[digest] for digest in uses}))
+
+    def check(self) -> Iterator[int]:
+        """Compare the file with the rows, and set `damaged`. Between steps, it yields how many frames it has read."""
+        for step in self._steps():
+            places, (last, size, _) = self.rows["order"] % PLACES, step[-1]
+            expected = set(places[(step[0][0] <= places) & (places < last + size)].tolist())
+            self.damaged |= expected != {place for place, _, body in step if body} - dict(self.extent.holes).keys()
+            yield len(step)
+
+    def pieces(self, rows: list[Row]) -> list[Piece]:
+        """Those sessions, except any that cannot be read."""
+        stored = [piece for _, piece in self.stored(rows)]
+        blocks = {name: text.decode() for name, (_, text) in self._blocks(set().union(*map(_digests, stored))).items()}
+        whole = [piece for piece in stored if _digests(piece) <= blocks.keys()]
+        for piece in whole:
+            piece.head = texts.joined(_head(piece), blocks.__getitem__)
+        return whole
+
+    def write(self, removed: set[bytes], mark: int, added: list[Piece]) -> tuple[np.ndarray, Extent]:
+        """Write and sync a change, which is harmless until a manifest names it. Returns the new rows and extent.
+
+        The sessions that were last touched before `mark` are removed too.
+        """
+        suspects, seconds = index.with_keys(self.rows, list({*map(index.key, removed)})), self.rows["second"]
+        if mark > self.since:
+            suspects = list({*suspects, *self.rows[(seconds != BLOCK) & (seconds < mark - self.since)].tolist()})
+        gone = [(row, each) for row, each in self.stored(suspects) if each.session in removed or each.touched < mark]
+        data, rows, dead = self._changes(gone, added)
+        size, _, index_size, index_crc, holes = self.extent
+        if data or self.file.size != size:
+            self.file.write([(size, data)], size + len(data))
+        if not (rows or dead) and (index_size or not len(self.rows)):
+            return self.rows, self.extent
+        news = index.as_array([*rows, *((row[0], 0, 0, 0, 0) for row in dead)]).tobytes()
+        after = index.merged(self.rows.tobytes() + news)
+        news = news if index_size else after.tobytes()
+        self._index = self._index or OpenFile(self._index_path, os.O_CREAT)
+        self._index.write([(index_size, news)], index_size + len(news))
+        holes += tuple((row[0] % PLACES, row[1]) for row in dead)
+        return after, Extent(size + len(data), len(after), index_size + len(news), crc32(news, index_crc), holes)
+
+    def zero_holes(self) -> None:
+        if holes := self.extent.holes:
+            zeros = bytes(STEP_BYTES)
+            steps = ((at, place + size) for place, size in holes for at in range(place, place + size, STEP_BYTES))
+            self.file.write([(at, zeros[: end - at]) for at, end in steps])
+            self.extent = self.extent._replace(holes=())
+
+    def _changes(self, gone: list[tuple[Row, Piece]], added: list[Piece]) -> tuple[bytes, list[Row], list[Row]]:
+        """The frames to append, the rows that are new or changed, and those to delete."""
+        data, rows, dead = bytearray(), [], [row for row, _ in gone]
+
+        def append(body: bytes) -> Hole:
+            data.extend(frame := frames.seal(body, place := self.extent.size + len(data), self.file.salt))
+            return place, len(frame)
+
+        heads = [texts.split(_head(piece)) for piece in added]
+        new_texts = {digest: text for _, blocks in heads for digest, text in blocks.items()}
+        uses = Counter(digest for _, blocks in heads for digest in blocks)
+        uses.subtract(digest for _, piece in gone for digest in _digests(piece))
+        held = self._blocks(set(uses))
+        for digest, count in uses.items():
+            if digest in held and (row := held[digest][0])[-1] + count > 0:
+                rows.append((*row[:-1], row[-1] + count))
+            elif digest in held:
+                dead.append(held[digest][0])
+            elif count > 0:
+                rows.append(_block_row(digest, *append(TEXT + (digest + new_texts[digest]).encode()), count))
+        for piece, (head, _) in zip(added, heads, strict=True):
+            rows.append(self._row(piece, *append(SESSION + _packed(piece, head))))
+        return bytes(data), rows, dead
+
+    def _row(self, piece: Piece, place: int, size: int) -> Row:
+        owner_key = index.key(owner(_head(piece).phone))
+        return index.key(piece.session) * PLACES + place, size, piece.touched - self.since, owner_key, 0
+
+    def stored(self, rows: list[Row]) -> list[tuple[Row, Piece]]:
+        """With digests for their blocks."""
+        return [(row, _pieces.decode(body[1:])) for row, body in self._bodies([r for r in rows if r[2] != BLOCK])]
+
+    def _blocks(self, digests: set[str]) -> dict[str, tuple[Row, bytes]]:
+        rows = index.with_keys(self.rows, [index.key(bytes.fromhex(digest)) for digest in digests]) if digests else []
+        bodies = self._bodies([row for row in rows if row[2] == BLOCK])
+        return {body[len(TEXT) : TEXT_START].decode(): (row, body[TEXT_START:]) for row, body in bodies}
+
+    def _bodies(self, rows: list[Row]) -> Iterator[tuple[Row, bytes]]:
+        for place, row in sorted((row[0] % PLACES, row) for row in rows):
+            if body := frames.unseal(self.file.read(place, row[1]), place, self.file.salt):
+                yield row, body
+            elif row[0] in self.rows["order"]:  # or else another thread has just deleted it
+                self.damaged = True
+
+    def _steps(self) -> Iterator[list[tuple[int, int, bytes | None]]]:
+        """What `frames.scan` gives for the whole file. A step ends between two edges, so never inside a frame."""
+        start, most = 0, STEP_BYTES
+        while (left := self.extent.size - start) > 0:
+            data = self.file.read(start, min(most, left)).ljust(min(most, left), b"\0")
+            if size := left if left <= most else data.rfind(frames.EDGE * 2) + 1:
+                found = frames.scan(data[:size], self.file.salt + start)
+                yield [(start + place, length, body) for place, length, body in found]
+            start, most = start + size, STEP_BYTES if size else 2 * most
+
+
+def drop_repeats(segments: list[Segment]) -> None:
+    """Keep the best copy of each session. Without a manifest to go by, a start may have found an earlier one too."""
+    orders = np.concatenate([index.as_array([])["order"], *(segment.rows["order"] for segment in segments)])
+    keys, counts = np.unique(orders // PLACES, return_counts=True)
+    repeated, seen = keys[counts > 1].tolist(), set()
+    copies = [(*copy, each) for each in segments for copy in each.stored(index.with_keys(each.rows, repeated))]
+    for row, piece, segment in sorted(copies, key=lambda copy: (copy[1].touched, len(copy[1].tokens)), reverse=True):
+        if piece.session in seen:
+            segment.extent = segment.extent._replace(frames=0, holes=(*segment.extent.holes, (row[0] % PLACES, row[1])))
+        seen.add(piece.session)
+    for segment in segments:
+        if segment.extent.frames != len(segment.rows):
+            segment.rebuild(segment.extent.size)
+
+
+def _head(piece: Piece) -> Head:
+    if piece.head is None:
+        raise ValueError("only a whole session can be archived")
+    return piece.head
+
+
+def _digests(stored: Piece) -> set[str]:
+    return {digest for digest in _head(stored).request.prefix if digest}
+
+
+def _block_row(digest: str, place: int, size: int, uses: int) -> Row:
+    return index.key(bytes.fromhex(digest)) * PLACES + place, size, BLOCK, 0, uses
+
+
+def _packed(piece: Piece, head: Head) -> bytes:
+    """Without the fields that its request leaves at their defaults, which would be a twentieth of a small session."""
+    fields = list(astuple(head.request))
+    for default in reversed(Request.__struct_defaults__):
+        if fields[-1] != default:
+            break
+        fields.pop()
+    return encode(replace(piece, head=replace(head, request=fields)))
