@@ -12,10 +12,10 @@ import pytest
 import trustme
 from client.stub_cell import in_loop
 from cryptography import x509
+from folders import flip
 from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 from real_fleet import real_fleet, riders, until
-from storage.test_folder import flip
 from tools import need
 
 from draftcell.client import Client, DeniedError, Request
