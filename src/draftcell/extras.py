@@ -15,6 +15,7 @@ EXTRA_OF = {
     "tokenizers": "text",
     "transformers": "text",
     "llguidance": "models",
+    "onnx": "models",
     "torch": "models",
 }
 

@@ -1,10 +1,8 @@
-"""The example page in real Chromium, against a real cell. The checks use no code of either client."""
+"""A page of token ids in real Chromium, against a real cell. The checks use no code of either client."""
 
 import asyncio
 import contextlib
-import functools
 import hashlib
-import http.server
 import json
 import os
 import random
@@ -14,7 +12,6 @@ import socket
 import struct
 import subprocess
 import sys
-import threading
 
 import msgspec
 import pytest
@@ -89,15 +86,6 @@ def slow_cell(tmp_path):
 
     with contextlib.closing(Ports()) as ports, contextlib.closing(Children(tmp_path / "logs")) as children:
         yield asyncio.run(start(children, ports))
-
-
-@pytest.fixture
-def page_url(js_client):
-    files = functools.partial(http.server.SimpleHTTPRequestHandler, directory=js_client)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), files) as server:
-        threading.Thread(target=server.serve_forever).start()
-        yield f"http://127.0.0.1:{server.server_port}/example/"
-        server.shutdown()
 
 
 def fields_of(data):

@@ -1,84 +1,134 @@
-import { HashDrafter, hashTarget, Phone } from "../src/index.js";
+import { connect } from "draftcell/chat";
+import { DEPARTURES, departures, DESTINATIONS } from "./timetable.js";
 
-const [form, askButton, cancelButton, status, final, draft] = [
-  "form",
-  "button",
-  "#cancel",
-  "#status",
-  "#final",
-  "#draft",
-].map((selector) => document.querySelector(selector));
+const SYSTEM =
+  "You are the trip-help assistant at Harrow station. Look up each train with the departures function, " +
+  "and tell the rider its time and platform in one short sentence.";
+const WELCOME = `Ask about trains to ${new Intl.ListFormat("en-GB", { type: "disjunction" }).format(DESTINATIONS)}.`;
+// Left to itself, a very small model calls nothing, and says that it has no live times.
+const LOOK_UP = { tools: [DEPARTURES], toolChoice: { name: DEPARTURES.name } };
+const ONE_SENTENCE = { decoding: { grammar: 'start: "The next train" /[^<.\\n]+/ "."' } };
+const TURNS_KEPT = 4;
 
-/** The tab keeps all that it shows: the form's `fields`, the `seed`, the final `tokens` and any `outcome`. */
-const keep = (shown) => sessionStorage.setItem("shown", JSON.stringify(shown));
+const $ = (id) => document.getElementById(id);
 
-function restore({ fields, tokens, outcome }) {
-  for (const [name, value] of Object.entries(fields)) form.elements[name].value = value;
-  final.textContent = tokens.map((token) => `${token} `).join("");
-  status.textContent = outcome ?? "";
+/** The tab keeps its `setup`, the `messages`, and the reply that is `running`, so a reload loses nothing. */
+const tab = JSON.parse(sessionStorage.getItem("trip-help")) ?? { setup: null, messages: [], running: null };
+const keep = (changes) => sessionStorage.setItem("trip-help", JSON.stringify(Object.assign(tab, changes)));
+let client;
+
+function say(status) {
+  if ($("status").textContent !== status) $("status").textContent = status;
 }
 
-/** After a reload the reply comes again from its first token, so only those beyond the shown ones are new. */
-async function follow(reply, shown) {
-  cancelButton.onclick = () => reply.cancel();
-  reply.addEventListener("change", () => {
-    draft.textContent = reply.tokens.length < shown.tokens.length ? "" : reply.draft.join(" ");
-  });
-  let position = 0;
-  for await (const token of reply) {
-    if (position === shown.tokens.length) {
-      shown.tokens.push(token);
-      final.append(`${token} `);
-      keep(shown);
-    }
-    if (token !== shown.tokens[position++]) throw new Error("the cell's reply is not the one that was shown");
-  }
-
-  const target = await hashTarget(reply.request);
-  const exact = shown.tokens.every((token, position) => token === target[position]);
-  return `Finished (${reply.finish}): ${shown.tokens.length} tokens, ${exact ? "all" : "NOT all"} the stand-in's own.`;
+function show({ role, content }, bubble = $("chat").appendChild(document.createElement("p"))) {
+  Object.assign(bubble, { className: role, textContent: content }).scrollIntoView({ block: "nearest" });
+  return bubble;
 }
 
-function progress(phone, reply) {
-  if (!phone.primary) return `Looking for the primary: ${phone.trouble ?? "no server has answered"}.`;
-  return reply.refusal ? `Waiting: ${reply.refusal}. The phone keeps asking.` : `The primary is ${phone.primary}`;
+function showAll() {
+  $("setup").hidden = Boolean(tab.setup);
+  $("chat").hidden = $("ask").hidden = !tab.setup;
+  $("send").hidden = $("restart").hidden = !client || Boolean(tab.running);
+  $("stop").hidden = !client || !tab.running;
+  $("chat").replaceChildren();
+  const shown = [{ role: "assistant", content: WELCOME }, ...tab.messages, tab.running?.message];
+  for (const message of shown) if (message?.content) show(message);
 }
 
-/** The same request with the same seed is the same session. */
-async function ask(shown) {
-  const { servers, prompt, credential, maxTokens, agreement } = shown.fields;
-  askButton.disabled = true;
-  let phone, watch;
+function askModel() {
+  const questions = tab.messages.flatMap(({ role }, place) => (role === "user" ? [place] : []));
+  const messages = [{ role: "system", content: SYSTEM }, ...tab.messages.slice(questions.at(-TURNS_KEPT))];
+  const rules = messages.at(-1).role === "user" ? LOOK_UP : ONE_SENTENCE;
+  // The stand-in says made-up words, and can obey no rules.
+  return client.chat({ messages, maxTokens: 80, ...(client.model !== "hash" && rules) });
+}
+
+function progress(reply) {
+  if (!client.primary) return `Reconnecting: ${client.trouble ?? "no server has answered"}.`;
+  return reply.refusal ? `Waiting: ${reply.refusal}.` : "Answering…";
+}
+
+async function follow(reply) {
+  const save = () => keep({ running: { saved: reply.saved, message: reply.message } });
+  save();
+  showAll();
+  const bubble = reply.text ? $("chat").lastChild : show(reply.message);
+  bubble.dataset.draft = "…";
+  $("stop").onclick = () => reply.cancel();
+  const changed = () => {
+    save();
+    show(reply.message, bubble).dataset.draft = reply.draft || "…";
+  };
+  const watch = setInterval(() => say(progress(reply)), 200);
+  reply.addEventListener("change", changed);
   try {
-    const drafter = new HashDrafter({ agreement: Number(agreement) });
-    phone = new Phone({ servers: servers.trim().split(/[\s,]+/), credential, drafter });
-    const reply = phone.ask({
-      prompt,
-      seed: shown.seed ? BigInt(shown.seed) : undefined,
-      maxTokens: Number(maxTokens),
-    });
-    shown.seed = String(reply.request.seed);
-    keep(shown);
-    watch = setInterval(() => (status.textContent = progress(phone, reply)), 100);
-    shown.outcome = await follow(reply, shown);
-  } catch (error) {
-    shown.outcome = `Failed: ${error.message}`;
+    await reply.whole();
+  } finally {
+    clearInterval(watch);
+    reply.removeEventListener("change", changed);
+    const { message } = reply;
+    // The cell allows no other function or arguments.
+    const results = message.calls.map((call) => ({ role: "tool", content: departures(JSON.parse(call.arguments)) }));
+    keep({ messages: [...tab.messages, message, ...results], running: null });
   }
-  clearInterval(watch);
-  phone?.close();
-  keep(shown);
-  status.textContent = shown.outcome;
-  askButton.disabled = false;
 }
 
-form.onsubmit = (event) => {
+async function answer(begin) {
+  try {
+    let [reply, tokens, accepted] = [null, 0, 0];
+    say("Answering…");
+    do {
+      await follow((reply = reply ? askModel() : begin()));
+      tokens += reply.tokens.length;
+      accepted += reply.accepted;
+    } while (reply.finish === "calls");
+    say(reply.finish === "cancelled" ? "Stopped." : `Done. This phone drafted ${accepted} of ${tokens} tokens.`);
+  } catch (error) {
+    say(`Failed: ${error.message}`);
+    if (error.code === "denied") keep({ setup: null });
+  }
+  showAll();
+}
+
+async function start(setup) {
+  for (const [name, value] of Object.entries(setup)) $("setup").elements[name].value = value;
+  client?.close();
+  client = null;
+  keep({ setup });
+  showAll();
+  say("Connecting…");
+  try {
+    client = await connect({ ...setup, drafter: { model: "model", none: null }[setup.drafter] });
+  } catch (error) {
+    say(`Failed: ${error.message}`);
+    keep({ setup: null });
+  }
+  showAll();
+  if (!client) return;
+  $("station").textContent = client.station;
+  say("");
+  client.prepare({ messages: [{ role: "system", content: SYSTEM }], ...LOOK_UP });
+  if (tab.running) answer(() => client.resume(tab.running.saved));
+}
+
+$("setup").onsubmit = (event) => {
   event.preventDefault();
-  const fields = Object.fromEntries(new FormData(form));
-  const shown = { fields, seed: fields.seed, tokens: [] };
-  restore(shown);
-  ask(shown);
+  start(Object.fromEntries(new FormData(event.target)));
 };
 
-const kept = JSON.parse(sessionStorage.getItem("shown"));
-if (kept) restore(kept);
-if (kept && !kept.outcome) ask(kept);
+$("ask").onsubmit = (event) => {
+  event.preventDefault();
+  if (!client || tab.running) return;
+  tab.messages.push({ role: "user", content: event.target.question.value });
+  event.target.reset();
+  answer(askModel);
+};
+
+$("restart").onclick = () => {
+  keep({ messages: [] });
+  say("");
+  showAll();
+};
+
+if (tab.setup) start(tab.setup);

@@ -1,4 +1,4 @@
 export { PhoneError } from "./error.js";
 export { HashDrafter, hashTarget } from "./hash.js";
 export { Phone } from "./phone.js";
-export { escapeText, fingerprintOf, markersOf, samplingNoise } from "./model.js";
+export { escapeText, fingerprintOf, markersOf, noiseAt, samplingNoise } from "./model.js";

@@ -3,6 +3,9 @@
 import { PhoneError } from "./error.js";
 import { isCount } from "./wire.js";
 
+export const MOST_BLOCKS = 255;
+export const MOST_PROMPT_BYTES = 131_072;
+
 // Half of a surrogate pair has no UTF-8 form.
 const isText = (value) => typeof value === "string" && !/\p{Surrogate}/u.test(value);
 const isWide = (value) => (Number.isSafeInteger(value) || typeof value === "bigint") && value >= 0 && value < 2n ** 64n;
@@ -10,12 +13,12 @@ const isStop = (value) => isText(value) && value !== "" && [...value].length <= 
 const isAddress = (value) => /^wss?:\/\//.test(value) && URL.canParse(value);
 const randomSeed = () => crypto.getRandomValues(new BigUint64Array(1))[0];
 
-function demand(holds, message) {
+export function demand(holds, message) {
   if (!holds) throw new PhoneError("bad_request", message);
 }
 
-export function checkToken(token) {
-  demand(isText(token) && token !== "", "credential must be a phone token or a name, or a function that gives one");
+export function checkToken(token, name = "credential") {
+  demand(isText(token) && token !== "", `${name} must be a phone token or a name, or a function that gives one`);
   return token;
 }
 
@@ -30,6 +33,13 @@ export function checkStation(servers, cell) {
   demand(isCount(cell), "cell must be a whole number");
 }
 
+export function checkStop(stop) {
+  demand(
+    Array.isArray(stop) && stop.length <= 8 && stop.every(isStop),
+    "stop must be a list of up to 8 strings, each of 1 to 64 characters",
+  );
+}
+
 /** The cell judges the values, and answers with an error. Only a wrong type or size would close the link. */
 function checkDecoding({ topP = 1, topK = 0, minTokens = 0, ignoreEos = false, grammar = "", ...rest }, text) {
   const [unknown] = Object.keys(rest);
@@ -39,7 +49,7 @@ function checkDecoding({ topP = 1, topK = 0, minTokens = 0, ignoreEos = false, g
   demand(typeof ignoreEos === "boolean", "ignoreEos must be true or false");
   demand(isText(grammar), "grammar must be well-formed text");
   demand(
-    new TextEncoder().encode(text + grammar).length <= 131072,
+    new TextEncoder().encode(text + grammar).length <= MOST_PROMPT_BYTES,
     "prompt must be at most 131,072 bytes, with its grammar",
   );
   return Object.freeze({ topP, topK, minTokens, ignoreEos, grammar });
@@ -60,18 +70,18 @@ export function checkRequest({
   demand(!unknown, `${unknown} is not one of prompt, prefix, seed, maxTokens, temperature, stop and decoding`);
   demand(isText(prompt), "prompt must be well-formed text");
   demand(
-    Array.isArray(prefix) && prefix.length <= 255 && prefix.every((block) => isText(block) && block !== ""),
+    Array.isArray(prefix) && prefix.length <= MOST_BLOCKS && prefix.every((block) => isText(block) && block !== ""),
     "prefix must be a list of up to 255 blocks of well-formed text, none of them empty",
   );
   const text = prefix.join("") + prompt;
-  demand(new TextEncoder().encode(text).length <= 131072, "prompt must be at most 131,072 bytes, with its prefix");
+  demand(
+    new TextEncoder().encode(text).length <= MOST_PROMPT_BYTES,
+    "prompt must be at most 131,072 bytes, with its prefix",
+  );
   demand(isWide(seed), "seed must be from 0 to 2^64 - 1, and a BigInt from 2^53 on");
   demand(isCount(maxTokens) && maxTokens >= 1 && maxTokens <= 8192, "maxTokens must be from 1 to 8,192");
   demand(Number.isFinite(temperature) && temperature >= 0 && temperature <= 10, "temperature must be from 0 to 10");
-  demand(
-    Array.isArray(stop) && stop.length <= 8 && stop.every(isStop),
-    "stop must be a list of up to 8 strings, each of 1 to 64 characters",
-  );
+  checkStop(stop);
   const request = { prompt, prefix: [...prefix], seed, maxTokens, temperature, stop: [...stop] };
   if (decoding) request.decoding = checkDecoding(decoding, text);
   // `text` is not enumerable, so that the request can be copied and asked again.

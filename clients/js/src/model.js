@@ -1,6 +1,5 @@
 // What an app with a real model must do just as the cell does. `tokenizer` is the model's tokenizer.json, parsed.
-
-const ESCAPE = "\ufdd0";
+import { Markers } from "./markers.js";
 
 /** The spellings that give a prompt its structure. `template` is the chat template. */
 export function markersOf(tokenizer, template = "") {
@@ -9,25 +8,9 @@ export function markersOf(tokenizer, template = "") {
   return tokenizer.added_tokens.filter(isMarker).map(({ content }) => content);
 }
 
-// A tokenizer may normalise text before it looks for markers. A needless escape changes no token.
-const fold = (char) =>
-  char
-    .normalize("NFKD")
-    .toLowerCase()
-    .replace(/\s/gu, " ")
-    .replace(/[\p{M}\p{Cc}\p{Cf}]/gu, "");
-
 /** A rider's text for a prompt, in which no marker counts as one. */
 export function escapeText(text, markers) {
-  const chars = [...text];
-  const folded = chars.map(fold);
-  const owners = folded.flatMap((part, index) => Array(part.length).fill(index));
-  const searched = folded.join("");
-  const starts = new Set();
-  for (const marker of markers.map((marker) => [...marker].map(fold).join("").trim()).filter(Boolean)) {
-    for (let at = searched.indexOf(marker); at >= 0; at = searched.indexOf(marker, at + 1)) starts.add(owners[at]);
-  }
-  return chars.map((char, index) => (starts.has(index) || char === ESCAPE ? ESCAPE + char : char)).join("");
+  return new Markers(markers.map((spelling) => ({ spelling, loose: true }))).escape(text);
 }
 
 /** For the phone's `tokenizer` option. */
@@ -62,16 +45,38 @@ function seedState(words) {
   return [0, 2, 4, 6].map((index) => draw(index) | (draw(index + 1) << 32n));
 }
 
-/** For each token id below `count`, what the cell adds to its logit at that position, once times the temperature. */
-export function samplingNoise(seed, position, count) {
+const MULTIPLIER = 0x2360ed051fc65da44385df649fccf645n;
+const wrap = (value) => BigInt.asUintN(128, value);
+
+/** PCG64 at a position of a reply: its state for token id 0, and what each step to the next id adds. */
+function generator(seed, position) {
   const [a, b, c, d] = seedState([position, Number(BigInt(seed) & 0xffffffffn), Number(BigInt(seed) >> 32n)]);
   const increment = (c << 65n) | (d << 1n) | 1n;
-  const step = (state) => BigInt.asUintN(128, state * 0x2360ed051fc65da44385df649fccf645n + increment);
-  let state = step(increment + ((a << 64n) | b));
-  return Float64Array.from({ length: count }, () => {
-    state = step(state);
-    const [bits, turn] = [BigInt.asUintN(64, (state >> 64n) ^ state), state >> 122n];
-    const drawn = BigInt.asUintN(64, (bits >> turn) | (bits << (64n - turn)));
-    return -Math.log(-Math.log((Number(drawn >> 12n) + 0.5) / 2 ** 52));
-  });
+  const step = (state) => wrap(state * MULTIPLIER + increment);
+  return { first: step(step(increment + ((a << 64n) | b))), increment, step };
+}
+
+function gumbel(state) {
+  const [bits, turn] = [BigInt.asUintN(64, (state >> 64n) ^ state), state >> 122n];
+  const drawn = BigInt.asUintN(64, (bits >> turn) | (bits << (64n - turn)));
+  return -Math.log(-Math.log((Number(drawn >> 12n) + 0.5) / 2 ** 52));
+}
+
+/** For each token id below `count`, what the cell adds to its logit at that position, once times the temperature. */
+export function samplingNoise(seed, position, count) {
+  let { first: state, step } = generator(seed, position);
+  return Float64Array.from({ length: count }, (_, id) => gumbel(id > 0 ? (state = step(state)) : state));
+}
+
+/** The same noise as a function of the id. It jumps there by doubling its stride, so a few ids cost little. */
+export function noiseAt(seed, position) {
+  const { first, increment } = generator(seed, position);
+  return (id) => {
+    let [state, times, plus] = [first, MULTIPLIER, increment];
+    for (let left = id; left > 0; left >>>= 1) {
+      if (left & 1) state = wrap(state * times + plus);
+      [times, plus] = [wrap(times * times), wrap(times * plus + plus)];
+    }
+    return gumbel(state);
+  };
 }

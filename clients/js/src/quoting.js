@@ -17,7 +17,7 @@ export function crc32(bytes) {
   return ~crc >>> 0;
 }
 
-function commonLength(one, other) {
+export function commonLength(one, other) {
   let length = 0;
   while (length < one.length && one[length] === other[length]) length++;
   return length;

@@ -59,6 +59,7 @@ const order = record(
 );
 const tokens = listOf(count);
 const texts = checked("a map of str", (value) => Object.values(value).every(str.read));
+const files = checked("a map of files", (value) => Object.values(value).every(([hash]) => str.read(hash)));
 
 const UPLINK = { share_bytes_s: count, overhead_bytes: count, packed_ms: count };
 
@@ -80,12 +81,18 @@ const MESSAGES = [
   [4, "Alive", { stamp: countOrNil, held_ms: count }, { lost: bool }],
   [5, "Leave", {}],
   [8, "Compose", { ticket: count, request, version: wide, passages: array }],
+  [9, "Find", { version: count, station: str, credential: str }],
   [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }, UPLINK, { relayed: bool }],
   [17, "Admit", { ticket: count, session: bin }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],
   [20, "Error", { ticket: count, code: str, message: str }],
   [24, "Prefixes", { version: wide, texts }],
+  [
+    25,
+    "Found",
+    { station: str, cell: count, servers: listOf(str), model: str, tokenizer: wide, context_tokens: count, files },
+  ],
 ].map(([tag, type, ...kinds]) => ({ tag, type, ...record(...kinds) }));
 
 const encoder = new Encoder({ useBigInt64: true });

@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import * as msgpack from "@msgpack/msgpack";
-import { escapeText, fingerprintOf, hashTarget, markersOf, samplingNoise } from "../src/index.js";
+import { escapeText, fingerprintOf, hashTarget, markersOf, noiseAt, samplingNoise } from "../src/index.js";
+import { NgramModel } from "../src/drafters/ngrams.js";
 import { decode, encode } from "../src/wire.js";
 import { fromJson, Script } from "./script.js";
 
@@ -47,7 +48,33 @@ for (const { seed, position, noise } of model.noise) {
   });
 }
 
+for (const { seed, position } of model.noise) {
+  test(`the noise of one id is that in the whole list, for seed ${seed}`, () => {
+    const [all, one] = [samplingNoise(BigInt(seed), position, 50_000), noiseAt(BigInt(seed), position)];
+    for (const id of [0, 1, 2, 3, 255, 32_768, 49_999]) assert.equal(one(id), all[id]);
+  });
+}
+
+const ngrams = read("ngrams.json");
+const table = Uint8Array.from(Buffer.from(ngrams.table, "hex")).buffer;
+
+for (const [number, { prompt, tokens, path, temperature, seed, guesses }] of ngrams.cases.entries()) {
+  test(`ngrams.json: case ${number}`, () => {
+    const drafter = new NgramModel(table);
+    drafter.begin(prompt, BigInt(seed), temperature);
+    const rounded = (pairs) => pairs.map(([id, confidence]) => [id, confidence.toFixed(9)]);
+    assert.deepEqual(rounded(drafter.guess(Int32Array.from([...tokens, ...path]))), rounded(guesses));
+    assert.equal(drafter.tokenizer, ngrams.tokenizer);
+  });
+}
+
+test("a table that is cut short is refused", () => {
+  for (const length of [0, 3, -1, -4]) assert.throws(() => new NgramModel(table.slice(0, length)), /not a whole table/);
+});
+
 // Every other file holds scripts, so a new one is run without being named here.
-for (const file of readdirSync(FOLDER).filter((name) => !["wire.json", "target.json", "model.json"].includes(name))) {
+for (const file of readdirSync(FOLDER).filter(
+  (name) => !["wire.json", "target.json", "model.json", "ngrams.json"].includes(name),
+)) {
   for (const [name, steps] of Object.entries(read(file))) test(`${file}: ${name}`, (t) => new Script(t).run(...steps));
 }

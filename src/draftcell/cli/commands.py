@@ -36,6 +36,7 @@ COMMANDS = {
         "conform": "Check that an engine's replies are exact.",
         "samples": "Make the file of sample replies that servers guess from.",
         "ngrams": "Make the small table that phones draft from, out of sample replies.",
+        "export-drafter": "Write a small model as a drafter for browsers.",
         "adopt-store": "Move the fleet to a new record store, after the old one was lost.",
         "secret": "Make the secret that signs tokens.",
         "token": "Print tokens for phones, operators and scrapers.",

@@ -151,6 +151,13 @@ def load_model(name: str, threads: int, *, exact: bool, context_tokens: int = 32
         return Model(name, threads, exact, context_tokens)
 
 
+def export_model(name: str) -> bytes:
+    with _loading(name, weights=True):
+        from draftcell.models.real.export import exported
+
+        return exported(name)
+
+
 @contextmanager
 def _loading(name: str, *, weights: bool) -> Iterator[None]:
     if "OMP_WAIT_POLICY" not in os.environ:

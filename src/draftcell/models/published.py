@@ -14,7 +14,7 @@ class ChatRules(msgspec.Struct):
     template: str | None  # in Jinja
     template_with_tools: str | None = None  # without one, tools are spelled out in plain turns
     variables: dict[str, Any] = {}  # that the templates may use
-    markers: list[dict[str, Any]] = []
+    markers: list[dict[str, Any]] | None = None  # None if the model knows no escapes
     opening: str = ""  # the spelling of the tokens that the tokenizer puts before a prompt
 
 

@@ -34,7 +34,7 @@ class RealText:
     takes_grammars = True
 
     def __init__(self, files: ModelFiles) -> None:
-        library = AutoTokenizer.from_pretrained(files.folder)
+        library = AutoTokenizer.from_pretrained(files.folder, trust_remote_code=False)
         if not isinstance(library, PreTrainedTokenizerFast):
             raise UserError(f"model {files.name}: its tokenizer must have a tokenizer.json")
         self._name = files.name

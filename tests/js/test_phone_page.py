@@ -1,10 +1,10 @@
-"""What a rider sees of the example page in Chromium, and what a page may do with the gateway."""
+"""What a rider sees of a page that uses only a `Phone` in Chromium, and what a page may do with the gateway."""
 
 import signal
 import subprocess
 
 import pytest
-from js.test_browser import PROMPT, page_url, target  # noqa: F401
+from js.test_browser import PROMPT, target
 from playwright.sync_api import expect, sync_playwright
 from real_fleet import real_fleet, riders, until
 from tools import need
@@ -17,7 +17,7 @@ expect.set_options(timeout=60_000)
 
 
 @pytest.fixture
-def page(page_url):  # noqa: F811
+def page(page_url):
     with sync_playwright() as driver:
         page = driver.chromium.launch(executable_path=need("chromium")).new_page(ignore_https_errors=True)
         errors = []

@@ -1,0 +1,53 @@
+// A chat as blocks, cut so that each turn's request begins with the blocks and the prompt of the turn before.
+import { PhoneError } from "../error.js";
+import { MOST_BLOCKS, MOST_PROMPT_BYTES } from "../limits.js";
+import { commonLength } from "../quoting.js";
+
+const sharedStart = (one, other) => one.slice(0, commonLength(one, other)).replace(/[\ud800-\udbff]$/, "");
+
+export class Blocks {
+  #text;
+  /** The last chat, and where its turns ended. Without it, every turn would render the chat once for each before it. */
+  #last = { said: [], cuts: [] };
+
+  constructor(text) {
+    this.#text = text;
+  }
+
+  /** The `prefix` and the `prompt` for the assistant's next turn. */
+  of(messages, tools) {
+    const whole = this.#text.prompt(messages, tools);
+    if (whole.length > MOST_PROMPT_BYTES) return { prefix: [], prompt: whole };
+    const cuts = new Set([this.#firstCut(messages, tools, whole)]);
+    const said = [tools, ...messages].map((each) => JSON.stringify(each));
+    const known = this.#last.cuts.slice(0, commonLength(said, this.#last.said));
+    const turns = [...messages.keys()].filter((place) => place > 0 && messages[place].role === "assistant");
+    for (const place of turns.slice(0, 2 * MOST_BLOCKS)) {
+      if (cuts.size >= MOST_BLOCKS) break;
+      known[place] ??= sharedStart(this.#rendered(messages.slice(0, place), tools), whole).length;
+      cuts.add(known[place]);
+    }
+    this.#last = { said, cuts: known };
+    const ends = [...cuts].filter((cut) => cut > 0 && cut < whole.length).sort((one, other) => one - other);
+    const prefix = [0, ...ends].map((start, index) => whole.slice(start, ends[index]));
+    return { prompt: prefix.pop(), prefix };
+  }
+
+  /** A cell may share the first block among riders, so it ends before anything that the rider said. */
+  #firstCut([{ role, content }], tools, whole) {
+    const lengthWith = (...start) => {
+      const chats = ["a", "b"].map((word) => this.#rendered([...start, { role: "user", content: word }], tools));
+      return chats.reduce(sharedStart, whole).length;
+    };
+    return (role === "system" && lengthWith({ role, content })) || lengthWith() || /^.?/su.exec(whole)[0].length;
+  }
+
+  #rendered(messages, tools) {
+    try {
+      return this.#text.prompt(messages, tools, { checked: false });
+    } catch (error) {
+      if (error instanceof PhoneError) return "";
+      throw error;
+    }
+  }
+}

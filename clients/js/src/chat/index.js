@@ -1,0 +1,2 @@
+export { PhoneError } from "../error.js";
+export { connect } from "./client.js";

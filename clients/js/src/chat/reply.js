@@ -1,0 +1,150 @@
+import { PhoneError } from "../error.js";
+import { readCalls } from "./calls.js";
+import { ReplyText } from "./stops.js";
+
+/** The assistant's next message, as it grows. It fires `change` when its text or its draft change, and when it ends. */
+export class ChatReply extends EventTarget {
+  #reply;
+  #how;
+  #text;
+  #replyText;
+  /** After a reload the cell sends the reply from its start, so these may be ahead of the phone's. */
+  #tokens = [];
+  #read;
+  #finish = null;
+  #error = null;
+
+  constructor(reply, text, { reading, structured, tokens = [] }, signal) {
+    super();
+    this.#reply = reply;
+    this.#how = { reading, structured };
+    this.#text = text;
+    this.#replyText = new ReplyText(text, reply.request.stop);
+    for (const token of tokens) this.#add(token);
+    this.#reread(null);
+    reply.addEventListener("change", () => this.#changed());
+    this.#follow(signal);
+  }
+
+  /** The final text so far, without any calls. It only ever grows. */
+  get text() {
+    return this.#read.content;
+  }
+
+  /** The drafter's guess at the text that follows. */
+  get draft() {
+    if (!this.#running || this.#reply.tokens.length !== this.#tokens.length) return "";
+    const guessed = this.#replyText.settled + this.#replyText.preview(this.#reply.draft);
+    return this.#readOf(guessed, null).content.slice(this.text.length);
+  }
+
+  /** For the conversation. It has `calls` only once the reply has finished with them. */
+  get message() {
+    return { role: "assistant", content: this.text, calls: this.#finish === "calls" ? this.#read.calls : [] };
+  }
+
+  /** "end", "calls", "length", "stop" or "cancelled"; null while the reply runs, and after an error. */
+  get finish() {
+    return this.#finish;
+  }
+
+  get tokens() {
+    return [...this.#tokens];
+  }
+
+  get accepted() {
+    return this.#reply.accepted;
+  }
+
+  get refusal() {
+    return this.#reply.refusal;
+  }
+
+  get drafterError() {
+    return this.#reply.drafterError;
+  }
+
+  /** Plain JSON, with which `client.resume` goes on after a reload. */
+  get saved() {
+    const { request } = this.#reply;
+    return { request: { ...request, seed: `${request.seed}` }, ...this.#how, tokens: this.tokens };
+  }
+
+  cancel() {
+    this.#reply.cancel();
+  }
+
+  /** The whole message. */
+  async whole() {
+    for await (const _ of this);
+    return this.message;
+  }
+
+  /** Gives the text from its start, piece by piece, and then throws if the reply failed. Leaving the loop cancels it. */
+  async *[Symbol.asyncIterator]() {
+    try {
+      for (let given = 0; given < this.text.length || this.#running;) {
+        if (given < this.text.length) yield this.text.slice(given, (given = this.text.length));
+        else await new Promise((wake) => this.addEventListener("change", wake, { once: true }));
+      }
+      if (this.#error) throw this.#error;
+    } finally {
+      this.cancel();
+    }
+  }
+
+  get #running() {
+    return !this.#finish && !this.#error;
+  }
+
+  async #follow(signal) {
+    const cancel = () => this.cancel();
+    signal?.addEventListener("abort", cancel);
+    if (signal?.aborted) cancel();
+    try {
+      let position = 0;
+      for await (const token of this.#reply) {
+        if (position === this.#tokens.length) this.#add(token);
+        if (token !== this.#tokens[position++]) {
+          throw new PhoneError("contradiction", "the cell's reply is not the one that was saved");
+        }
+        this.#reread(null);
+        if (this.#read.stopped) break;
+        this.#changed();
+      }
+      if (this.#reply.finish === "cancelled") signal?.throwIfAborted();
+      this.#finish = this.#read.stopped ? "stop" : this.#end(this.#reply.finish);
+    } catch (error) {
+      this.#error = error;
+    }
+    signal?.removeEventListener("abort", cancel);
+    this.#changed();
+  }
+
+  #end(finish) {
+    if (finish === "cancelled") return finish;
+    this.#replyText.end();
+    this.#reread(finish);
+    // The model's own stop strings end any reply, even inside a call or a JSON value, unless they spell its end token.
+    const atRest = this.#read.atRest || Object.values(this.#text.controls).includes(this.#tokens.at(-1));
+    if (finish === "length" || (finish === "stop" && this.#how.structured && !atRest)) return "length";
+    return this.#read.calls.length > 0 ? "calls" : finish;
+  }
+
+  #add(token) {
+    this.#tokens.push(token);
+    this.#replyText.add(token);
+  }
+
+  #reread(finish) {
+    this.#read = this.#readOf(this.#replyText.settled, finish);
+  }
+
+  #readOf(text, finish) {
+    return this.#how.reading ? readCalls(text, finish, this.#how.reading) : { content: text, calls: [] };
+  }
+
+  #changed() {
+    this.dispatchEvent(new Event("change"));
+  }
+}

@@ -1,0 +1,115 @@
+/** A token, or a function that gives the current one before each dial. */
+export type Credential = string | (() => string | Promise<string>);
+export type Seed = number | bigint;
+export type Finish = "end" | "length" | "stop" | "cancelled";
+export type WebSocketClass = new (url: string) => unknown;
+
+export interface Decoding {
+  topP?: number;
+  topK?: number;
+  minTokens?: number;
+  ignoreEos?: boolean;
+  /** In llguidance's Lark syntax. */
+  grammar?: string;
+}
+
+export interface Sampling {
+  /** Random by default. */
+  seed?: Seed;
+  /** 256 by default. */
+  maxTokens?: number;
+  temperature?: number;
+  stop?: readonly string[];
+  decoding?: Decoding;
+}
+
+export interface Ask extends Sampling {
+  prompt: string;
+  prefix?: readonly string[];
+}
+
+/** An ask with its defaults. `text` is its prefix and its prompt together. */
+export type Request = Readonly<Required<Omit<Ask, "decoding">> & Pick<Ask, "decoding"> & { text: string }>;
+
+export interface ChainDrafter {
+  tokenizer?: number;
+  /** The tokens that it expects after the reply's final `tokens`, until `signal` aborts. */
+  draft(request: Request, tokens: number[], signal: AbortSignal): AsyncIterator<number> | Iterator<number>;
+}
+
+export type Guess = readonly [id: number, confidence: number];
+
+export interface RankedDrafter {
+  tokenizer?: number;
+  /** What may follow the final `tokens` and the earlier guesses in `path`, the likeliest first. It may be empty. */
+  guess(request: Request, tokens: number[], path: number[], signal: AbortSignal): Guess[] | Promise<Guess[]>;
+}
+
+/** While it says that it is `loading`, it is not asked. */
+export type Drafter = (ChainDrafter | RankedDrafter) & { readonly loading?: boolean };
+
+export interface Cell {
+  servers: readonly string[];
+  cell: number;
+}
+
+export interface PhoneOptions {
+  servers: readonly string[];
+  cell?: number;
+  credential: Credential;
+  drafter?: Drafter | null;
+  tokenizer?: number;
+  decode?: ((tokens: number[]) => string) | null;
+  WebSocket?: WebSocketClass;
+}
+
+/** It fires `change` when its final part or its draft change, and when it ends. */
+export interface Progress extends EventTarget {
+  /** The final tokens so far. */
+  readonly tokens: number[];
+  /** How many of those this phone had sent as drafts. */
+  readonly accepted: number;
+  /** Why the cell has told the phone to wait. */
+  readonly refusal: string | null;
+  /** Set if the drafter has failed. The reply goes on without it. */
+  readonly drafterError: Error | null;
+  cancel(): void;
+}
+
+/** A loop over it gives each final token. Leaving the loop cancels it. */
+export interface Reply extends Progress, AsyncIterable<number> {
+  readonly request: Request;
+  readonly draft: number[];
+  readonly finish: Finish | null;
+}
+
+/** Takes prompts and gives token ids, one reply at a time. */
+export class Phone {
+  constructor(options: PhoneOptions);
+  readonly primary: string | null;
+  /** While there is no primary, why not, if any server has said. */
+  readonly trouble: string | null;
+  ask(request: Ask): Reply;
+  /** The operator's system prompts, by name. */
+  prefixes(): Promise<Record<string, string>>;
+  move(to: Cell): void;
+  close(): void;
+}
+
+export class PhoneError extends Error {
+  constructor(code: string, message: string, options?: { cause?: unknown });
+  readonly code: string;
+}
+
+export class HashDrafter implements ChainDrafter {
+  constructor(options?: { agreement?: number; tokensPerSecond?: number; modelSeed?: number });
+  tokenizer: number;
+  draft(request: Request, tokens: number[], signal: AbortSignal): AsyncGenerator<number>;
+}
+
+export function hashTarget(request: Ask & { seed: Seed; maxTokens: number }, modelSeed?: number): Promise<number[]>;
+export function markersOf(tokenizerJson: object, template?: string): string[];
+export function escapeText(text: string, markers: readonly string[]): string;
+export function fingerprintOf(tokenizerJson: object): Promise<number>;
+export function samplingNoise(seed: Seed, position: number, count: number): Float64Array;
+export function noiseAt(seed: Seed, position: number): (id: number) => number;
