@@ -3,11 +3,14 @@
 - Overdue: the disks that it has met saw the retention pass since the session was last used. Or else, whatever they
   saw, the cell has run for two retentions since it was last founded or recovered.
 - Revived: those disks saw the cell go on without the session, and nobody has asked for it since.
+
+A request may have been made on two forks of the cell's history. Each then has a copy with an age of its own, so all
+this must hold for every run, between one recovery and the next, in which the session was shown.
 """
 
 from collections import defaultdict
 from collections.abc import Container
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
@@ -26,7 +29,7 @@ class Life:
 
     first_run: int  # how many recoveries had come before it
     last_run: int = 0  # and before its last use
-    shown: int | None = None
+    shown: dict[int, int] = field(default_factory=dict)  # last, in each run
     used_at: float | None = None  # by the world's clock, for as long as it may have a seat
     idle: int = 0
     gone: int | None = None
@@ -48,34 +51,35 @@ class Expiry:
                 life.idle, life.last_run = served.next_slot(cell), len(self._trial.watch.recoveries[cell])
                 if min(now - life.used_at, served.spell_s(cell)) > SEATED_S:
                     life.used_at = None
-            if life.shown is None:
+            if not life.shown or (session not in held and life.gone is not None):
                 continue
+            runs = [memory.through(slot) for slot in life.shown.values()]
             was_overdue, life.overdue = life.overdue, False
             if session in held:
-                what, pasts = f"{primary} serves cell {cell} with session {session.hex()}", memory.through(life.shown)
-                if self._revived(cell, life, pasts):
+                what = f"{primary} serves cell {cell} with session {session.hex()}"
+                if all(self._saw_it_gone(cell, life, pasts) for pasts in runs):
                     self._trial.fail(Harm.REVIVED, f"{what}, which had expired")
-                life.overdue = self._overdue(cell, session, life, pasts)
+                life.gone, life.overdue = None, self._overdue(cell, session, life, runs)
                 if life.overdue and was_overdue:
                     age_s = served.steady_s(cell, life.idle)
                     self._trial.fail(Harm.OVERDUE, f"{what}, which nobody has used in {age_s:.0f} s of service")
-            elif life.gone is None and memory.through(life.shown) and session not in self._trial.erased:
+            elif all(runs) and session not in self._trial.erased:
                 life.gone = served.next_slot(cell)
 
-    def _revived(self, cell: int, life: Life, pasts: list[int]) -> bool:
+    def _saw_it_gone(self, cell: int, life: Life, pasts: list[int]) -> bool:
         """A primary may expire a session, and die before any other server hears."""
         if (gone := life.gone) is None:
             return False
         return any(past >> gone & 1 and self._served.steady_s(cell, gone, past) > EXPIRY_MARGIN_S for past in pasts)
 
-    def _overdue(self, cell: int, session: bytes, life: Life, pasts: list[int]) -> bool:
+    def _overdue(self, cell: int, session: bytes, life: Life, runs: list[list[int]]) -> bool:
         trial, served = self._trial, self._served
         due_s, recoveries = trial.fleet.retention_s * SLACK + EXPIRY_MARGIN_S, trial.watch.recoveries[cell]
         if served.steady_s(cell, life.idle) <= due_s:
             return False
         if served.steady_s(cell, max(recoveries, default=0)) > 2 * due_s:
             return True
-        if not any(served.steady_s(cell, life.idle, past) > due_s for past in pasts):
+        if not all(any(served.steady_s(cell, life.idle, past) > due_s for past in pasts) for pasts in runs):
             trial.excused[Excuse.TIME_FORGOTTEN].add(session)
         elif life.first_run < life.last_run < len(recoveries):
             trial.excused[Excuse.USED_IN_TWO_RUNS].add(session)
@@ -84,7 +88,8 @@ class Expiry:
         return False
 
     def _shown(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
-        self._used(hello.cell, session).shown = self._served.next_slot(hello.cell)
+        run = len(self._trial.watch.recoveries[hello.cell])
+        self._used(hello.cell, session).shown[run] = self._served.next_slot(hello.cell)
 
     def _used(self, cell: int, session: bytes) -> Life:
         lives = self._lives[cell]

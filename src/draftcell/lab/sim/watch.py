@@ -182,7 +182,8 @@ class Watch:
             self._fail(f"the record of cell {cell} went from epoch {before.epoch} to {record.epoch}")
         if self._cluster.store.tampered and self._forgotten(cell, record):
             del self._leaders[cell, record.epoch]
-        if record.quorum and self._served.next_slot(cell) not in self.recoveries[cell][-1:]:
+        anew = record.quorum or before is None or record.primary not in (before.primary, *before.backers)
+        if anew and self._served.next_slot(cell) not in self.recoveries[cell][-1:]:
             self.recoveries[cell].append(self._served.next_slot(cell))
         older = before is not None and before.newer_than(record) and self._cluster.store.tampered
         if before is not None and older and self._outdated(cell, record, before):
