@@ -3,10 +3,10 @@
 import re
 from ipaddress import IPv6Address
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeVar
 
 from msgspec import Meta, Struct, field
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from draftcell.errors import UserError
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_NAMED_BYTES, MAX_PROMPT_BYTES, MAX_STATION_CHARS
@@ -46,6 +46,10 @@ Milliseconds = Annotated[float, Meta(ge=0, le=60_000)]
 Jitter = Annotated[float, Meta(ge=0, le=10)]  # a batch takes up to this fraction longer
 TokenLimit = Annotated[int, Meta(ge=1, le=2**31)]
 BatchTokens = Annotated[int, Meta(ge=2, le=2**31)]  # a sequence takes one, so one alone could never prefill
+BatchSize = Annotated[int, Meta(ge=1, le=1024)]
+Threads = Annotated[int, Meta(ge=1, le=256)]
+CacheSize = Annotated[int, Meta(ge=1, le=1_000_000)]
+Verifier = TypeVar("Verifier", bound=Struct)
 LEAST_FLOOR_TOKENS_S = 2.0
 PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "tetris", "naive", "verifier-only"]
 
@@ -56,7 +60,7 @@ class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_
 
 class ModelSettings(Table, frozen=True, kw_only=True):
     name: Annotated[str, Meta(min_length=1, description="a model name or folder")] = "hash"  # or from Hugging Face
-    max_batch: Annotated[int, Meta(ge=1, le=1024)] = 64
+    max_batch: BatchSize = 64
     seed: Annotated[int, Meta(ge=0)] = 1  # this and the costs are the stand-in's
     replies: FileName | None = None  # recorded text, which it replays in place of the hash
     fixed_ms: Milliseconds = 30.0
@@ -66,9 +70,32 @@ class ModelSettings(Table, frozen=True, kw_only=True):
     jitter: Jitter = 0.0
     max_batch_tokens: BatchTokens | None = None  # sequences, drafted tokens and prefilled tokens together
     cache_tokens: TokenLimit | None = None
-    threads: Annotated[int, Meta(ge=1, le=256)] = 8  # this and the rest are a real model's
+    threads: Threads = 8  # this and the rest are a real model's
     context_tokens: Annotated[int, Meta(ge=16, le=32_768)] = 8192  # prompt and reply together
-    cache_mb: Annotated[int, Meta(ge=1, le=1_000_000)] = 4096
+    cache_mb: CacheSize = 4096
+
+
+class OwnVerifier(Table, frozen=True, kw_only=True):
+    """Where one server's verifier differs from `[model]`. None of these can change a reply."""
+
+    max_batch: BatchSize | None = None
+    fixed_ms: Milliseconds | None = None
+    per_sequence_ms: Milliseconds | None = None
+    per_token_ms: Milliseconds | None = None
+    prefill_token_ms: Milliseconds | None = None
+    jitter: Jitter | None = None
+    max_batch_tokens: BatchTokens | None = None
+    cache_tokens: TokenLimit | None = None
+    threads: Threads | None = None
+    cache_mb: CacheSize | None = None
+
+    def over(self, usual: Verifier) -> Verifier:
+        given = {key: value for key, value in asdict(self).items() if value is not None and hasattr(usual, key)}
+        return replace(usual, **given)
+
+    def check(self, key: str, usual_prefill_token_ms: float) -> None:
+        if self.prefill_token_ms is not None and bool(self.prefill_token_ms) != bool(usual_prefill_token_ms):
+            raise ValueError(f"{key}.prefill_token_ms: must be 0 on every server or on none, as above 0 means a cache")
 
 
 class ControlSettings(Table, frozen=True, kw_only=True):
@@ -142,6 +169,7 @@ class ServerSettings(Table, frozen=True, kw_only=True):
     peer_port: Port = 7401  # for other servers
     admin_port: Port = 7402  # HTTP
     url: PhoneUrl | None = None  # where phones reach it, if not at its host and port
+    verifier: OwnVerifier = OwnVerifier()
 
     def __post_init__(self) -> None:
         if ":" in self.host:
@@ -201,6 +229,8 @@ class Fleet(Table, frozen=True, kw_only=True):
         names = [server.name for server in self.servers]
         if len(set(names)) < len(names):
             raise ValueError("servers: each needs a name of its own")
+        for index, server in enumerate(self.servers):
+            server.verifier.check(f"servers[{index}].verifier", self.model.prefill_token_ms)
         if self.other_secret_files and self.secret_file is None:
             raise ValueError("other_secret_files: needs secret_file")
         if self.riders and self.secret_file is None:
@@ -224,6 +254,9 @@ class Fleet(Table, frozen=True, kw_only=True):
 
     def server(self, name: str) -> ServerSettings | None:
         return next((server for server in self.servers if server.name == name), None)
+
+    def model_of(self, name: str) -> ModelSettings:
+        return server.verifier.over(self.model) if (server := self.server(name)) else self.model
 
     def url(self, address: str, scheme: Literal["ws", "http"] = "ws") -> str:
         return f"{scheme}{'s' if self.tls else ''}://{address}"

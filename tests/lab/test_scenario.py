@@ -28,7 +28,9 @@ def test_a_packaged_scenario_survives_being_handed_to_the_phones(name, tmp_path)
     scenario = load_scenario(name)
     write_toml(tmp_path / "copy.toml", scenario)
     assert load_scenario(tmp_path / "copy.toml") == scenario
-    assert [cell.home for cell in fleet_for(scenario, ControlSettings()).cells] == [f"s{k}" for k in scenario.cells]
+    stationed = {cell: station.server for station in scenario.stations for cell in station.cells}
+    homes = [f"s{stationed.get(cell, cell)}" for cell in scenario.cells]
+    assert [cell.home for cell in fleet_for(scenario, ControlSettings()).cells] == homes
 
 
 @pytest.mark.parametrize(
@@ -63,6 +65,23 @@ def test_a_packaged_scenario_survives_being_handed_to_the_phones(name, tmp_path)
         ('"primary"', '"s0"', 'faults[0].target: must be one of "primary", "standby"'),
         ("at_s = 15", "at_s = 30", "faults[0].at_s: must be less than duration_s"),
         ("at_s = 15", "at_s = 15\ncell = 1", "faults[0].cell: must be a cell with phones, one of [0]"),
+        ("at_s = 15", "at_s = 15\nservers = [3]", "faults[0].servers: each must be from 0 to 2"),
+        ("at_s = 15", "at_s = 15\nservers = []", "faults[0].servers: must be a list of at least 1"),
+        ("at_s = 15", "at_s = 15\nservers = [1, 1]", "faults[0]: servers: names one twice"),
+        ('"primary"', '"standby"\nservers = [1]', "faults[0]: servers: give these, or else target and cell"),
+        ('"kill"', '"drop_phones"\nservers = [1]', "servers: drop_phones is not a fault of servers"),
+        ('"kill"', '"backhaul_cut"', 'faults[0].kind: must be one of "'),
+        ("seed = 1", "seed = 1\nstations = [{server = 3}]", "stations[0].server: must be from 0 to 2"),
+        ("seed = 1", "seed = 1\nstations = [{server = 1}, {server = 1}]", "stations[1].server: an earlier station"),
+        ("seed = 1", "seed = 1\nstations = [{server = 0, cells = [5]}, {server = 1, cells = [5]}]", "of cell 5 too"),
+        ("seed = 1", "seed = 1\nstations = [{server = 0, site_disk = true}]", "stations[0].site_disk: unknown key"),
+        ("seed = 1", "seed = 1\nstations = [{server = 0, verifier.max_batch = 0}]", "verifier.max_batch: must be"),
+        ("seed = 1", "seed = 1\nstations = [{server = 0, verifier.threads = 2}]", "are for real models"),
+        (
+            "seed = 1",
+            "seed = 1\nstations = [{server = 0, verifier.prefill_token_ms = 1}]",
+            "on every server or on none",
+        ),
     ],
 )
 def test_a_bad_scenario_gets_one_line_with_the_file_the_key_and_the_rule(load, old, new, complaint):

@@ -169,13 +169,13 @@ def test_replies_begun_on_old_disks_outlive_the_later_clock_of_the_good_ones(lat
 @pytest.mark.parametrize("outdated", ["s0", "s2"])
 def test_an_outdated_server_restarts_alone_and_the_others_follow(outdated, missed_s):
     sim = shared(running, for_s=8)
-    start_outdated = sim.faults.inject("rollback", sim.machines[outdated])
+    repair = sim.faults.inject("rollback", sim.machines[outdated])
     sim.run_for(missed_s)
-    sim.faults.inject("power_cut")
-    start_others = [sim.faults.kill(machine) for name, machine in sim.machines.items() if name != outdated]
-    start_outdated()
+    starts = cut_power(sim)
+    repair()
+    starts.pop(outdated)()
     assert not flowing(sim, 6)
-    for start in start_others:
+    for start in starts.values():
         start()
     assert flowing(sim, 3) == EVERYONE
     sim.conclude(waits_from_s=sim.now_s)

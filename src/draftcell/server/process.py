@@ -144,7 +144,7 @@ async def _build_node(
     ending: asyncio.Event,
 ) -> tuple[Node, Store, Binding]:
     trial = TrialRecord(launch.data)
-    verifier = await trial.load_verifier(fleet.model, clock, launch.name)
+    verifier = await trial.load_verifier(fleet.model_of(launch.name), clock, launch.name)
     store = open_store(fleet.records)
     binding = Binding(store, fleet, launch.data, verifier.fingerprint)
     records = CellRecords(store, binding)

@@ -41,7 +41,7 @@ class Reloader:
         self._provider = provider
         self._started_with = node.resources.fleet
         (self._me,) = [server for server in self._started_with.servers if server.name == node.me.name]
-        self._own_keys = (*PORTS, "host") if listens_on_host else PORTS
+        self._own_keys = (*PORTS, "verifier", "host") if listens_on_host else (*PORTS, "verifier")
 
     async def reload(self) -> str:
         """Returns what applies only later, if anything does."""

@@ -28,7 +28,7 @@ def audit_tokens(path: Path, scenario: Scenario) -> Verdicts:
 def audit_caches(path: Path, scenario: Scenario) -> tuple[Verdicts, dict[str, int]]:
     """Every batch against its verifier's cache. Also gives how far each session's checks came."""
     verdicts, replies = Verdicts(), dict[str, Reply]()
-    caches = Caches(verdicts, scenario.verifier, replies)
+    caches = Caches(verdicts, scenario.verifiers, replies)
     for event in events.read_history(path) if scenario.verifier.prefill_token_ms else ():
         match event:
             case events.Batch():

@@ -2,6 +2,7 @@
 
 import heapq
 from collections import deque
+from collections.abc import Mapping
 from math import inf, sqrt
 
 from draftcell.lab.check.events import Batch, BatchJob
@@ -15,25 +16,25 @@ JITTER_DEVIATIONS = 6  # by which the mean of the draws may fall short
 class Batches:
     """Yield is added up over the fleet, since a lender's or an heir's batches serve several cells."""
 
-    def __init__(self, verdicts: Verdicts, model: VerifierSpec, clock_slack_s: float) -> None:
+    def __init__(self, verdicts: Verdicts, models: Mapping[int, VerifierSpec], clock_slack_s: float) -> None:
         self._verdicts = verdicts
-        self._model = model
+        self._models = models
         self._slack_s = clock_slack_s
         self._busy_until_s: dict[int, float] = {}
         self._running: list[tuple[float, int]] = []  # each batch's end and the most that it can yield
         self._unspent = 0
         self._owed: deque[tuple[float, int]] = deque()  # tokens seen first, which a skewed clock may yet explain
-        self._stretches: list[float] = []  # with jitter, each batch's time over its cost
+        self._draws: list[float] = []  # with jitter, the part of it that each batch took
         self.most_tokens = 0
 
     def add(self, batch: Batch) -> None:
-        model, name = self._model, f"a batch on server {batch.server}"
+        model, name = self._models[batch.server], f"a batch on server {batch.server}"
         tokens = batch.sequences + batch.drafted
         prefilled = batch.prefilled
         cost_ms = model.fixed_ms + model.per_sequence_ms * batch.sequences + model.per_token_ms * tokens
         cost_s = (cost_ms + model.prefill_token_ms * prefilled) / 1000
         if model.jitter and cost_s:
-            self._stretches.append((batch.end - batch.t + ROUNDING_S) / cost_s)
+            self._draws.append(((batch.end - batch.t + ROUNDING_S) / cost_s - 1) / model.jitter)
         if model.max_batch_tokens is not None and tokens + prefilled > model.max_batch_tokens:
             self._verdicts.broken("bench", batch.t, f"{name} held {tokens + prefilled} tokens, over the limit")
         if not 1 <= batch.sequences <= model.max_batch or batch.drafted < 0:
@@ -52,12 +53,9 @@ class Batches:
 
     def finish(self, t: float) -> None:
         self.settle(inf)
-        if count := len(self._stretches):
-            least = 1 + self._model.jitter * (1 / 2 - JITTER_DEVIATIONS / sqrt(12 * count))
-            if (mean := sum(self._stretches) / count) < least:
-                self._verdicts.broken(
-                    "bench", t, f"batches took {mean:.3f} times their cost, too little for the jitter"
-                )
+        count = len(self._draws)
+        if count and (mean := sum(self._draws) / count) < 1 / 2 - JITTER_DEVIATIONS / sqrt(12 * count):
+            self._verdicts.broken("bench", t, f"batches took {mean:.3f} of their extra time, too little for the jitter")
 
     def spend(self, t: float, tokens: int) -> None:
         """A phone was shown this many new tokens."""

@@ -8,13 +8,11 @@ from collections import defaultdict
 from collections.abc import Mapping
 from itertools import accumulate
 
-from draftcell.lab.check.events import Batch, Fault, Prefix, Repair
+from draftcell.lab.check.events import KILLS, Batch, Fault, Prefix, Repair
 from draftcell.lab.check.replies import Reply, text_tokens
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import VerifierSpec
 
-KILLS_ALL = ("power_cut", "blackout")
-KILLS = ("kill", "power_loss", "wipe", "rollback", "corrupt", *KILLS_ALL)
 DIES_WITHIN_S = 0.25
 
 
@@ -57,10 +55,10 @@ class _Process:
 class Caches:
     """Owns what each verifier process could hold, and the prefixes that the history has declared."""
 
-    def __init__(self, verdicts: Verdicts, model: VerifierSpec, replies: Mapping[str, Reply]) -> None:
+    def __init__(self, verdicts: Verdicts, models: Mapping[int, VerifierSpec], replies: Mapping[str, Reply]) -> None:
         self.prefixes: dict[str, str] = {}
         self._verdicts = verdicts
-        self._limit = model.cache_tokens
+        self._models = models
         self._replies = replies
         self._processes: defaultdict[int, _Process] = defaultdict(_Process)
         self._killed_s: dict[int, float] = {}
@@ -71,12 +69,12 @@ class Caches:
 
     def fault(self, fault: Fault) -> None:
         if fault.kind in KILLS:
-            servers = [server for server in self._processes if fault.kind in KILLS_ALL or server == fault.server]
+            servers = [server for server in self._processes if fault.befalls(server)]
             self._killed_s |= dict.fromkeys(servers, fault.t)
 
     def repair(self, repair: Repair) -> None:
         for server, killed_s in list(self._killed_s.items()):
-            if repair.kind in KILLS_ALL or (repair.kind in KILLS and server == repair.server):
+            if repair.kind in KILLS and repair.befalls(server):
                 del self._killed_s[server]
                 # With overlapping faults, a new process may be at work already.
                 if self._processes[server].batches[-1][0] <= killed_s + DIES_WITHIN_S:
@@ -88,8 +86,8 @@ class Caches:
             return
         process = self._processes[batch.server]
         before = process.batches[-1][1] if process.batches else 0
-        if self._limit is not None and batch.cached > self._limit:
-            self._broken(batch, f"left {batch.cached} tokens in a cache of {self._limit}")
+        if (limit := self._models[batch.server].cache_tokens) is not None and batch.cached > limit:
+            self._broken(batch, f"left {batch.cached} tokens in a cache of {limit}")
         if batch.cached > before + sum(job.prefilled + job.yielded for job in batch.jobs):
             self._broken(batch, f"left {batch.cached} tokens in the cache, more than it found or added")
         process.batches.append((batch.t, batch.cached))

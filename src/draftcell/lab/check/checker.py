@@ -10,6 +10,7 @@ from draftcell.lab.check import events
 from draftcell.lab.check.audits import audit_caches, audit_tokens
 from draftcell.lab.check.batches import Batches
 from draftcell.lab.check.caches import Caches
+from draftcell.lab.check.darkness import FirstWait, dark_spells
 from draftcell.lab.check.primaries import Primaries
 from draftcell.lab.check.replies import Reply, check_ack, check_saved, check_stored, count_ack, open_reply
 from draftcell.lab.check.shares import ShareTables
@@ -42,9 +43,9 @@ class Checker:
         self._served_cells: set[int] = set()
         self.loads: list[events.Load] = []
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
-        self._batches = Batches(self.verdicts, scenario.verifier, clock_slack_s)
+        self._batches = Batches(self.verdicts, scenario.verifiers, clock_slack_s)
         self._has_cache = scenario.verifier.prefill_token_ms > 0
-        self._caches = Caches(self.verdicts, scenario.verifier, self.replies)
+        self._caches = Caches(self.verdicts, scenario.verifiers, self.replies)
         self._primaries = Primaries(self.verdicts, self.waits, scenario.lend, self.replies)
         self._waiting: dict[int, Reply] = {}  # by phone, the admitted reply that has not ended
         self._latest: dict[int, Reply] = {}  # by phone
@@ -144,7 +145,20 @@ class Checker:
             self.verdicts.broken("bench", end_s, "more tokens are stored than the batches could yield")
         for gap in self._gaps():
             self.verdicts.broken("bench", end_s, gap)
+        if any(fault.servers for fault in self.scenario.faults):
+            for cell, since_s, t in dark_spells(self.answered(), self.unanswered(), self.waits):
+                what = f"cell {cell} was dark: for {t - since_s:.1f} s, somebody waited and no new request got a token"
+                self.verdicts.broken("resume", t, what)
         return self.verdicts
+
+    def answered(self) -> list[FirstWait]:
+        return [(cell, *span) for cell, spans in self.tally.first_tokens_s.items() for span in spans]
+
+    def unanswered(self) -> list[FirstWait]:
+        """Each such request waited until its phone left or the run ended."""
+        left_s, end_s = self.tally.left_s, self.scenario.duration_s
+        replies = (reply for reply in self.replies.values() if not reply.shown)
+        return [(reply.cell, reply.asked_s, min(left_s.get(reply.phone, inf), end_s)) for reply in replies]
 
     def _kept_until_s(self, reply: Reply) -> float:
         """Retention runs from the last save, and its ack may have taken a whole failover to arrive."""
@@ -165,9 +179,11 @@ class Checker:
             yield f"the shaper of cell {cell} never applied a share"
         if not any(reply.stored for reply in self.replies.values()):
             yield "no stored tokens were read back"
-        planned = Counter((str(fault.kind), fault.cell) for fault in self.scenario.faults)
-        for kind, cell in planned - Counter((outage.fault.kind, outage.fault.cell) for outage in self.waits.outages):
-            yield f"a {kind} fault of cell {cell} never happened"
+        planned = Counter((str(fault.kind), fault.servers or fault.cell) for fault in self.scenario.faults)
+        happened = Counter((each.fault.kind, each.fault.servers or each.fault.cell) for each in self.waits.outages)
+        for kind, place in (each for each, count in planned.items() if count > happened[each]):
+            where = f"servers {list(place)}" if isinstance(place, tuple) else f"cell {place}"
+            yield f"a {kind} fault of {where} never happened"
 
     def _reply(self, event: events.Admit | events.Refuse | events.Ack) -> Reply | None:
         reply = self.replies.get(event.session)

@@ -9,6 +9,9 @@ from msgspec import Meta, Struct
 
 from draftcell.errors import UserError
 
+KILLS_ALL = ("power_cut", "blackout")
+KILLS = ("kill", "power_loss", "wipe", "rollback", "corrupt", *KILLS_ALL)
+
 
 class Base(Struct, tag_field="event", tag=str.lower, gc=False):
     t: float
@@ -85,19 +88,30 @@ class Batch(Base):
         return sum(job.prefilled for job in self.jobs or ())
 
 
-class Fault(Base):
+class Change(Base):
+    """Of a cell's primary or standby, or else of exactly those `servers`."""
+
     kind: str
-    target: str
-    cell: int
+    target: str = ""
+    cell: int | None = None
     server: int | None = None
-    leads: list[int] = []  # the cells whose primary the server was at that moment
+    leads: list[int] = []  # for a fault, the cells whose primary it struck
+    servers: tuple[int, ...] = ()
+
+    def __post_init__(self) -> None:
+        if not self.servers and (self.cell is None or not self.target):
+            raise ValueError("a fault or a repair needs `target` and `cell`, or else `servers`")
+
+    def befalls(self, server: int) -> bool:
+        return server == self.server or server in self.servers or (self.kind in KILLS_ALL and not self.servers)
 
 
-class Repair(Base):
-    kind: str
-    target: str
-    cell: int
-    server: int | None = None
+class Fault(Change):
+    pass
+
+
+class Repair(Change):
+    pass
 
 
 class Read(Base):

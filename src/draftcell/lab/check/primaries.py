@@ -4,8 +4,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Mapping
 from math import inf
 
-from draftcell.lab.check.caches import KILLS
-from draftcell.lab.check.events import Batch, Shares
+from draftcell.lab.check.events import KILLS, Batch, Shares
 from draftcell.lab.check.replies import Reply
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.check.waits import RESUME_WITHIN_S, Waits
@@ -95,6 +94,6 @@ class Primaries:
         return batch.t <= self._waits.from_s or any(
             batch.t <= outage.repaired_s + RESUME_WITHIN_S
             and outage.fault.kind not in (*KILLS, "drain")
-            and (outage.fault.kind != "pause" or outage.fault.server == batch.server)
+            and (outage.fault.kind != "pause" or outage.fault.befalls(batch.server))
             for outage in self._waits.outages
         )

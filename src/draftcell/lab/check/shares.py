@@ -49,7 +49,7 @@ class ShareTables:
 
     def repair(self, repair: Repair) -> None:
         """Phones that may have lost their seats, and those of a shaper that knows nothing, have 5 s to resume."""
-        if repair.kind not in CUTS_PHONES:
+        if repair.kind not in CUTS_PHONES or repair.cell is None:
             return
         cell, t = repair.cell, repair.t
         down_s, restarted = t - self._waits.cut_off_s(cell, t), repair.kind == "restart_shaper"

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from draftcell.lab.check.events import Fault, Repair
+from draftcell.lab.check.events import KILLS_ALL, Fault, Repair
 from draftcell.lab.check.replies import Reply
 from draftcell.lab.check.verdicts import Verdicts
 
@@ -55,6 +55,11 @@ class Stroke(NamedTuple):
     outage: Outage
     earns_time: bool
     epoch: int  # the cell's at the fault
+    powered: bool = False  # other servers lost their power, so its time counts from the fault
+
+    @property
+    def counted_from_s(self) -> float:
+        return self.outage.fault.t if self.powered else self.outage.counted_from_s
 
 
 class Waits:
@@ -78,15 +83,16 @@ class Waits:
     def fault(self, fault: Fault) -> None:
         outage = Outage(fault, inf if fault.kind in FROM_REPAIR else fault.t)
         self.outages.append(outage)
-        others = self._cells if fault.kind in ("power_cut", "blackout") else fault.leads
-        for cell in {fault.cell, *others}:
+        others = self._cells if fault.kind in KILLS_ALL else fault.leads
+        for cell in others if fault.cell is None else {fault.cell, *others}:
             earns_time = outage.earns_time or (cell in others and fault.kind not in HARMLESS)
-            self._by_cell[cell].append(Stroke(outage, earns_time, self._epochs.get(cell, 0)))
+            powered = bool(fault.servers) and cell not in fault.leads
+            self._by_cell[cell].append(Stroke(outage, earns_time, self._epochs.get(cell, 0), powered))
 
     def repair(self, repair: Repair) -> None:
         for outage in self.outages:
             fault = outage.fault
-            same = fault.kind in FROM_REPAIR or (fault.server == repair.server)
+            same = fault.servers == repair.servers and (fault.kind in FROM_REPAIR or fault.server == repair.server)
             if outage.repaired_s == inf and (fault.kind, fault.cell) == (repair.kind, repair.cell) and same:
                 outage.repaired_s = repair.t
                 outage.counted_from_s = min(outage.counted_from_s, repair.t)
@@ -94,8 +100,13 @@ class Waits:
 
     def cut_off_s(self, cell: int, t: float) -> float:
         """For how long the cell's phones have been dropped by faults that are not yet repaired."""
-        faults = (outage.fault for outage, _, _ in self._by_cell[cell] if outage.repaired_s == inf)
+        faults = (outage.fault for outage, *_ in self._by_cell[cell] if outage.repaired_s == inf)
         return max((t - fault.t for fault in faults if fault.kind in CUTS_PHONES), default=0)
+
+    def powered_s(self, cell: int, t: float) -> float:
+        """The last moment before then, or repair after it, from which the cell had time to resume."""
+        strokes = (each for each in self._by_cell[cell] if each.earns_time and not each.powered)
+        return max((each.counted_from_s for each in strokes if each.outage.fault.t < t), default=-inf)
 
     def served(self, cell: int, epoch: int) -> None:
         """A primary of this epoch was seen at work. The first new one after a fault of the primary is its takeover."""
@@ -103,7 +114,7 @@ class Waits:
             return
         self._epochs[cell] = epoch
         if last:
-            struck = any(stroke.earns_time and stroke.epoch == last for stroke in self._by_cell[cell])
+            struck = any(each.earns_time and not each.powered and each.epoch == last for each in self._by_cell[cell])
             (self.takeovers if struck else self.handovers)[cell] += 1
 
     def judge(self, reply: Reply, end_s: float, epoch: int = 0) -> None:
@@ -115,19 +126,20 @@ class Waits:
             if start_s <= moved_s + IN_FLIGHT_S:
                 excuses.append((moved_s, moved_s))
                 excuses += [
-                    (outage.fault.t - slack_s, outage.counted_from_s + slack_s)
-                    for outage, earns_time, _ in self._by_cell[left]
-                    if earns_time and start_s - IN_FLIGHT_S - slack_s <= outage.fault.t <= moved_s
+                    (each.outage.fault.t - slack_s, each.counted_from_s + slack_s)
+                    for each in self._by_cell[left]
+                    if each.earns_time and start_s - IN_FLIGHT_S - slack_s <= each.outage.fault.t <= moved_s
                 ]
-        for outage, earns_time, struck_epoch in self._by_cell[reply.cell]:
+        for stroke in self._by_cell[reply.cell]:
+            outage, earns_time, struck_epoch, _ = stroke
             began_before = start_s <= outage.fault.t + IN_FLIGHT_S + slack_s
-            resumes = reply.epoch <= struck_epoch < epoch and start_s <= outage.counted_from_s + RESUME_WITHIN_S
+            resumes = reply.epoch <= struck_epoch < epoch and start_s <= stroke.counted_from_s + RESUME_WITHIN_S
             if wait_s > outage.longest_wait_s and (began_before or end_s <= outage.repaired_s + RESUME_WITHIN_S):
                 outage.longest_wait_s = wait_s
             if began_before:
                 outage.waits.append(Wait(reply.phone, start_s, end_s))
             if earns_time and (began_before or resumes):
-                excuses.append((outage.fault.t - slack_s, outage.counted_from_s + slack_s))
+                excuses.append((outage.fault.t - slack_s, stroke.counted_from_s + slack_s))
         deadline_s, interrupted = start_s + LONGEST_WAIT_S, False
         for came_s, counted_from_s in excuses:
             if self._baseline or came_s <= start_s + LONGEST_WAIT_S:

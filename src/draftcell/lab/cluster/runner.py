@@ -122,11 +122,7 @@ def run_bench(scenario: Scenario, setup: Setup, out: Path) -> Report:
         torn = merge_histories(sorted(folder.glob("*.jsonl")), out / "history.jsonl", run.start, from_s=0)
         report = assess(out / "history.jsonl", scenario, setup.control.policy)
         shutil.copyfile(folder / "scenario.toml", out / LOGS / "scenario.toml")
-    if run.problems:
-        verdict = report.promises["bench"]
-        report.held = verdict.held = False
-        verdict.violations += len(run.problems)
-        verdict.examples[:0] = run.problems
+    report.add_problems(run.problems)
     report.processes = run.usage.totals()
     report.extra |= {"setup": setup, "seed": scenario.seed, "torn_lines": torn, "usage": run.usage.series()}
     write_report(report, out / "report.json")

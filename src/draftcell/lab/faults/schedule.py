@@ -8,16 +8,19 @@ from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from draftcell.history import History
-from draftcell.lab.cluster.fleet import ON_ETCD, Cluster
+from draftcell.lab.cluster.fleet import Cluster
 from draftcell.lab.cluster.leads import Lead
 from draftcell.lab.faults.kinds import Damage
-from draftcell.lab.scenario.spec import Fault, Scenario
+from draftcell.lab.scenario.spec import NOT_OF_SERVERS, Fault, Scenario
+from draftcell.lab.scenario.struck import cells_struck
 from draftcell.ports import Clock
 
 ROLLBACK_S = 6.0  # a copy is begun this long before its fault, so that it is at least 5 s old
 AIM_WITHIN_S = 10.0
-WITHOUT_SERVER = {"power_cut", "drop_phones", "restart_shaper", "lose_record", "rollback_record", *ON_ETCD}
+WITHOUT_SERVER = {"power_cut", *NOT_OF_SERVERS}
 
 
 class Faults:
@@ -57,14 +60,20 @@ class Faults:
         """Faults of one moment are all aimed before any strikes, and at different standbys."""
         await self._until(when - ROLLBACK_S)
         fresh = when - ROLLBACK_S < self._start
-        copies = [
-            await self._damage.copy_folders(each.cell, fresh) if each.kind == "rollback" else None for each in faults
-        ]
+        copies = [await self._copy(each, fresh) if each.kind == "rollback" else {} for each in faults]
         await self._until(when)
         if self._over.is_set():
             return
         leads, servers = await self._aim(faults)
         await asyncio.gather(*map(self._strike, faults, servers, copies, [leads] * len(faults)))
+
+    async def _copy(self, fault: Fault, fresh: bool) -> dict[str, Path]:
+        """For each server that the fault may strike, where its folder has been copied to."""
+        fleet, copy = self._cluster.fleet, self._damage.copy_folders
+        if not fault.servers:
+            return dict.fromkeys(self._cluster.servers, await copy(fault.cell, fresh))
+        cells = {name: cell.id for cell in fleet.cells for name in fleet.candidates(cell)}
+        return {name: await copy(cell, fresh) for name, cell in cells.items() if int(name[1:]) in fault.servers}
 
     async def _aim(self, faults: list[Fault]) -> tuple[dict[int, Lead], list[str | None]]:
         """If an earlier fault has left a role empty, wait a while for it to be filled."""
@@ -74,7 +83,9 @@ class Faults:
             servers: list[str | None] = []
             for fault in faults:
                 lead = leads.get(fault.cell)
-                if lead is None or fault.target == "primary":
+                if fault.servers:
+                    servers.append(f"s{fault.servers[0]}")
+                elif lead is None or fault.target == "primary":
                     servers.append(lead.server if lead else None)
                 else:
                     standbys = [name for name in sorted(lead.status.standbys) if self._damage.spared(name)]
@@ -85,12 +96,15 @@ class Faults:
                 return leads, servers
             await asyncio.sleep(0.05)
 
-    async def _strike(self, fault: Fault, server: str | None, copies: Path | None, leads: dict[int, Lead]) -> None:
+    async def _strike(self, fault: Fault, server: str | None, copies: dict[str, Path], leads: dict[int, Lead]) -> None:
+        if fault.servers:
+            await self._strike_servers(fault, fault.servers, copies, leads)
+            return
         if server is None and fault.kind not in WITHOUT_SERVER:
             self._say(f"{fault.kind} is left out: cell {fault.cell} has no {fault.target}")
             return
         if server is None:
-            server = f"s{fault.cell}"
+            server = f"s{self._scenario.homes[fault.cell]}"
         keys = {"kind": fault.kind, "target": fault.target, "cell": fault.cell, "server": int(server[1:])}
         alone = fault.kind not in WITHOUT_SERVER
         led = sorted(cell for cell, lead in leads.items() if alone and lead.server == server)
@@ -98,11 +112,27 @@ class Faults:
         struck = self._clock.time()
         self._history.add(struck, "fault", **keys, leads=led)
         self._say(f"{what} in cell {fault.cell}")
-        async with self._damage.inflict(fault, server, copies):
-            await self._until(struck + fault.for_s)
-            repaired = self._clock.time()
-        self._history.add(repaired, "repair", **keys)
+        self._history.add(await self._hold(fault, server, copies, struck), "repair", **keys)
         self._say(f"{fault.kind} is over")
+
+    async def _strike_servers(
+        self, fault: Fault, numbers: tuple[int, ...], copies: dict[str, Path], leads: dict[int, Lead]
+    ) -> None:
+        names, struck = [f"s{number}" for number in numbers], self._clock.time()
+        up = [name for name, server in self._cluster.servers.items() if server.running]
+        led = cells_struck(self._cluster.fleet, fault.kind, names, {n: lead.server for n, lead in leads.items()}, up)
+        self._history.add(struck, "fault", kind=fault.kind, servers=numbers, leads=led)
+        self._say(f"{fault.kind} of {', '.join(names)}")
+        of_one = replace(fault, kind="kill") if fault.kind == "power_cut" else fault
+        repairs = await asyncio.gather(*(self._hold(of_one, name, copies, struck) for name in names))
+        self._history.add(min(repairs), "repair", kind=fault.kind, servers=numbers)
+        self._say(f"{fault.kind} is over")
+
+    async def _hold(self, fault: Fault, server: str, copies: dict[str, Path], struck: float) -> float:
+        """Returns when its repair began."""
+        async with self._damage.inflict(fault, server, copies.get(server)):
+            await self._until(struck + fault.for_s)
+            return self._clock.time()
 
     async def _until(self, when: float) -> None:
         with suppress(TimeoutError):

@@ -58,6 +58,7 @@ def _caveat(scenario: Scenario) -> str:
     unsteady = {
         "faults": scenario.faults,
         "lending": scenario.lend,
+        "cells that share a server": len({scenario.homes[cell] for cell in scenario.cells}) < len(scenario.cells),
         "phones that pause": any(value for group in groups for _, value in points(group.think_s)),
         "phones that leave": any(group.stay_s is not None for group in groups),
         "late joiners": any(value > scenario.warmup_s for group in groups for _, value in points(group.join_s)),

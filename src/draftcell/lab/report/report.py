@@ -12,7 +12,8 @@ import numpy as np
 from msgspec import Struct
 
 from draftcell.lab.check.checker import Checker
-from draftcell.lab.check.events import Event, Load
+from draftcell.lab.check.darkness import FirstWait
+from draftcell.lab.check.events import KILLS, Event, Load
 from draftcell.lab.check.verdicts import Promise, Verdict
 from draftcell.lab.check.waits import LONGEST_WAIT_S, RESUME_WITHIN_S
 from draftcell.lab.report.resumes import FaultReport, Worst, fault_reports, worst_by_group
@@ -85,7 +86,7 @@ class Report(Struct, kw_only=True):
     longest_wait_s: float
     longest_wait_without_fault_s: float
     baseline_waits_over_2_s: int  # which only a baseline is allowed
-    first_token_s: Times  # from the first attempt
+    first_token_s: Times  # from the first attempt. One that was kept waiting to the end counts with that time.
     first_token_outside_faults_s: Times
     reply_s: Times
     unfinished_replies: int
@@ -106,6 +107,14 @@ class Report(Struct, kw_only=True):
     cells: list[CellReport]
     phones: list[PhoneReport]
 
+    def add_problems(self, problems: list[str]) -> None:
+        """What went wrong with the run itself, such as a cell that could not be read back."""
+        if problems:
+            verdict = self.promises["bench"]
+            self.held = verdict.held = False
+            verdict.violations += len(problems)
+            verdict.examples[:0] = problems
+
 
 def assess(history: Iterable[Event] | Path, scenario: Scenario, policy: str, clock_slack_s: float = 0.0) -> Report:
     """Check a history and measure it."""
@@ -116,9 +125,10 @@ def assess(history: Iterable[Event] | Path, scenario: Scenario, policy: str, clo
     by_cell = defaultdict(list)
     for phone in phones:
         by_cell[phone.cell].append(phone)
-    calm_s = _first_tokens_outside_faults_s(checker)
+    firsts = checker.answered() + [wait for wait in checker.unanswered() if wait[2] - wait[1] > LONGEST_WAIT_S]
+    first_s, calm_s = _times_s(firsts), _times_s(_outside_faults(firsts, checker))
     unfinished_s = _unfinished_s(checker)
-    cells = [_cell(cell, by_cell[cell], calm_s[cell], unfinished_s[cell], checker) for cell in scenario.cells]
+    cells = [_cell(n, by_cell[n], first_s[n], calm_s[n], unfinished_s[n], checker) for n in scenario.cells]
     rates = _rates(phones)
     faults = fault_reports(waits.outages, checker.phones)
     return Report(
@@ -135,8 +145,8 @@ def assess(history: Iterable[Event] | Path, scenario: Scenario, policy: str, clo
         longest_wait_s=round(max(waits.longest_s.values(), default=0), 4),
         longest_wait_without_fault_s=round(waits.longest_without_fault_s, 4),
         baseline_waits_over_2_s=waits.excused,
-        first_token_s=Times.of([end - start for spans in tally.first_tokens_s.values() for start, end in spans]),
-        first_token_outside_faults_s=Times.of([time for times in calm_s.values() for time in times]),
+        first_token_s=Times.of([*chain(*first_s.values())]),
+        first_token_outside_faults_s=Times.of([*chain(*calm_s.values())]),
         reply_s=Times.at_least([*chain(*tally.reply_times_s.values())], [*chain(*unfinished_s.values())]),
         unfinished_replies=sum(map(len, unfinished_s.values())),
         sessions=len(checker.replies),
@@ -172,22 +182,24 @@ def _before_fault(tokens: int, checker: Checker) -> float | None:
     return round(tokens / measured_s, 2) if measured_s > 0 else None
 
 
-def _first_tokens_outside_faults_s(checker: Checker) -> defaultdict[int, list[float]]:
-    """By cell, for the requests that met no fault anywhere, nor the time to resume after its repair.
+def _outside_faults(firsts: list[FirstWait], checker: Checker) -> Iterable[FirstWait]:
+    """The requests that met no fault anywhere, nor the time to resume after its repair.
 
-    One that was kept waiting and never answered counts with the time that it had waited.
+    A server that is dead for all of the measured time just makes a smaller fleet.
     """
-    tally = checker.tally
-    spans = [(cell, *span) for cell, spans in tally.first_tokens_s.items() for span in spans]
-    for reply in checker.replies.values():
-        end_s = min(tally.left_s.get(reply.phone, inf), checker.scenario.duration_s)
-        if not reply.shown and end_s - reply.asked_s > LONGEST_WAIT_S:
-            spans.append((reply.cell, reply.asked_s, end_s))
-    faults = [(outage.fault.t, outage.repaired_s + RESUME_WITHIN_S) for outage in checker.waits.outages]
+    scenario = checker.scenario
+    faults = [
+        (each.fault.t, each.repaired_s + RESUME_WITHIN_S)
+        for each in checker.waits.outages
+        if each.fault.kind not in KILLS or each.fault.t > scenario.warmup_s or each.repaired_s < scenario.duration_s
+    ]
+    return (wait for wait in firsts if not any(wait[1] <= over_s and at_s <= wait[2] for at_s, over_s in faults))
+
+
+def _times_s(firsts: Iterable[FirstWait]) -> defaultdict[int, list[float]]:
     times_s = defaultdict(list)
-    for cell, start_s, end_s in spans:
-        if not any(start_s <= over_s and struck_s <= end_s for struck_s, over_s in faults):
-            times_s[cell].append(end_s - start_s)
+    for cell, start_s, end_s in firsts:
+        times_s[cell].append(end_s - start_s)
     return times_s
 
 
@@ -233,7 +245,12 @@ def _phone(spec: PhoneSpec, checker: Checker) -> PhoneReport:
 
 
 def _cell(
-    cell: int, phones: list[PhoneReport], calm_s: list[float], unfinished_s: list[float], checker: Checker
+    cell: int,
+    phones: list[PhoneReport],
+    first_s: list[float],
+    calm_s: list[float],
+    unfinished_s: list[float],
+    checker: Checker,
 ) -> CellReport:
     tally = checker.tally
     seats = list(accumulate(tally.seat_changes[cell]))
@@ -245,7 +262,7 @@ def _cell(
         phones=len(phones),
         slowest_5_percent_tokens_s=_percentile(_rates(phones), 5),
         longest_wait_s=round(checker.waits.longest_s[cell], 4),
-        first_token_s=Times.of([end - start for start, end in tally.first_tokens_s[cell]]),
+        first_token_s=Times.of(first_s),
         first_token_outside_faults_s=Times.of(calm_s),
         reply_s=Times.at_least(tally.reply_times_s[cell], unfinished_s),
         refusals=sum(phone.refusals for phone in phones),
@@ -262,7 +279,7 @@ def _verifier(server: int, work: Work, scenario: Scenario) -> VerifierReport:
     return VerifierReport(
         server=server,
         batches=work.batches,
-        batch_fill=round(work.sequences / max(work.batches * scenario.verifier.max_batch, 1), 4),
+        batch_fill=round(work.sequences / max(work.batches * scenario.verifiers[server].max_batch, 1), 4),
         drafted_per_sequence=round(work.drafted / max(work.sequences, 1), 3),
         prefilled_tokens_s=round(work.prefilled / _measured_s(scenario), 1),
         most_cached_tokens=work.most_cached,

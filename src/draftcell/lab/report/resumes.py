@@ -23,8 +23,9 @@ class FaultReport(Struct):
     at_s: float
     kind: str
     target: str
-    cell: int
+    cell: int | None  # unless it names `servers`
     server: int | None
+    servers: tuple[int, ...]
     group: str
     longest_wait_s: float  # of those that it interrupted, and of any that ended by 5 s after its repair
     resume_s: Times
@@ -59,14 +60,14 @@ def worst_by_group(faults: list[FaultReport]) -> dict[str, Worst]:
 def _group(outage: Outage, outages: list[Outage]) -> str:
     fault = outage.fault
     for other in outages:
-        near = other is not outage and other.fault.cell == fault.cell
+        near = other is not outage and (other.fault.cell == fault.cell or fault.servers or other.fault.servers)
         if near and other.fault.t <= outage.settled_s and fault.t <= other.settled_s:
             return "overlapping"
     if fault.kind in FROM_REPAIR:
         return "whole_cell"
     if fault.kind in HARMLESS:
         return "harmless"
-    if fault.target != "primary":
+    if fault.target != "primary" and not (fault.servers and fault.leads):
         return "standby"
     return next((name for name, kinds in GROUPS.items() if fault.kind in kinds), "other")
 
@@ -87,6 +88,7 @@ def _fault(outage: Outage, group: str, phones: list[PhoneSpec]) -> FaultReport:
         target=fault.target,
         cell=fault.cell,
         server=fault.server,
+        servers=fault.servers,
         group=group,
         longest_wait_s=round(outage.longest_wait_s, 4),
         resume_s=Times.of([time for time, _ in resumes]),

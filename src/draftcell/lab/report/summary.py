@@ -106,8 +106,8 @@ def _faults(report: Report) -> Table:
     for fault in faults:
         table.add_row(
             f"{fault.at_s:.0f} s",
-            Text(f"{fault.kind} {fault.target}"),
-            str(fault.cell),
+            Text(f"{fault.kind} {fault.target or ' '.join(f's{server}' for server in fault.servers)}"),
+            "" if fault.cell is None else str(fault.cell),
             f"{fault.resume_s.max:.2f} s",
             f"{fault.resume_good_channel_s.max:.2f} s",
             f"{fault.longest_wait_s:.2f} s",

@@ -2,7 +2,7 @@
 
 import random
 import string
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import count, pairwise
 from pathlib import Path
@@ -16,6 +16,7 @@ from draftcell.errors import UserError
 from draftcell.models.standin.recording import Recording, load_recording
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
 from draftcell.settings import (
+    BatchSize,
     BatchTokens,
     CellSettings,
     ControlSettings,
@@ -25,6 +26,7 @@ from draftcell.settings import (
     Milliseconds,
     ModelSettings,
     Name,
+    OwnVerifier,
     ServerSettings,
     Table,
     TokenLimit,
@@ -41,7 +43,8 @@ SPREAD_FORMS = "a number, [low, high], or [percentile, value] points from 0 to 1
 
 Spread = Annotated[float | tuple[float | tuple[float, float], ...], Meta(description=SPREAD_FORMS)]
 Seconds = Annotated[float, Meta(ge=0, le=LONGEST_S)]
-CellId = Annotated[int, Meta(ge=0)]
+CellId = Annotated[int, Meta(ge=0, lt=2**31)]
+ServerNumber = Annotated[int, Meta(ge=0)]
 PrefixSizes = Annotated[
     dict[Name, Annotated[int, Meta(ge=1, le=MOST_PREFIX_BYTES)]],
     Meta(description=f"a table of names, each with a length from 1 to {MOST_PREFIX_BYTES}"),
@@ -69,6 +72,8 @@ FaultKind = Literal[
     "lose_record",
     "rollback_record",
 ]
+# These befall a cell or the record store, so they cannot name `servers`.
+NOT_OF_SERVERS = {"drop_phones", "restart_shaper", "lose_record", "rollback_record", "etcd_down", "etcd_leader"}
 
 _LETTERS = ((string.ascii_lowercase + " " * 6) * 8).encode()  # one for each value of a byte
 _SPREAD_RANGES = {
@@ -126,7 +131,7 @@ def _check_spreads(table: Table) -> None:
 
 
 class VerifierSpec(Table, frozen=True, kw_only=True):
-    max_batch: Annotated[int, Meta(ge=1, le=1024)]
+    max_batch: BatchSize
     fixed_ms: Milliseconds
     per_sequence_ms: Milliseconds = 0.0
     per_token_ms: Milliseconds = 0.0
@@ -134,6 +139,14 @@ class VerifierSpec(Table, frozen=True, kw_only=True):
     jitter: Jitter = 0.0
     max_batch_tokens: BatchTokens | None = None
     cache_tokens: TokenLimit | None = None
+
+
+class StationSpec(Table, frozen=True, kw_only=True):
+    """A server that differs from the rest."""
+
+    server: ServerNumber
+    cells: tuple[CellId, ...] = ()  # whose home it is
+    verifier: OwnVerifier = OwnVerifier()
 
 
 class UplinkSpec(Table, frozen=True, kw_only=True):
@@ -171,7 +184,18 @@ class Fault(Table, frozen=True, kw_only=True):
     kind: FaultKind
     target: Target = "primary"
     cell: CellId = 0
+    servers: Annotated[tuple[ServerNumber, ...], Meta(min_length=1)] | None = None
     for_s: Seconds
+
+    def __post_init__(self) -> None:
+        if self.servers is None:
+            return
+        if self.kind in NOT_OF_SERVERS:
+            raise ValueError(f"servers: {self.kind} is not a fault of servers, so give its cell")
+        if self.cell or self.target != "primary":
+            raise ValueError("servers: give these, or else target and cell")
+        if len(set(self.servers)) < len(self.servers):
+            raise ValueError("servers: names one twice")
 
 
 class RandomFaults(Table, frozen=True, kw_only=True):
@@ -202,6 +226,7 @@ class Scenario(Table, frozen=True, kw_only=True):
     verifier: VerifierSpec
     uplink: UplinkSpec
     prefix_bytes: PrefixSizes = field(default_factory=dict)
+    stations: tuple[StationSpec, ...] = ()
     phones: Annotated[tuple[Group, ...], Meta(min_length=1)]
     faults: tuple[Fault, ...] = ()
     random_faults: RandomFaults | None = None
@@ -211,23 +236,42 @@ class Scenario(Table, frozen=True, kw_only=True):
             raise ValueError(f"warmup_s: must be less than duration_s, which is {self.duration_s:g}")
         if not 0 < sum(group.count * group.cells for group in self.phones) <= MOST_PHONES:
             raise ValueError(f"phones: the counts must add up to between 1 and {MOST_PHONES}")
+        self._check_stations()
+        homes = self.homes
         for index, group in enumerate(self.phones):
             for key in () if self.replies else ("agreement", "prompt_bytes", "reply_tokens"):
                 if getattr(group, key) is None:
                     raise ValueError(f"phones[{index}].{key}: missing; it must be {SPREAD_FORMS}")
             if group.prefix is not None and group.prefix not in self.prefix_bytes:
                 raise ValueError(f"phones[{index}].prefix: must be a name in [prefix_bytes], not {group.prefix!r}")
-            if group.cell >= self.servers:
-                raise ValueError(f"phones[{index}].cell: must be from 0 to {self.servers - 1}, a server's number")
-            if group.cells > (room := self.servers - group.cell):
+            room = next(step for step in count() if group.cell + step not in homes)
+            if not room:
+                allowed = f"from 0 to {self.servers - 1}, a server's number, or among a station's cells"
+                raise ValueError(f"phones[{index}].cell: must be {allowed}")
+            if group.cells > room:
                 raise ValueError(f"phones[{index}].cells: must be from 1 to {room}, so that each has a home server")
             if group.move_s is not None and len(self.cells) < 2:
                 raise ValueError(f"phones[{index}].move_s: needs a second cell to move to")
         for index, fault in enumerate(self.faults):
-            if fault.cell not in self.cells:
+            if fault.servers and max(fault.servers) >= self.servers:
+                raise ValueError(f"faults[{index}].servers: each must be from 0 to {self.servers - 1}")
+            if fault.cell not in self.cells and not fault.servers:
                 raise ValueError(f"faults[{index}].cell: must be a cell with phones, one of {self.cells}")
             if fault.at_s >= self.duration_s:
                 raise ValueError(f"faults[{index}].at_s: must be less than duration_s, which is {self.duration_s:g}")
+
+    def _check_stations(self) -> None:
+        for index, station in enumerate(self.stations):
+            key, earlier = f"stations[{index}]", self.stations[:index]
+            if station.server >= self.servers:
+                raise ValueError(f"{key}.server: must be from 0 to {self.servers - 1}")
+            if any(station.server == other.server for other in earlier):
+                raise ValueError(f"{key}.server: an earlier station is server {station.server} too")
+            if taken := [cell for other in earlier for cell in other.cells if cell in station.cells]:
+                raise ValueError(f"{key}.cells: an earlier station is the home of cell {taken[0]} too")
+            if station.verifier.threads or station.verifier.cache_mb:
+                raise ValueError(f"{key}.verifier: threads and cache_mb are for real models, and not the stand-in")
+            station.verifier.check(f"{key}.verifier", self.verifier.prefill_token_ms)
 
     def __hash__(self) -> int:
         return hash((self.seed, self.verifier, self.phones))  # the default would fail on the table of prefixes
@@ -235,6 +279,18 @@ class Scenario(Table, frozen=True, kw_only=True):
     @property
     def cells(self) -> list[int]:
         return sorted({cell for cell, _ in self.placed()})
+
+    @property
+    def homes(self) -> dict[int, int]:
+        """The server of each cell that may have phones."""
+        stationed = {cell: station.server for station in self.stations for cell in station.cells}
+        return {server: server for server in range(self.servers)} | stationed
+
+    @property
+    def verifiers(self) -> defaultdict[int, VerifierSpec]:
+        """By server."""
+        own = {station.server: station.verifier.over(self.verifier) for station in self.stations}
+        return defaultdict(lambda: self.verifier, own)
 
     @property
     def phone_counts(self) -> Counter[int]:
@@ -339,15 +395,16 @@ def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int]
     """The scenario's servers and cells on loopback, with ports taken from `ports`, or from 7400 up."""
     port: Callable[[], int] = (ports or count(FIRST_PORT)).__next__
     verifier, uplink = scenario.verifier, scenario.uplink
+    homes, own = scenario.homes, defaultdict(OwnVerifier, {each.server: each.verifier for each in scenario.stations})
     return Fleet(
         servers=tuple(
-            ServerSettings(name=f"s{number}", port=port(), peer_port=port(), admin_port=port())
+            ServerSettings(name=f"s{number}", port=port(), peer_port=port(), admin_port=port(), verifier=own[number])
             for number in range(scenario.servers)
         ),
         cells=tuple(
             CellSettings(
                 id=cell,
-                home=f"s{cell}",
+                home=f"s{homes[cell]}",
                 capacity_mbit_s=uplink.capacity_mbit_s,
                 bytes_per_draft_token=uplink.bytes_per_draft_token,
                 packet_overhead_bytes=uplink.packet_overhead_bytes,

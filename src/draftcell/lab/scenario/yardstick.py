@@ -17,7 +17,7 @@ from scipy.sparse import coo_array
 from draftcell.control.estimates.crowd import FLOOR, Crowd, Floats, Uplink
 from draftcell.control.rivals.windows import LENGTHS, Round, one_length, own_lengths
 from draftcell.errors import UserError
-from draftcell.lab.scenario.spec import Scenario, Spread, points
+from draftcell.lab.scenario.spec import Scenario, Spread, VerifierSpec, points
 
 TOKEN_ID_BYTES = 2
 PROMPT_TOKEN_BYTES = 4
@@ -42,7 +42,7 @@ class TruePhone(Protocol):
 
 def figures(scenario: Scenario, phones: Sequence[TruePhone]) -> dict[str, float]:
     """Tokens a second for one cell's phones: the ceiling, the paper's two kinds of round, and no drafts."""
-    verifier = scenario.verifier
+    verifier = _verifier(scenario, phones[0].cell)
     per_sequence_s = (verifier.per_sequence_ms + verifier.per_token_ms) / 1000
     verify_s = ceil(len(phones) / verifier.max_batch) * verifier.fixed_ms / 1000 + len(phones) * per_sequence_s
     crowd = _crowd(phones)
@@ -65,7 +65,7 @@ def ceiling(
 
     A linear program. Its unknowns are each phone's turns a second at each length, and then each phone's share.
     """
-    crowd, verifier, count = _crowd(phones), scenario.verifier, len(phones)
+    crowd, verifier, count = _crowd(phones), _verifier(scenario, phones[0].cell), len(phones)
     fixed_s = verifier.fixed_ms / 1000
     tokens = crowd.tokens(LENGTHS)
     broken = 1 - crowd.agreement ** (LENGTHS + 1)
@@ -101,12 +101,16 @@ def ceiling(
     return float(-answer.fun)
 
 
+def _verifier(scenario: Scenario, cell: int) -> VerifierSpec:
+    return scenario.verifiers[scenario.homes[cell]]
+
+
 def _prefill_s(scenario: Scenario, cell: int) -> float:
     """The verifier's time spent on prompts, for each token of a reply."""
     groups = [group for place, group in scenario.placed() if place == cell]
     prompt_tokens = sum(group.count * _mean(group.prompt_bytes) for group in groups) / PROMPT_TOKEN_BYTES
     reply_tokens = sum(group.count * _mean(group.reply_tokens) for group in groups)
-    return scenario.verifier.prefill_token_ms / 1000 * prompt_tokens / max(reply_tokens, 1)
+    return _verifier(scenario, cell).prefill_token_ms / 1000 * prompt_tokens / max(reply_tokens, 1)
 
 
 def _mean(spread: Spread | None) -> float:

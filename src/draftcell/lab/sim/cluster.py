@@ -156,12 +156,15 @@ class Cluster:
     def end(self) -> Scenario:
         """The riders leave, and every session is read back. Returns the scenario with the duration that it had."""
         scenario = replace(self.scenario, duration_s=round(self.now_s, 6))
-        for rider in self.riders.values():
-            rider.leave()
-        self.run_for(LAST_ACKS_S)
+        self.dismiss()
         for cell in self.fleet.cells:
             self.read_back(cell.id)
         return scenario
+
+    def dismiss(self) -> None:
+        for rider in self.riders.values():
+            rider.leave()
+        self.run_for(LAST_ACKS_S)
 
     def history(self) -> list[dict[str, Any]]:
         rows = [row.copy() for row in sorted(self.rows, key=itemgetter("t"))]
@@ -171,8 +174,8 @@ class Cluster:
                 row["end"] = round(row["end"] - self.start_s, 6)
         return rows
 
-    def read_back(self, cell: int) -> None:
-        self.run_until(lambda: self.serving(cell), READY_WITHIN_S, f"cell {cell} to be served, to read it back")
+    def read_back(self, cell: int, within_s: float = READY_WITHIN_S) -> None:
+        self.run_until(lambda: self.serving(cell), within_s, f"cell {cell} to be served, to read it back")
         for stored in self.primary(cell).node.stored(cell) or []:
             self.note(self.world.now, "stored", session=stored.session, tokens=stored.tokens)
 

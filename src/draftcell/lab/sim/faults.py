@@ -1,7 +1,10 @@
-"""Every fault that a scenario can name, and some that only the simulator can inject. Each returns its repair."""
+"""Every fault that a scenario can name, and some that only the simulator can inject. Each returns its repair.
+
+Those that are injected may overlap: a server stays down, or paused, until the last that holds it so is repaired.
+"""
 
 import random
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -11,10 +14,13 @@ from msgspec.structs import replace
 
 from draftcell.cell.node import Node
 from draftcell.errors import UserError
+from draftcell.lab.check.events import KILLS, KILLS_ALL
 from draftcell.lab.scenario.spec import Fault
+from draftcell.lab.scenario.struck import cells_struck
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.world import Process
 from draftcell.server.stopping import Stopping
 from draftcell.settings import Fleet, ServerSettings
 
@@ -48,6 +54,9 @@ class Faults:
         self._world = cluster.world
         self._backups: deque[dict[str, Contents]] = deque(maxlen=ROLLBACK_S + 1)
         self._undrained_at: dict[str, float] = {}
+        self._down: Counter[Process] = Counter()  # the injected faults that keep each from having a successor
+        self._paused: Counter[Machine] = Counter()  # by the scenario's faults
+        self._unrepaired: list[Repair] = []  # of those
 
     def keep_backups(self) -> None:
         """Copy every folder each second from now on, for `rollback`."""
@@ -56,18 +65,40 @@ class Faults:
 
     def plan(self, fault: Fault) -> None:
         def strike() -> None:
-            members = self._cluster.members(fault.cell)
-            repair = self.inject(fault.kind, members[fault.target == "standby"], fault.cell)
-            self._world.after(fault.for_s, repair)
+            cluster = self._cluster
+            if fault.servers:
+                machines = [cluster.machines[f"s{number}"] for number in fault.servers]
+            else:
+                machines = [cluster.members(fault.cell)[fault.target == "standby"]]
+            paused = machines if fault.kind == "pause" else []
+            self._paused.update(paused)
+            kind = fault.kind
+            undo = self._inject_into(kind, machines) if fault.servers else self.inject(kind, machines[0], fault.cell)
+            self._unrepaired.append(repair := _together([undo, *(partial(self._unpause, each) for each in paused)]))
+            self._world.after(fault.for_s, partial(self._repair, repair))
 
         self._world.call_at(self._cluster.start_s + fault.at_s, strike)
+
+    def end(self) -> None:
+        """Repair the planned faults that outlast the run, so that the sessions can be read back."""
+        for repair in list(self._unrepaired):
+            self._repair(repair)
+
+    def _repair(self, repair: Repair) -> None:
+        if repair in self._unrepaired:
+            self._unrepaired.remove(repair)
+            repair()
+
+    def _unpause(self, machine: Machine) -> None:
+        self._paused[machine] -= 1
+        self._resume(machine, machine.process)
 
     def inject(self, kind: str, machine: Machine | None = None, cell: int = 0) -> Repair:
         """Start a fault, and put it and its repair in the history. The machine is the cell's primary unless given."""
         cluster = self._cluster
         machine = machine or cluster.primary(cell)
         leads = [each.id for each in cluster.fleet.cells if cluster.members(each.id)[:1] == [machine]]
-        keys = {
+        keys: dict[str, object] = {
             "kind": kind,
             "target": "primary" if cell in leads else "standby",
             "cell": cell,
@@ -78,9 +109,26 @@ class Faults:
         if kind == "drain":
             return self.drain(machine, repaired)
         undo = getattr(self, kind)(*(() if kind in OF_THE_FLEET else (cell,) if kind in OF_A_CELL else (machine,)))
+        if kind in (*KILLS, "etcd_leader"):
+            undo = self._hold_down(self._servers() if kind in KILLS_ALL else [machine])
         return _together([repaired, undo])
 
-    def _note_repair(self, keys: dict[str, int | str]) -> None:
+    def _inject_into(self, kind: str, machines: list[Machine]) -> Repair:
+        """One fault of exactly these servers."""
+        cluster, names = self._cluster, [machine.name for machine in machines]
+        primaries = {cell.id: cluster.primary(cell.id).name for cell in cluster.fleet.cells}
+        up = [name for name, machine in cluster.machines.items() if machine.process.alive]
+        keys: dict[str, object] = {"kind": kind, "servers": [machine.number for machine in machines]}
+        cluster.note(self._world.now, "fault", **keys, leads=cells_struck(cluster.fleet, kind, names, primaries, up))
+        undo = [getattr(self, "kill" if kind == "power_cut" else kind)(machine) for machine in machines]
+        return _together([partial(self._note_repair, keys), *([self._hold_down(machines)] if kind in KILLS else undo)])
+
+    def _hold_down(self, machines: list[Machine]) -> Repair:
+        self._down.update(processes := [machine.process for machine in machines])
+        launches = (partial(self._launch, machine, unless_held=True) for machine in machines)
+        return _together([partial(self._down.subtract, processes), *launches])
+
+    def _note_repair(self, keys: dict[str, object]) -> None:
         self._cluster.note(self._world.now, "repair", **keys)
 
     def kill(self, machine: Machine) -> Repair:
@@ -115,12 +163,14 @@ class Faults:
         """SIGTERM: the process stops once its work has moved, and starts again when that and the repair are done."""
         process, node, stopping = machine.process, machine.node, Stopping(machine.node, self._world.now)
         waiting = ["to stop", "to be repaired"]
+        self._down[process] += 1
 
         def passed() -> None:
             waiting.pop()
             if not waiting:
                 repaired()
-                self._launch(machine)
+                self._down[process] -= 1
+                self._launch(machine, unless_held=True)
 
         def look() -> None:
             if process.alive and not process.paused and not node.resources.draining:
@@ -151,7 +201,11 @@ class Faults:
 
     def pause(self, machine: Machine) -> Repair:
         machine.process.pause()
-        return machine.process.resume
+        return partial(self._resume, machine, machine.process)
+
+    def _resume(self, machine: Machine, process: Process) -> None:
+        if not self._paused[machine]:
+            process.resume()
 
     def stutter(self, machine: Machine) -> Repair:
         """It runs only in short bursts, as on a throttled host, but is never silent for long enough to seem lost."""
@@ -175,7 +229,7 @@ class Faults:
 
     def slow_verifier(self, machine: Machine) -> Repair:
         machine.verifier.slow_to(SLOW_BATCH_MS)
-        return partial(machine.verifier.slow_to, self._cluster.fleet.model.fixed_ms)
+        return partial(machine.verifier.slow_to, self._cluster.fleet.model_of(machine.name).fixed_ms)
 
     def lose_guests(self, machine: Machine) -> Repair:
         """It keeps forgetting the text that it holds for other cells, most often in the middle of a batch."""
@@ -328,10 +382,12 @@ class Faults:
     def _servers(self) -> list[Machine]:
         return [self._cluster.machines[server.name] for server in self._cluster.fleet.servers]
 
-    def _launch(self, machine: Machine) -> None:
+    def _launch(self, machine: Machine, unless_held: bool = False) -> None:
         def start() -> None:
-            if not machine.process.alive:
+            if not (machine.process.alive or (unless_held and self._down[machine.process] > 0)):
                 machine.start(self._cluster.fleet)
+                if self._paused[machine]:
+                    machine.process.pause()
 
         self._world.after(self._cluster.hardware.launch_s * self._world.rng.uniform(0.9, 1.1), start)
 

@@ -66,7 +66,7 @@ class Machine:
         self.folder.mount(process)
         self.member = Member(self.name, world.rng.randrange(1, 2**48))
         self._prefixes = fleet.prefixes
-        self.verifier = Accelerator(fleet.model, world, self.name, process, self._batch)
+        self.verifier = Accelerator(fleet.model_of(self.name), world, self.name, process, self._batch)
         self.verifier.follow(self._last_verifier)
         self.verifier.waver, self._last_verifier = self.waver, self.verifier
         records = RecordClient(self._store, self.name, process)

@@ -1,14 +1,16 @@
 """A scenario in virtual time, with the history and the report that `draftcell bench` gives in real time."""
 
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
 from draftcell.lab.report.report import Report, assess, write_report
 from draftcell.lab.scenario.spec import Scenario, fleet_for
-from draftcell.lab.sim.cluster import Cluster, as_events
+from draftcell.lab.sim.cluster import READY_WITHIN_S, Cluster, as_events
 from draftcell.lab.sim.faults import Faults
 from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.world import LateError
 from draftcell.settings import ControlSettings
 
 ONE_MACHINE = Hardware()
@@ -26,10 +28,23 @@ def simulate(
     for fault in scenario.faults:
         faults.plan(fault)
     cluster.run_to(scenario.duration_s)
-    cluster.end()
+    cluster.dismiss()
+    faults.end()
+    problems = list(_read_back(cluster))
     rows = cluster.history()
     report = assess(as_events(rows), scenario, control.policy)
+    report.add_problems(problems)
     if out is not None:
         (out / "history.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(rows))
         write_report(report, out / "report.json")
     return report
+
+
+def _read_back(cluster: Cluster) -> Iterator[str]:
+    """Yields what kept any cell from being read."""
+    until_s = cluster.now_s + READY_WITHIN_S
+    for cell in cluster.fleet.cells:
+        try:
+            cluster.read_back(cell.id, until_s - cluster.now_s)
+        except LateError:
+            yield f"cell {cell.id} could not be read back: it has no serving primary"

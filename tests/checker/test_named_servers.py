@@ -1,0 +1,74 @@
+"""Stations with verifiers of their own, faults that name servers, and dark cells."""
+
+import pytest
+from checker.test_checker import PROMPT, broken, honest, report, stalled, target
+
+from draftcell.lab.check.events import Ack, Admit, Ask, Batch, Fault, Repair, Shares, Stored
+from draftcell.lab.report.summary import print_summary
+
+DEAD = [Fault(1, "kill", servers=(2,)), Repair(20.2, "kill", servers=(2,))]
+PLANNED = [{"at_s": 1, "kind": "kill", "servers": [2], "for_s": 100}]
+
+
+def struck(kind, leads, at_s=5.1, until_s=12):
+    return [Fault(at_s, kind, servers=(1, 2), leads=leads), Repair(until_s, kind, servers=(1, 2))]
+
+
+def unanswered(at_s):
+    return [Ask(at_s, 7, 0, "waiting", PROMPT, 77, 10)]
+
+
+def answered(at_s):
+    seated = Ask(at_s, 8, 0, "new", PROMPT, 88, 1), Shares(at_s, 0, 1, {"0": 0.4, "8": 0.1}), Admit(at_s, 8, "new")
+    tokens = target(88, 1)
+    return [*seated, Batch(at_s, 1, at_s + 0.1, 1, 0), Ack(at_s + 0.2, 8, "new", 0, tokens), Stored(21, "new", tokens)]
+
+
+@pytest.mark.parametrize("own", [{"max_batch": 1}, {"fixed_ms": 60}, {"max_batch_tokens": 3}])
+def test_a_batch_is_held_to_its_own_stations_verifier(own):
+    assert broken(honest(), stations=[{"server": 0, "verifier": own}]) == {"bench"}
+    assert not broken(honest(), stations=[{"server": 1, "verifier": own}])
+
+
+@pytest.mark.parametrize(
+    ("kind", "leads", "due_s", "promise"),
+    [
+        ("power_cut", [0], 17, "resume"),
+        ("power_cut", [], 10.1, "resume"),
+        ("kill", [0], 10.1, "resume"),
+        ("kill", [], 7, "fair"),
+        ("drain", [0], 7, "fair"),
+    ],
+)
+def test_the_time_that_a_fault_of_some_servers_earns(kind, leads, due_s, promise):
+    assert not broken(stalled(5, due_s - 0.05) + struck(kind, leads))
+    assert broken(stalled(5, due_s + 0.05) + struck(kind, leads)) == {promise}
+
+
+def test_a_planned_fault_must_strike_those_very_servers(capsys):
+    print_summary(result := report(honest() + DEAD, faults=PLANNED))
+    assert result.held and "kill s2" in capsys.readouterr().out
+    assert broken(honest() + struck("kill", []), faults=PLANNED) == {"bench"}
+
+
+@pytest.mark.parametrize(
+    ("events", "dark"),
+    [
+        (unanswered(4.9), True),
+        (unanswered(5.1), False),
+        (unanswered(2) + answered(10.5), False),
+        (unanswered(2) + answered(3.5), True),
+        (unanswered(2) + struck("power_cut", [0], 3, 6), False),
+        (unanswered(2) + struck("power_cut", [], 3, 6), True),
+    ],
+)
+def test_a_cell_is_dark_if_no_new_request_gets_a_token_while_somebody_waits_with_the_power_on(events, dark):
+    assert broken(honest() + DEAD + events, faults=PLANNED) == ({"resume"} if dark else set())
+    assert not broken(honest() + DEAD + events)
+
+
+def test_first_token_times_count_the_unanswered_and_a_long_dead_server_is_no_fault():
+    result = report(honest() + DEAD + unanswered(12))
+    assert result.first_token_s.max == result.first_token_outside_faults_s.max == 8
+    later = report(honest() + struck("kill", [], 6, 20.2) + unanswered(12))
+    assert (later.first_token_s.max, later.first_token_outside_faults_s.max) == (8, 1)
