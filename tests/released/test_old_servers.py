@@ -153,3 +153,19 @@ def test_an_upgrade_does_not_go_on_without_a_server_that_was_not_named(fleet):
     done = fleet.run("upgrade", "--timeout-s", 2)
     assert done.returncode == 1 and "to name in --without: c" in done.stderr
     assert not any(fleet.cell(name)["serving"] for name in "ab")
+
+
+def test_no_old_server_starts_on_a_converted_folder_though_the_store_is_restored_or_silent(fleet):
+    snapshot = (store := fleet.folder / "records.sqlite").read_bytes()
+    fleet.upgrade("abc")
+    fleet.settled("a")
+    fleet.stop("abc")
+    before = contents(fleet.folder / "a")
+    for content, words in [(snapshot, ADVICE), (b"garbage" * 100, "upgrade draftcell")]:
+        store.write_bytes(content)
+        assert words in fleet.old_refusal("a")
+        assert before.items() <= contents(fleet.folder / "a").items()
+    store.write_bytes(snapshot)
+    for name in "abc":
+        fleet.start(name)
+    assert goes_on(fleet)
