@@ -8,7 +8,7 @@ test-%: export OPENBLAS_NUM_THREADS = 1
 CORES = $(shell $(PYTHON) -c "import os; print(len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)))")
 # Tests that run in real time get a core for each of their processes.
 WORKERS = $(shell $(PYTHON) -c "print(max(1, $(CORES) // 6))")
-VIRTUAL = $(addprefix tests/,sim control checker core guess replication study fuzz/test_phone_messages.py fuzz/test_server_messages.py \
+VIRTUAL = $(addprefix tests/,sim model control checker core guess replication study fuzz/test_phone_messages.py fuzz/test_server_messages.py \
 	uplink/test_pacing.py client/test_patience.py)
 
 .PHONY: demo test test-virtual test-real test-cluster test-unit test-models lint install install-models lock

@@ -1,0 +1,379 @@
+"""The rules of expiry, erasure, ranking and doubt. `broken(NAME)` is where a mutant departs from them."""
+
+from itertools import count
+
+from .judge import Judge
+from .state import ALL, CLOSED, ERROR, WAIT, R, Row, Thing, begins, blank, larger, put
+
+CONVERTED = (0, 0)  # the rank of a session that nobody has asked for since the upgrade
+
+
+class Fleet:
+    """The mutants. A seat is one process's place in one term, with all that it keeps only in memory."""
+
+    def __init__(self, mutants, size, site, dates):
+        self.broken, self.unique, self.terms = frozenset(mutants).__contains__, count(1).__next__, []
+
+        def fresh():
+            return {
+                "up": True,
+                "folders": [blank(), blank()],
+                "erasures": frozenset(),
+                "seats": [None] * 2,
+                "sure": [True] * 2,
+            }
+
+        self.servers = [Thing(at=at, **fresh()) for at in range(size)]
+        self.store = Thing(
+            records={0: (0, ()), 1: (0, ())}, erasures=frozenset(), unfinished={}, filters={}, told=frozenset()
+        )
+        self.judge = Judge(self.servers)
+        self.see, self.site, self.dates = self.judge.seen.add, site, dates
+
+    def running(self, seats):
+        return [seat for seat in seats if seat.server.seats[seat.term.cell] is seat]
+
+    def leaders(self, cell):
+        self.terms = [term for term in self.terms if term.server.seats[term.cell] is term.lead]
+        return [term for term in reversed(self.terms) if term.cell == cell]
+
+    def sited(self, cell):
+        """With a site disk, server 0 is the first cell's home, and server 1 the disk."""
+        return self.site and cell == 0
+
+    def anchored(self, cell, places):
+        return not self.sited(cell) or places & {0, 1} or self.broken("no-site")
+
+    def enough(self, term, places):
+        if self.sited(term.cell) and places >= ({0} if self.broken("home-alone") else {0, 1}):
+            return True
+        return self.anchored(term.cell, places) and len(places) >= max(2, len(term.listed) - 1)
+
+    def commits(self, term):
+        return self.enough(term, {seat.server.at for seat in self.running(term.listed)})
+
+    def now(self, term):
+        return term.line, term.folder.clocks.get(term.line, 0)
+
+    def aged(self, term):
+        return self.now(term)[1] > R
+
+    def erased(self, server, key, row):
+        return any(each[0] == key[0] and each not in row.names for each in server.erasures)
+
+    def fresh(self, folder, stamp):
+        return stamp[1] >= folder.marks.get(stamp[0], 0)
+
+    def filtered(self, folder, key, row):
+        """An erasure from before the upgrade tests the stamp that the session had then, whatever it has now."""
+        if not row.old or (self.broken("filter-live-stamp") and row.stamp[0] != row.old.line):
+            return False
+        return any(row.old.second < folder.filters.get((key[0], line), 0) for line in (None, row.old.line))
+
+    def kept(self, folder, key, row):
+        if self.filtered(folder, key, row):
+            return False
+        matches = (text and key == each and begins(row.text, text) for each, text in folder.waits)
+        return self.fresh(folder, row.stamp) or (not self.broken("wait-restamps") and any(matches))
+
+    def sweep(self, server, cell):
+        folder = server.folders[cell]
+        folder.waits = {wait: stamp for wait, stamp in folder.waits.items() if self.fresh(folder, stamp)}
+        rows = {
+            k: row for k, row in folder.rows.items() if self.kept(folder, k, row) and not self.erased(server, k, row)
+        }
+        folder.rows, folder.frames = rows, {key: folder.frames[key] for key in rows}
+
+    def hear(self, server, erasures):
+        if not erasures <= server.erasures:
+            server.erasures |= erasures
+            self.sweep(server, 0), self.sweep(server, 1)
+
+    def later(self, term, ours, theirs):
+        """Seconds are compared only within a line."""
+        if ours[0] == theirs[0]:
+            return min(ours, theirs) if self.broken("earlier-stamp") else max(ours, theirs)
+        own = [stamp for stamp in (ours, theirs) if stamp[0] == term.line or self.broken("any-stamp")]
+        return own[0] if own else self.now(term)
+
+    def choose(self, ours, theirs):
+        """The copy whose request was taken later wins, and then the longer. The winner is taken whole."""
+        if ours.text is None or theirs.text is None:
+            return theirs if ours.text is None else ours
+        short, long = sorted((theirs, ours), key=lambda row: len(row.text))
+        if differ := short.engine != long.engine or not begins(long.text, short.text):
+            self.see("copies differed")
+        if ours.rank == theirs.rank == CONVERTED and ours.old and theirs.old:
+            later = max(long, short, key=lambda row: row.old.progress)
+            return later if (differ or self.broken("old-prefix-wins")) and not self.broken("old-longest") else long
+        if self.broken("prefix-own-epoch") and not differ and short.text != long.text:
+            return long
+        if self.broken("longest") or not (differ or not self.broken("prefix-wins")):
+            return long._replace(rank=max(ours.rank, theirs.rank))
+        return max(ours, theirs, key=lambda row: (row.rank, len(row.text)))
+
+    def outranks(self, term, ours, theirs):
+        """A rank past the primary's own epoch was forgotten. A request that this line has taken came after it."""
+        taken = ours.rank[0] >= term.recovered and ours.stamp[0] == term.line
+        return theirs.rank[0] > term.epoch and theirs.rank > ours.rank and taken and not self.broken("forgotten-wins")
+
+    def close(self, term):
+        """Once a line is as old as the retention, all that is stamped on any other has expired."""
+        folder = term.folder
+        due = (self.aged(term) or self.broken("close-young")) and not self.broken("never-close")
+        if due and (
+            lines := [line for line in folder.clocks if line != term.line and folder.marks.get(line) != CLOSED]
+        ):
+            folder.marks = folder.marks | dict.fromkeys(lines, CLOSED)
+            self.sweep(term.server, term.cell), self.see("a line closed")
+
+    def meet(self, term, server):
+        """The first part of a merge: erasures, clocks, marks and saved requests."""
+        ours, theirs = term.folder, server.folders[term.cell]
+        term.heard |= server.erasures
+        ours.filters, ours.told = larger(ours.filters, theirs.filters), ours.told | theirs.told
+        if not self.broken("sets-uncompared"):
+            self.hear(term.server, server.erasures), self.hear(server, term.server.erasures)
+        if theirs.marks.get(term.line) == CLOSED and not self.broken("no-new-line"):
+            self.see(f"own line closed, at a primary that {'can' if self.commits(term) else 'cannot'} commit")
+            term.line = self.unique()
+            ours.clocks, ours.waits = ours.clocks | {term.line: 0}, dict.fromkeys(ours.waits, (term.line, 0))
+            for key, row in ours.rows.items():
+                put(ours, key, row._replace(stamp=self.now(term)))
+        if not self.broken("clocks-unmerged"):
+            ours.clocks, ours.marks = larger(ours.clocks, theirs.clocks), larger(ours.marks, theirs.marks)
+        for wait, stamp in theirs.waits.items():
+            if self.fresh(ours, stamp) and not self.broken("wait-unmerged"):
+                ours.waits = ours.waits | {wait: self.later(term, ours.waits.get(wait, stamp), stamp)}
+        self.sweep(term.server, term.cell)
+        if self.broken("close-unconfirmed"):
+            self.close(term)
+
+    def merge(self, term, server):
+        self.meet(term, server)
+        for key, theirs in server.folders[term.cell].rows.items():
+            ours, alive = term.folder.rows.get(key), self.fresh(term.folder, theirs.stamp)
+            any_age = ours and term.lead.doubt and key not in term.lead.cleared and self.broken("wait-restamps")
+            if (any_age or self.kept(term.folder, key, theirs)) and not self.erased(term.server, key, theirs):
+                if ours and self.outranks(term, ours, theirs):
+                    ours = ours._replace(rank=(theirs.rank[0], self.unique()))
+                    self.see("a session was ranked above a copy from a forgotten epoch")
+                row = self.choose(ours or theirs, theirs)
+                if not alive and row.text != (ours and ours.text):
+                    self.see("a returning copy was taken despite its age")
+                ours = ours or theirs
+                if key in self.judge.forgot and self.dates != "right":
+                    self.judge.muddled |= {key for each in (ours, theirs) if not begins(row.text, each.text or ())}
+                stamp = self.later(term, ours.stamp, theirs.stamp) if alive else ours.stamp
+                put(term.folder, key, row._replace(stamp=stamp, write=max(ours.write, theirs.write)))
+
+    def feed(self, term, seat):
+        """A standby syncs every write so far. One that is not whole gets only the running sessions."""
+        ours, theirs = term.folder, seat.server.folders[term.cell]
+        keys = seat.first if self.broken("standby-lacks-woken") else term.active
+        if theirs.clocks != ours.clocks:
+            theirs.earlier = theirs.clocks, theirs.marks, theirs.waits
+        theirs.clocks, theirs.marks, theirs.waits = ours.clocks, ours.marks, ours.waits
+        theirs.filters, theirs.told = ours.filters, ours.told
+        for key, row in ours.rows.items():
+            if seat.whole or key in keys:
+                put(theirs, key, row)
+        seat.doubt, seat.cleared = term.lead.doubt, term.lead.cleared if seat.whole else term.lead.cleared & keys
+        theirs.cleared = seat.cleared
+        self.hear(seat.server, term.server.erasures), self.sweep(seat.server, term.cell)
+
+    def write(self, term, reach=ALL):
+        """The servers that synced it, if that confirms it."""
+        seats = [seat for seat in self.running(term.listed) if seat is not term.lead and reach >> seat.server.at & 1]
+        for seat in seats:
+            self.feed(term, seat)
+        if self.enough(term, places := {seat.server.at for seat in (term.lead, *seats)}):
+            term.confirmed = True
+            self.judge.busy.add(term.cell), self.close(term)
+            return places
+        return None
+
+    def seat(self, term, server):
+        seat = Thing(term=term, server=server, whole=False, doubt=True, cleared=frozenset(), first=set(term.active))
+        server.seats[term.cell], server.folders[term.cell].promised = seat, term.epoch
+        return seat
+
+    def swap(self, term, listed):
+        term.listed = tuple(listed)
+        self.store.records = self.store.records | {term.cell: (term.epoch, term.listed)}
+        for server in self.servers:
+            server.sure[term.cell] = True
+
+    def may_swap(self, term):
+        here = self.running(term.listed)
+        sure = term.server.sure[term.cell] and self.store.records[term.cell] == (term.epoch, term.listed)
+        return (sure or len(here) == len(term.listed) > 1) and self.anchored(term.cell, {s.server.at for s in here})
+
+    def begin(self, cell, servers, listed, old=(), store=True):
+        """A takeover by the `old` seats, or else a recovery. The first of the servers leads."""
+        epoch = 1 + max(self.store.records[cell][0] * store, *(server.folders[cell].promised for server in servers))
+        date = {"right": 0, "1970": -CLOSED, "one in 2099": CLOSED * (servers[0].at == 2)}[self.dates] + self.unique()
+        epoch = max(epoch, date) if not self.broken("undated-epoch") and not old else epoch
+        term = Thing(
+            cell=cell, epoch=epoch, server=servers[0], folder=servers[0].folders[cell], confirmed=False, listed=()
+        )
+        term.recovered = old[0].term.recovered if old else epoch
+        term.active, term.seated, term.heard = set(), {}, self.store.erasures if store else frozenset()
+        term.line, term.since = (
+            (old[0].term.line, old[0].term.since) if old else (self.unique(), self.judge.served[cell])
+        )
+        if self.broken("same-line") and not old:
+            term.line = next(reversed(term.folder.clocks), term.line)
+        term.folder.clocks = {term.line: 0} | term.folder.clocks
+        term.lead, *seats = [self.seat(term, server) for server in servers]
+        lead = term.lead
+        if old:
+            lead.doubt = all(seat.doubt for seat in old) and not self.broken("takeover-sure")
+            lead.cleared = lead.cleared.union(*((s.term.lead if self.broken("mark-first") else s).cleared for s in old))
+        elif self.broken("mark-on-disk"):
+            lead.cleared = term.folder.cleared
+        if not self.broken("store-unread"):
+            self.hear(term.server, term.heard)
+        if store and cell == 0:
+            term.folder.filters = larger(term.folder.filters, self.store.filters)
+            term.folder.told |= self.store.told
+            self.sweep(term.server, cell)
+        for server in servers[1:]:
+            self.merge(term, server)
+        if not old:
+            lead.doubt = len(servers) < len(self.servers) and not (
+                self.broken("no-doubt") if store else self.broken("site-sure")
+            )
+        seats.sort(key=lambda seat: self.sited(cell) and seat.server.at > 1)
+        lead.whole, term.listed = True, (lead, *seats[:listed])
+        if store:
+            self.swap(term, term.listed)
+        self.terms.append(term)
+        self.see(("a takeover" if old else "a recovery" if store else "a site's own term") + " in doubt" * lead.doubt)
+        return term
+
+    def fill(self, term):
+        """The listed standbys exchange the archive with their primary, and are then whole."""
+        for seat in self.running(term.listed):
+            if not seat.whole:
+                self.merge(term, seat.server)
+                seat.whole = True
+                self.feed(term, seat)
+
+    def made(self, term, key, text):
+        born, names = self.unique(), frozenset() if self.broken("names-none") else term.server.erasures
+        self.judge.knew[born] = term.heard | term.server.erasures
+        return Row(text, (0, 0), self.now(term), names, term.cell, born, 0)
+
+    def clear(self, term, key, ask, row):
+        """Why the session may be served, if it may."""
+        text = row and row.text
+        if not term.lead.doubt or key in term.lead.cleared or (not row and self.broken("unknown-served")):
+            return "no doubt"
+        vouched = ask.vouch is term or (ask.vouch and self.broken("any-term") and ask.vouch.cell == term.cell)
+        if vouched and (begins(text, ask.text) or self.broken("unmatched")):
+            return "a vouch"
+        if self.aged(term) or (self.broken("clear-young") and self.now(term)[1] == R):
+            matched = all(begins(text, named) for each, named in term.folder.waits if each == key)
+            if (
+                (matched or self.broken("clear-short"))
+                if not self.broken("age-clears-unknown-only")
+                else key not in term.folder.rows
+            ):
+                return "the line's age"
+        if ask.origin is not None and self.broken("handed-on" if ask.origin == term.cell else "move-unvouched"):
+            return "no doubt"
+        return None
+
+    def wait(self, term, key, ask, reach):
+        """A waiting request is saved, so that no copy which matches it expires."""
+        folder, row = term.folder, term.folder.rows.get(key)
+        if not self.broken("wait-unsaved"):
+            folder.waits = folder.waits | {(key, ask.text): self.now(term)}
+        if self.broken("wait-restamps"):
+            put(folder, key, (row or self.made(term, key, None))._replace(stamp=self.now(term))), term.active.add(key)
+        if row and self.broken("wait-takes-epoch"):
+            put(folder, key, row._replace(rank=(term.epoch, 0)))
+        if savers := self.write(term, reach):
+            self.judge.waited(term.cell, key, ask.text, savers)
+            return WAIT
+        return None
+
+    def take(self, term, key, ask, row, replaced):
+        """An epoch is forgotten if the store and all who answered had lost it. Only a phone that recalls it is safe."""
+        top = self.judge.top.setdefault((key, term.cell), term)
+        if term.epoch > top.epoch:
+            self.judge.top[key, term.cell] = term
+        elif (
+            top is not term
+            and self.commits(term)
+            and not (term.lead.doubt and ask.vouch and top in self.phones[key].sent)
+        ):
+            self.judge.forgot.add(key), self.see("a session taken again in a forgotten epoch")
+        old = term.folder.rows.get(key)
+        order = (
+            self.unique()
+            if not self.broken("rank-by-replacement")
+            else (old.rank[1] if old and old.rank[0] == term.epoch else 0) + replaced
+        )
+        epoch = max(term.epoch, old.rank[0]) if old and not self.broken("forgotten-wins") else term.epoch
+        rank = row.rank if replaced and self.broken("epoch-moves") else (epoch, order)
+        stamp = row.stamp if replaced and self.broken("stamp-moves") else self.now(term)
+        if self.broken("cut-tail") and term.lead.doubt and key not in term.lead.cleared:
+            row = row._replace(text=ask.text)
+        put(term.folder, key, row._replace(rank=rank, stamp=stamp, write=self.unique()))
+        term.lead.cleared |= {key}
+        term.active.add(key)
+
+    def answer(self, term, key, ask, first=ALL, second=ALL):
+        """A row, WAIT, ERROR or nothing. `first` is who syncs the write after the request, and `second` the next."""
+        judge, carried, now = self.judge, None, self.judge.served[term.cell]
+        if not self.write(term, first) and not self.broken("unconfirmed"):
+            return None
+        row = term.folder.rows.get(key)
+        if row and row.text and now - judge.asked[key, term.cell] > R + 2 and now - term.since > 2 * R + 4:
+            judge.fail("overdue")
+        judge.asked[key, term.cell] = now
+        if ask.origin not in (None, term.cell):  # a move
+            if not (source := next(filter(self.commits, self.leaders(ask.origin)), None)):
+                return None
+            if not (not self.broken("wait-before-fetch") or ask.vouch is term or self.clear(term, key, ask, row)):
+                judge.waited(ask.origin, key, ask.text, self.write(source))
+                return self.wait(term, key, ask, second)
+            if (carried := self.answer(source, key, ask)) in (None, WAIT):
+                return carried
+            source.seated.pop(key, None), self.hear(term.server, source.server.erasures)
+            row = term.folder.rows.get(key)
+            if carried != ERROR:  # an old erasure reached one cell only
+                carried = carried._replace(old=None)
+                for each in judge.old_erasures:
+                    each.spared.add(carried.born)
+            if carried != ERROR and self.broken("erasures-renamed"):
+                carried = carried._replace(names=term.server.erasures)
+            if carried != ERROR and not self.erased(term.server, key, carried):
+                if row and self.broken("prefix-joined") and begins(carried.text, row.text):
+                    carried = carried._replace(engine=row.engine)
+                if not (row and row.text and row.engine == carried.engine and begins(row.text, carried.text)):
+                    self.see("a move" + " into doubt" * term.lead.doubt + " replaced a copy" * bool(row))
+                    row = carried
+        if not (why := self.clear(term, key, ask, row)):
+            return self.wait(term, key, ask, second)
+        if not begins(row and row.text, ask.text):
+            return ERROR
+        if not row or row.text is None:
+            if ask.origin == term.cell:
+                return ERROR
+            row = self.made(term, key, ())
+        self.see(f"cleared by {why}"), self.take(term, key, ask, row, row is carried)
+        term.seated[key] = ask.ticket
+        return self.commit(term, key, second)
+
+    def commit(self, term, key, reach):
+        self.sweep(term.server, term.cell)
+        if (places := self.write(term, reach)) and (row := term.folder.rows.get(key)):
+            if row.text:
+                self.judge.sent(term, key, row)
+                if sum(seat.whole for seat in self.running(term.listed) if seat.server.at in places) < 2:
+                    self.see("an ack rested on a standby without the archive")
+            return row
+        return None
