@@ -80,6 +80,12 @@ class Link:
     def send(self, data):
         sent = {"url": self.url, "at": self.world.clock.now, "hex": data.hex()}
         self.world.sent.append(sent | to_named(read_phone(data)))
+        if read_phone(data) == wire.Alive() and self.status:
+            self.world.clock.call_at(self.world.clock.now, self.answer)
+
+    def answer(self):
+        if self.open and not self.muted:
+            self.receiver.received(self.status)
 
     def read(self, on):
         pass
@@ -121,6 +127,8 @@ class World(Listener):
 
     def dial(self, url, receiver):
         self.dialled.append(url)
+        if url in self.links:
+            self.links[f"old {url}"] = self.links[url]
         self.links[url] = Link(self, url, receiver)
         return self.links[url]
 
@@ -189,6 +197,9 @@ class World(Listener):
         assert self.dialled == [url], self.dialled
         assert [message for message in self.sent if message["url"] == url][-1]["type"] == "Hello"
         self.dialled.clear()
+
+    def check_closed(self, url):
+        assert not self.links[url].open
 
     def check_no_dial(self, within_ms):
         self.wait(within_ms)

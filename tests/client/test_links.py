@@ -73,9 +73,12 @@ def test_a_stall_of_its_own_does_not_cost_the_phone_its_link():
     world.mute(A)
     world.clock.now += 4
     world.wait(1000)
-    assert world.links[A].open
+    assert world.phone.links.primary
     world.wait(2500)
-    assert not world.links[A].open
+    assert not world.phone.links.primary
+    silent = world.links[A]
+    world.wait(12_500)
+    assert not silent.open
 
 
 def test_a_phone_that_slept_past_its_seat_resumes():
@@ -170,7 +173,7 @@ def test_a_server_that_fell_silent_is_dialled_at_once_when_it_wins_an_epoch():
     world.mute(A)
     world.check_dials(B, 1300)
     world.wait(1800)
-    assert not world.links[A].open
+    assert not world.phone.links.primary
     world.check_dials(C, 0)
     status(world, B, epoch=2, servers=[A, B])
     world.check_dials(A, 0)

@@ -18,7 +18,7 @@ def load(name):
 
 SCRIPTS = {
     name: steps
-    for file in ("acks", "addresses", "drafts", "failover", "relays", "trees", "pacing", "packed")
+    for file in ("acks", "addresses", "blackouts", "drafts", "failover", "relays", "trees", "pacing", "packed")
     for name, steps in load(file).items()
 }
 

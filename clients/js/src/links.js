@@ -1,6 +1,10 @@
 // The links to one cell: which to dial, which are dead, and which is the primary's.
+//
+// A phone that hears nobody suspects its radio. It dials the primary again *beside* the old link, sets silent links
+// *aside* without closing them, and uses whichever is heard first.
 import { isEncrypted, noWeaker } from "./addresses.js";
 import { checkToken } from "./limits.js";
+import { Lookout } from "./lookout.js";
 import { Pacer } from "./pacer.js";
 import { decode, encode } from "./wire.js";
 
@@ -11,6 +15,12 @@ const LIVE_MS = 1250;
 const LOST_MS = 1500;
 const LONGEST_RELAY_GAP_MS = 5000;
 const ABANDONED_DIAL_MS = 10_000;
+// Of silence, after which the server's TCP has given up too.
+const ASIDE_MS = 15_000;
+// TCP repeats a dial each second until then, and a browser holds back a page that dials often.
+const BESIDE_AGAIN_MS = 4500;
+// Dearer than the handshake that it takes to be rid of it.
+const LONG_ASK_BYTES = 1000;
 const STUCK_MS = 1000;
 // The least time for which a guess has the uplink to itself.
 const GUESS_MS = 1000;
@@ -32,7 +42,15 @@ const ANNOUNCED_BYTES = 2000;
 const ALIVE = { type: "Alive", stamp: null, held_ms: 0 };
 const PACED = ["Ask", "Compose", "Draft"];
 
+// A whole cell's TLS handshakes at once would make a standby late.
+const spreadMs = (url) => (isEncrypted(url) ? Math.random() * TLS_SPARE_SPREAD_MS : 0);
 const isHung = (link, now) => !link.status && now - link.heardAt >= (isEncrypted(link.url) ? 4000 : 2500);
+
+/** A browser may take a minute to report the close of a dead link, so nothing waits for that. */
+function hangUp({ socket }) {
+  socket.onopen = socket.onmessage = socket.onclose = null;
+  socket.close();
+}
 
 export class Links {
   /** The link to the serving primary, or null. */
@@ -46,6 +64,15 @@ export class Links {
 
   #options;
   #links = new Map();
+  #aside = new Map();
+  /** It is still opening. */
+  #beside = null;
+  #besideAt = 0;
+  /** Of a request with no answer yet. A link that is heard again may carry nothing up until TCP next retries. */
+  #askingBytes = 0;
+  /** On any link. */
+  #heardAt = 0;
+  #lookout = new Lookout();
   #members = [];
   // Every time here is on this clock, which stands still while the page is suspended.
   #awakeMs = 0;
@@ -96,6 +123,7 @@ export class Links {
     if (message.request && bytes.length > ANNOUNCED_BYTES) this.pacer.send(encode(ALIVE));
     if (PACED.includes(type)) this.pacer.queue(bytes);
     else this.pacer.send(bytes);
+    if (message.ticket) this.#askingBytes = bytes.length;
     return bytes.length;
   }
 
@@ -108,8 +136,72 @@ export class Links {
       } else if (now - link.heardAt >= (link.status ? SILENT_MS : ABANDONED_DIAL_MS)) {
         // When the last link falls silent, the fault may be the phone's own, so earlier failures say nothing.
         if (this.#links.size === 1) this.#redialAt.clear();
-        this.#drop(link, outdated || this.#isVouchedFor(link, now) ? 0 : REDIAL_MS.silent);
+        this.#setAside(link, outdated || this.#isVouchedFor(link, now) ? 0 : REDIAL_MS.silent);
+        const radioWorks = now - this.#heardAt < LIVE_MS;
+        if (radioWorks) this.#discard(link);
       }
+    }
+    for (const link of this.#aside.values()) if (now - link.heardAt >= ASIDE_MS) this.#discard(link);
+  }
+
+  get #uploading() {
+    return this.padding > 0 || this.#askingBytes > LONG_ASK_BYTES;
+  }
+
+  #all() {
+    return [...this.#links.values(), ...this.#aside.values(), this.#beside].filter(Boolean);
+  }
+
+  #setAside(link, redialMs) {
+    if (!link.status || (link === this.primary && this.#uploading)) hangUp(link);
+    else this.#aside.set(link.url, link);
+    this.#forget(link, redialMs);
+  }
+
+  /** Closes a link that is beside or aside, whose end is no news. False if it is neither. */
+  #discard(link) {
+    if (!link) return false;
+    if (link === this.#beside) [this.#beside, this.#besideAt] = [null, link.dialledAt + REDIAL_MS.first];
+    else if (this.#aside.get(link.url) === link) this.#aside.delete(link.url);
+    else return false;
+    hangUp(link);
+    return true;
+  }
+
+  /** Only links that are older than the primary's last word show that the phone's address is the same. */
+  #lookOut(now) {
+    const [{ primary }, beside, { slow }] = [this, this.#beside, this.#lookout];
+    if (beside && now - beside.dialledAt >= (slow ? ABANDONED_DIAL_MS : BESIDE_AGAIN_MS)) {
+      this.#discard(beside);
+      if (!this.#anyOpen) this.#open(beside.url, { beside: true });
+    }
+    if (beside || !primary || now < this.#besideAt) return;
+    const older = [...this.#links.values()].filter((link) => link.dialledAt <= primary.heardAt);
+    const spares = older.filter((link) => link.status && link !== primary);
+    if (older.length < 2 || (slow && spares.length + 1 < this.#links.size)) return;
+    // Two servers, so that the loss of one sets off no dial.
+    const call = () => [...spares, primary].slice(0, 2).forEach((link) => link.socket.send(encode(ALIVE)));
+    const mayCall = spares.length > 0 && !this.#uploading;
+    const heardAt = Math.max(...older.map((link) => link.heardAt));
+    if (this.#lookout.doubtsRadio(heardAt, now, mayCall && call)) this.#open(primary.url, { beside: true });
+  }
+
+  #heardAgain(link) {
+    const { url } = link;
+    if (link === this.#beside) {
+      this.#beside = null;
+      for (const old of this.#links.values())
+        if (old.heardAt < link.dialledAt || old.url === url) this.#setAside(old, 0);
+      this.#links.set(url, link);
+    } else if (this.#aside.get(url) === link) {
+      const opening = this.#links.get(url);
+      if (opening && link.status.serving && !this.#beside) this.#beside = opening;
+      else if (opening) hangUp(opening);
+      this.#aside.delete(url);
+      this.#links.set(url, link);
+      this.#follow(link, link.status);
+    } else if (link === this.primary && !(this.#askingBytes > 0 && this.#askingBytes <= LONG_ASK_BYTES)) {
+      this.#discard(this.#beside);
     }
   }
 
@@ -132,7 +224,9 @@ export class Links {
   /** Dials at most one server, since handshakes share a thin uplink. */
   dial({ spares }) {
     const now = this.#now();
-    const due = (url) => !this.#links.has(url) && now >= (this.#redialAt.get(url) ?? 0);
+    this.#lookOut(now);
+    const linked = (url) => this.#links.has(url) || url === this.#beside?.url;
+    const due = (url) => !linked(url) && now >= (this.#redialAt.get(url) ?? 0);
     const opening = [...this.#links.values()].some((link) => this.#hasUplink(link, now));
     if (!this.primary) {
       if (this.#options.begun()) this.#fetchAgain(now);
@@ -163,7 +257,7 @@ export class Links {
 
   /** A token goes to every link that waits, since a slow function may answer only after the asker is gone. */
   greetWith(token) {
-    return Promise.all([...this.#links.values()].map((link) => link.greet?.(token)));
+    return Promise.all(this.#all().map((link) => link.greet?.(token)));
   }
 
   forgetDenials() {
@@ -172,7 +266,7 @@ export class Links {
   }
 
   close() {
-    for (const link of this.#links.values()) this.#drop(link, 0);
+    for (const link of this.#all()) this.#drop(link, 0);
   }
 
   #now() {
@@ -210,14 +304,13 @@ export class Links {
   }
 
   #openSpare(url, now) {
-    // A whole cell's TLS handshakes at once would make that standby late.
-    this.#spareAt ??= now + SPARE_GAP_MS + (isEncrypted(url) ? Math.random() * TLS_SPARE_SPREAD_MS : 0);
+    this.#spareAt ??= now + SPARE_GAP_MS + spreadMs(url);
     if (now < this.#spareAt) return;
     this.#spareAt = null;
     this.#open(url);
   }
 
-  #open(url) {
+  #open(url, { beside = false } = {}) {
     const { WebSocket, hello, afterEvent } = this.#options;
     let socket;
     try {
@@ -227,8 +320,10 @@ export class Links {
       this.#deny(url, `${url} cannot be dialled: ${error.message}`, !(this.#options.begun() && this.#anyOpen));
       return;
     }
-    const link = { url, socket, status: null, heardAt: this.#now(), dialledIn: this.#epoch, relayAskedAt: 0 };
-    this.#links.set(url, link);
+    const now = this.#now();
+    const link = { url, socket, status: null, dialledAt: now, heardAt: now, dialledIn: this.#epoch, relayAskedAt: 0 };
+    if (beside) this.#beside = link;
+    else this.#links.set(url, link);
     this.#shunned.delete(url);
     socket.binaryType = "arraybuffer";
     this.#greet(link, hello);
@@ -239,6 +334,7 @@ export class Links {
       afterEvent();
     };
     socket.onclose = ({ reason }) => {
+      if (this.#discard(link)) return afterEvent();
       const [denied, byPrimary] = [reason.startsWith("denied: "), link === this.primary];
       this.#drop(link, url === this.#known()[0] ? REDIAL_MS.first : REDIAL_MS.other);
       if (link.status && !this.#anyOpen) this.#startAfresh(url);
@@ -275,12 +371,12 @@ export class Links {
     link.greet = async (token) => {
       link.greet = null;
       await opened;
-      if (this.#links.get(url) === link) send(token);
+      if (this.#all().includes(link)) send(token);
     };
     try {
       await this.#fetch(link);
     } catch (error) {
-      if (!link.greet || this.#links.get(url) !== link) return;
+      if (!link.greet || this.#discard(link) || this.#links.get(url) !== link) return;
       this.#drop(link, REDIAL_MS.other);
       this.#note(url, `denied: the token could not be fetched: ${error?.message ?? error}`);
       this.#deny(url, this.#reasons.get(url), !this.#options.begun());
@@ -320,9 +416,12 @@ export class Links {
   }
 
   #drop(link, redialMs) {
-    // A browser may take a minute to report the close of a dead link, so nothing waits for that.
-    link.socket.onopen = link.socket.onmessage = link.socket.onclose = null;
-    link.socket.close();
+    if (this.#discard(link)) return;
+    hangUp(link);
+    this.#forget(link, redialMs);
+  }
+
+  #forget(link, redialMs) {
     this.#links.delete(link.url);
     this.#redialAt.set(link.url, this.#now() + redialMs * (0.75 + Math.random() / 2));
     this.#failedAt.set(link.url, this.#now());
@@ -348,7 +447,12 @@ export class Links {
       return;
     }
     if (!link.status && !this.#epoch) this.guessMs = Math.max(GUESS_MS, 1.5 * (this.#now() - link.heardAt));
-    link.heardAt = this.#now();
+    const now = (link.heardAt = this.#now());
+    // The radio is back, and the primary should soon be heard.
+    if (link.status && now - this.#heardAt > LIVE_MS) this.#relayAt = Math.max(this.#relayAt, now + LIVE_MS);
+    this.#heardAt = now;
+    if (link === this.primary && message.ticket && message.type !== "Ack") this.#askingBytes = 0;
+    this.#heardAgain(link);
     if (message.type === "Status") this.#follow(link, message);
     else this.#options.onMessage(message, link === this.primary);
     // An older request, which came by another way, has taken the seat there.
@@ -359,7 +463,10 @@ export class Links {
   #learn({ servers, epoch }) {
     this.#members = noWeaker(servers, this.#options.servers);
     // The winner of a new epoch is alive, whatever became of earlier dials to it.
-    if (epoch !== this.#epoch && this.#epoch > 0) this.#redialAt.delete(servers[0]);
+    if (epoch !== this.#epoch && this.#epoch > 0) {
+      this.#redialAt.delete(servers[0]);
+      this.#discard(this.#beside);
+    }
     this.#epoch = epoch;
   }
 
@@ -387,6 +494,11 @@ export class Links {
     this.#failedAt.clear();
     this.#reasons.delete(link.url);
     this.#deniedBy.delete(link.url);
+    if (!link.status) {
+      this.#lookout.handshakeMs = Math.min(this.#lookout.handshakeMs, link.heardAt - link.dialledAt);
+      // It needs a spare soon, to notice the next dropout.
+      if (this.#discard(this.#aside.get(link.url)) && switched) this.#spareAt = link.heardAt + spreadMs(link.url);
+    }
     link.status = status;
 
     if (switched) this.primary = link;
@@ -415,6 +527,7 @@ export class Links {
     if (!switched) return;
     // Handshakes would share a thin uplink with the resume, and can be made again once tokens flow.
     for (const other of this.#links.values()) if (!other.status) this.#drop(other, 0);
+    if (link.url !== this.#beside?.url) this.#discard(this.#beside);
     this.#reasons.clear();
     this.forgetDenials();
     this.#relayAt = 0;

@@ -205,7 +205,9 @@ test("when the last link falls silent, the others' waits are forgotten", (t) =>
     wait(1000),
     status(A, { servers: [A, B] }),
     { do: "mute", url: A },
-    { check: "no dial", within_ms: 2400 },
+    wait(1500),
+    dials(A),
+    { check: "no dial", within_ms: 900 },
     dials(B, 200),
   ));
 

@@ -74,6 +74,7 @@ export class Script {
     return class {
       constructor(url) {
         this.url = url;
+        if (script.sockets.has(url)) script.sockets.set(`old ${url}`, script.sockets.get(url));
         script.sockets.set(url, this);
         script.dialled.push(this);
         queueMicrotask(() => this.onopen?.());
@@ -82,6 +83,7 @@ export class Script {
       send(bytes) {
         assert.ok(!this.closed, `${this.url} is closed`);
         const message = bytes[0] < 0x80 ? { type: "Draft", hex: Buffer.from(bytes).toString("hex") } : decode(bytes);
+        if (message.type === "Alive" && !message.lost && message.stamp === null && this.status) this.called = true;
         if (!this.hello) this.hello = message;
         else if (message.type === "Alive" && !message.lost) script.alives.push(script.now);
         else script.sent.push({ url: this.url, ...message });
@@ -103,7 +105,11 @@ export class Script {
     for (let left = ms; left > 0 && !until(); left--) {
       this.now++;
       for (const socket of this.sockets.values()) {
-        if (!socket.closed && !socket.muted && this.now >= socket.repeatAt) this.#deliver(socket, socket.status);
+        if (socket.closed || socket.muted) continue;
+        if (this.now >= socket.repeatAt) this.#deliver(socket, socket.status);
+        if (!socket.called) continue;
+        socket.called = false;
+        socket.onmessage?.({ data: encode(socket.status).buffer });
       }
       if (!this.timersStopped) this.#timers.tick(1);
       await null;
@@ -159,6 +165,7 @@ export class Script {
   };
 
   #checks = {
+    closed: ({ url }) => assert.ok(this.sockets.get(url).closed),
     dials: async ({ url, within_ms }) => {
       await this.#pass(within_ms, () => this.dialled.length > 0);
       const hello = { type: "Hello", version: 1, cell: this.#cell, credential: "ada", tokenizer: 0, prefixes: 0 };

@@ -259,6 +259,8 @@ class Cell:
             self._resources.loop.wake()
         elif isinstance(message, Alive) and message.lost:
             self.relay.open(connection)
+        if type(message) is Alive and message.stamp is None and not message.lost:
+            self._send_status(connection, now)  # the phone wants to know whether its radio works
 
     def departed(self, connection: PhoneConnection) -> None:
         self.relay.end(connection)

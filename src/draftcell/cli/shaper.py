@@ -19,6 +19,7 @@ def shaper(*, fleet: Path, listen: str, cell: int = 0, history: Path | None = No
     """Stand in for one cell's radio: carry its simulated phones' traffic, and enforce their uplink shares.
 
     SIGUSR1 cuts every phone connection and fails new ones, until SIGUSR2.
+    SIGRTMIN silences them all until SIGRTMIN+1. SIGRTMIN+2 silences the open ones for good, as a new address does.
     SIGHUP reads the servers, secrets and certificates again.
 
     Example: `draftcell shaper --fleet fleet.toml --cell 0 --listen 127.0.0.1:7500`
@@ -50,6 +51,9 @@ async def _run(fleet: Path, cell: int, listen: Address, history: Path | None) ->
     loop, stop = asyncio.get_running_loop(), stop_signal()
     loop.add_signal_handler(signal.SIGUSR1, process.go_dark)
     loop.add_signal_handler(signal.SIGUSR2, process.restore)
+    loop.add_signal_handler(signal.SIGRTMIN, process.silence, True)
+    loop.add_signal_handler(signal.SIGRTMIN + 1, process.silence, False)
+    loop.add_signal_handler(signal.SIGRTMIN + 2, process.strand)
     loop.add_signal_handler(signal.SIGHUP, reload)
     collect_seldom()
     async with process.serving(listen):

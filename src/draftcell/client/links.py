@@ -3,6 +3,9 @@
 A weak phone sends 250 bytes a second over all its links together, so a handshake is the dearest thing that it
 does. Spares pay for it ahead of a failover. With no primary, servers are dialled one at a time, likeliest first.
 A phone that hears a standby and not the primary asks that standby for a relay, and uses it until it hears the primary.
+
+A phone that hears nobody suspects its radio. It dials the primary again *beside* the old link, sets silent links
+*aside* without closing them, and uses whichever is heard first.
 """
 
 import random
@@ -15,6 +18,7 @@ from typing import Protocol
 import msgspec
 
 from draftcell.client.addresses import is_encrypted, no_weaker
+from draftcell.client.lookout import QUIET_S, Lookout
 from draftcell.client.pacer import Pacer
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.phone import DENIED, Ack, Admit, Alive, Error, Prefixes, Refuse, Status, encode, to_client
@@ -42,9 +46,12 @@ REDIAL_DENIED_S = 10.0  # as when a token expires during a reply
 SPARE_GAP_S = 1.0
 TLS_SPREAD_S = 3.0  # a cell's TLS handshakes take a server a second, and it must go on confirming writes meanwhile
 UNLISTED_KEPT_S = 30.0  # a standby that was only slow is soon listed again
+ASIDE_S = 15.0  # of silence, after which the server's TCP has given up too
+BESIDE_AGAIN_S = 4.5  # TCP repeats a dial each second until then, and a browser holds back a page that dials often
+LATE_LOOK_S = 0.05
 MOST_MEMBERS = 16
 LONG_ASK_BYTES = 1000  # dearer than the handshake that it takes to be rid of it
-LOST = encode(Alive(lost=True))
+CALL, LOST = encode(Alive()), encode(Alive(lost=True))
 
 
 class Owner(Protocol):
@@ -115,6 +122,12 @@ class Links:
         secure = is_encrypted(self._seeds[0])
         self._handshake_s, self._spread_s = (TLS_HANDSHAKE_S, TLS_SPREAD_S) if secure else (HANDSHAKE_S, 0.0)
         self._lines: dict[str, Line] = {}
+        self._aside: dict[str, Line] = {}
+        self._beside: Line | None = None  # still opening
+        self._beside_at = 0.0  # none is dialled before this
+        self._unproven = False  # the primary link was taken back, and may carry nothing up until TCP next retries
+        self._heard_at = 0.0  # on any link
+        self._lookout = Lookout()
         self._last_primary: Line | None = None
         self._redial_at: dict[str, float] = {}
         self._unreached: Counter[str] = Counter()  # dials in a row that were not accepted in time
@@ -143,10 +156,13 @@ class Links:
 
     @property
     def ungreeted(self) -> list[Line]:
-        return [line for line in self._lines.values() if not (line.greeted or self._stopped)]
+        return [line for line in self._all() if not (line.greeted or self._stopped)]
 
     def holds(self, line: Line) -> bool:
-        return not self._stopped and self._lines.get(line.url) is line
+        return not self._stopped and line in self._all()
+
+    def _all(self) -> list[Line]:
+        return [*self._lines.values(), *self._aside.values(), *filter(None, [self._beside])]
 
     def follow_move(self, last: "Links") -> None:
         self.newcomer, self._guess_s = True, last._guess_s
@@ -173,7 +189,7 @@ class Links:
     def vanish(self) -> None:
         """Fall silent and hear nothing more, not even pings, leaving the links open."""
         self._stop()
-        for line in self._lines.values():
+        for line in self._all():
             line.link.read(False)
 
     def _stop(self) -> None:
@@ -183,14 +199,19 @@ class Links:
 
     def close(self) -> None:
         self._stop()
-        for line in self._lines.values():
+        for line in self._all():
             line.link.close()
-        self._lines.clear()
+        self._lines, self._aside, self._beside = {}, {}, None
 
     def received(self, line: Line, data: bytes) -> None:
         if self._stopped:
             return
-        line.heard_at = self._clock.time()
+        line.heard_at = now = self._clock.time()
+        if now > self._heard_at + LIVE_S and line.status:  # the radio is back, and the primary should soon be heard
+            self._relay_at = max(self._relay_at, now + LIVE_S)
+        self._heard_at = now
+        if self._beside or self._aside:
+            self._heard_again(line)
         if data == line.heartbeat and self.primary is not None and not (line.relayed or self.primary.relayed):
             return
         try:
@@ -203,7 +224,7 @@ class Links:
             self._owner.offered(message)
         elif not isinstance(message, Status):
             if line is self._last_primary and not isinstance(message, Ack):
-                self.asking_bytes = 0
+                self.asking_bytes, self._unproven = 0, False
             self._owner.answered(message, line is self.primary)
             if isinstance(message, Admit) and self.primary not in (None, line) and line.epoch == self.epoch:
                 self._owner.switched()  # an older request, which came by another way, has taken the seat there
@@ -211,8 +232,90 @@ class Links:
             line.heartbeat = data
             self._learn(line, message)
 
+    def _heard_again(self, line: Line) -> None:
+        if line is self._beside:
+            self._beside = None
+            for old in [old for old in self._lines.values() if old.heard_at < line.dialled_at or old.url == line.url]:
+                self._set_aside(old, 0)
+            self._lines[line.url] = line
+        elif line.status and self._aside.get(line.url) is line:
+            if (opening := self._lines.get(line.url)) is not None and line is self._last_primary:
+                self._drop_beside()
+                self._beside = opening
+            elif opening is not None:
+                opening.link.close()
+            self._lines[line.url] = self._aside.pop(line.url)
+            self._learn(line, line.status)
+            self._unproven = line is self.primary or self._unproven
+        elif line is self.primary and not (self._unproven or 0 < self.asking_bytes <= LONG_ASK_BYTES):
+            self._drop_beside()
+
+    def _set_aside(self, line: Line, redial_s: float) -> None:
+        if line.status is None or (line is self._last_primary and self._uploading):
+            line.link.close()
+        else:
+            self._aside[line.url] = line
+        self._forget(line, "it fell silent", redial_s)
+
+    def _drop_beside(self) -> None:
+        if self._beside is not None:
+            self._discard(self._beside)
+
+    def _discard(self, line: Line) -> bool:
+        """Close a link that is beside or aside, whose end is no news. False if it is neither."""
+        if line is self._beside:
+            self._beside, self._beside_at = None, line.dialled_at + REDIAL_LIKELIEST_S
+        elif self._aside.get(line.url) is line:
+            del self._aside[line.url]
+        else:
+            return False
+        line.link.close()
+        return True
+
+    def _look_out(self, due_at: float) -> None:
+        """Only links that are older than the primary's last word show that the phone's address is the same."""
+        primary, now = self.primary, self._clock.time()
+        if primary is None or self._beside is not None or not self._needed:
+            return
+        if (at := primary.heard_at + QUIET_S) <= (now := max(now, due_at)):
+            older = [line for line in self._lines.values() if line.dialled_at <= primary.heard_at]
+            spares = [line for line in older if line.status and line is not primary]
+            if len(older) < 2 or (self._lookout.slow and len(spares) + 1 < len(self._lines)):
+                return
+            heard_at = max(line.heard_at for line in older)
+            at = now + LATE_LOOK_S  # if this process is behind, it may not have read what has come
+            if now < due_at + LATE_LOOK_S:
+                call = partial(self._call, [*spares, primary][:2]) if spares and not self._uploading else None
+                at = max(self._lookout.next_look(heard_at, now, call), self._beside_at)
+        if at <= now:
+            self._dial_beside(primary.url)
+        elif at < self._tick_at:
+            self._clock.call_at(at, partial(self._look_out, at))
+
+    def _call(self, lines: list[Line]) -> None:
+        """Two servers, so that the loss of one sets off no dial."""
+        for line in lines:
+            line.link.send(CALL)
+
+    def _dial_beside(self, url: str) -> None:
+        line = self._beside = Line(self, self._network, url, self._clock.time())
+        self._owner.greet(line, partial(self._lacks_token, line))
+
+    def _tend_silent(self, now: float) -> None:
+        for line in [line for line in self._aside.values() if now > line.heard_at + ASIDE_S]:
+            self._discard(line)
+        beside = self._beside
+        if beside and now > beside.dialled_at + (OPEN_WITHIN_S if self._lookout.slow else BESIDE_AGAIN_S - TICK_S):
+            self._discard(beside)
+            if self._needed and not self.any_open:
+                self._dial_beside(beside.url)
+
+    @property
+    def _uploading(self) -> bool:
+        return bool(self.padding) or self.asking_bytes > LONG_ASK_BYTES
+
     def closed(self, line: Line, reason: str) -> None:
-        if self._stopped:
+        if self._stopped or self._discard(line):
             return
         self._note_crawl(line)
         likeliest = line.url == self._members[0]
@@ -240,6 +343,10 @@ class Links:
             self._lost_at = line.heard_at  # the primary has yet to be dialled
         if opened and not self.known_epoch:
             self._guess_s = max(GUESS_S, 1.5 * (line.heard_at - line.dialled_at))
+        if opened:
+            self._lookout.handshake_s = min(self._lookout.handshake_s, line.heard_at - line.dialled_at)
+        if (replaced := self._aside.get(line.url)) is not None:
+            self._discard(replaced)
         line.status = status
         self._unreached.pop(line.url, None)
         self._denied_by.discard(line.url)
@@ -252,13 +359,16 @@ class Links:
         self.known_epoch = self._newest_epoch()
         switch = status.serving and self._better(line, status)
         if switch:
+            if line is not self._last_primary:
+                self._drop_beside()
             self._drop_backlog(line)
             self._drop_handshakes()
             self._denied_by.clear()
             self.primary, self.epoch, self.flowing = line, status.epoch, False
             self._relay_at, self._crawling = 0.0, False
         if self.primary is not None and (switch or opened):
-            self._hold_off(SPARE_GAP_S, 0 if self.newcomer else self._spread_s)
+            gap_s = 0 if switch and replaced else SPARE_GAP_S  # it needs a spare soon, to notice the next dropout
+            self._hold_off(gap_s, 0 if self.newcomer else self._spread_s)
             self.newcomer &= len(self._lines) < len(status.servers)
         elif line is self.primary and not {*listed} <= {*self._members}:
             self._hold_off(0, self._spread_s)
@@ -309,8 +419,7 @@ class Links:
     def _drop_backlog(self, successor: Line | None) -> None:
         """A padded draft or a long ask that is still going up to the last primary would hold a resume up."""
         last, self._last_primary = self._last_primary, successor
-        backlog = self.padding or self.asking_bytes > LONG_ASK_BYTES
-        self.asking_bytes = 0
+        backlog, self.asking_bytes = self._uploading, 0
         if backlog and last is not None and last is not successor and self._lines.get(last.url) is last:
             last.link.close()
             self._forget(last, "it has stopped serving", REDIAL_S)
@@ -349,7 +458,7 @@ class Links:
 
     def _lacks_token(self, line: Line, why: str) -> None:
         """The server would wait 10 s for the hello, and could not be dialled again meanwhile."""
-        if not self.holds(line):
+        if not self.holds(line) or self._discard(line):
             return
         line.link.close()
         if self.primary is None:
@@ -368,8 +477,9 @@ class Links:
                 line.heard_at = min(now, line.heard_at + late_s)
             elif now - line.heard_at > (SILENCE_S if line.status else OPEN_WITHIN_S):
                 self._note_crawl(line)
-                line.link.close()
-                self._forget(line, "it fell silent", 0 if self._outdated(line) or self._vouched(line) else SILENCE_S)
+                self._set_aside(line, 0 if self._outdated(line) or self._vouched(line) else SILENCE_S)
+                if now < self._heard_at + LIVE_S:  # the radio works
+                    self._discard(line)
                 if not self._lines:
                     self._redial_at = {line.url: self._redial_at[line.url]}  # all fell silent, so start afresh
             elif line.status is None and self._outdated(line) and now - line.heard_at > self._handshake_s + STUCK_S:
@@ -380,6 +490,8 @@ class Links:
             elif self.flowing and now - line.listed_at > UNLISTED_KEPT_S:
                 line.link.close()
                 self._forget(line, "it is not a member", 0)
+        self._tend_silent(now)
+        self._look_out(now - late_s)
         if self._needed and late_s <= STALL_S:
             self._ask_for_relay(now)
             if self.primary is not None and now < (lost_at := self.primary.heard_at + LOST_S) < self._tick_at:
@@ -421,6 +533,11 @@ class Links:
         now = self._clock.time()
         url = min(due, key=lambda url: max(due[url], now))
         if due[url] <= now:
+            if (beside := self._beside) is not None and beside.url == url:
+                if beside.link.reached:
+                    self._lines[url], self._beside = beside, None
+                    return
+                self._discard(beside)
             line = self._lines[url] = Line(self, self._network, url, now)
             self._shunned.discard(url)
             winner = url == self._members[0] and 0 < self.epoch < self.known_epoch
@@ -433,7 +550,7 @@ class Links:
 
     def _pass_over(self, line: Line, due_at: float, turns: int) -> None:
         """A dial to a machine that is off or cut off uses no uplink, so the next server need not wait for it."""
-        if line.status or line.link.reached or not self.holds(line):
+        if line.status or line.link.reached or self._stopped or self._lines.get(line.url) is not line:
             return
         if turns and (now := self._clock.time()) > due_at + LATE_TURN_S:
             self._clock.call_at(now + LATE_TURN_S, partial(self._pass_over, line, now + LATE_TURN_S, turns - 1))
@@ -464,6 +581,9 @@ class Links:
             return due
         opening = [line for line in lines.values() if not line.status]
         advised = self.any_open
+        if (beside := self._beside) is not None and not advised:
+            due.pop(beside.url, None)
+            opening += [beside] * beside.link.reached
         # When the radio comes back, the first dial takes the uplink. So guesses follow a failure of the likeliest.
         next_try = due.get(self._members[0], 0.0)
         for url, at in due.items():

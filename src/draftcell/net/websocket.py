@@ -18,6 +18,7 @@ from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 from draftcell.net.fork import Fork
 from draftcell.net.gate import Gate
 from draftcell.net.names import addresses
+from draftcell.net.radio import retry_often
 from draftcell.ports import TOKEN_REFUSED, Acceptor, Receiver
 from draftcell.protocol.limits import HELLO_WITHIN_S, MESSAGE_BURST
 
@@ -256,6 +257,7 @@ async def listen(
     authorized: Callable[[str], bool] = lambda header: True,
     page_allowed: Callable[[str], bool] = lambda origin: False,
     divert: Callable[[bytes], asyncio.Protocol | None] | None = None,
+    by_radio: bool = False,
 ) -> asyncio.Server:
     """Accept links whose Authorization header passes, and whose messages have `most_bytes` at most.
 
@@ -263,6 +265,8 @@ async def listen(
     `divert` sees each request's start, and may give another protocol for it.
     """
     gate = Gate(host, port)
+    if by_radio:
+        retry_often(gate)
 
     def attach(link: WebSocketLink) -> Receiver:
         gate.let_through(link.file_number)

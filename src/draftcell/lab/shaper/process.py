@@ -4,7 +4,6 @@ import asyncio
 import logging
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
-from functools import partial
 from pathlib import Path
 
 import aiofastnet
@@ -21,6 +20,7 @@ from draftcell.net.wheel import Wheel
 from draftcell.settings import Fleet
 from draftcell.uplink.control_port import ControlPort
 
+STRANDED_S = 15.0  # after which a server's TCP gives up
 MOST_LINKS = 16_384
 EVERYWHERE = ("0.0.0.0", "::")
 
@@ -36,7 +36,7 @@ class Shaper:
         self._uplink = Uplink(self._listener.settings, self._clock)
         self._table = ControlPort(cell, self._uplink, self._record)
         self._phones: set[PhoneEnd] = set()
-        self._on_air = True
+        self._on_air, self._silent = True, False
         try:
             self._history = History(history) if history else None
             self._forgotten = _standing_shares(history) if history else set()
@@ -50,9 +50,8 @@ class Shaper:
         self._credentials.check_listening(listen[0])
         control = await self._listener.listen(self._table, host)
         try:
-            accept = partial(PhoneEnd, self._route, self._phones)
             # uvloop's own listener accepts one connection in each turn of the loop, and a crowd's dials would time out.
-            phones = await aiofastnet.create_server(asyncio.get_running_loop(), accept, *listen, backlog=4096)
+            phones = await aiofastnet.create_server(asyncio.get_running_loop(), self._accept, *listen, backlog=4096)
         except OSError as error:
             raise UserError(f"cannot listen: {error.strerror}") from None
         log.info("cell %d takes phones on %s:%d and shares on %s:%d", self._cell, *listen, host, port)
@@ -82,6 +81,22 @@ class Shaper:
 
     def restore(self) -> None:
         self._on_air = True
+
+    def silence(self, on: bool) -> None:
+        """A blackout. Phones' connections stay open, and carry nothing."""
+        self._silent = on
+        for phone in list(self._phones):
+            phone.silence(on)
+
+    def strand(self) -> None:
+        """Every phone has a new address. Its open connections never carry anything again, and new ones work."""
+        for phone in list(self._phones):
+            phone.stranded = True
+            phone.silence(True)
+            asyncio.get_running_loop().call_later(STRANDED_S, phone.cut)
+
+    def _accept(self) -> PhoneEnd:
+        return PhoneEnd(self._route, self._phones, self._silent)
 
     def _route(self, line: bytes) -> tuple[Pipe, Address, bool] | None:
         if not self._on_air or len(self._phones) > MOST_LINKS:

@@ -28,6 +28,7 @@ class _End(asyncio.Protocol):
     def __init__(self) -> None:
         self.held_bytes = 0
         self.blocked = False  # the other end is not taking any more
+        self.silent = False  # it is left unread, as if nothing crossed the air
         self._reading = True
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -49,7 +50,7 @@ class _End(asyncio.Protocol):
 
     def pump(self) -> None:
         """Read only while there is room."""
-        room = self.held_bytes < MOST_HELD_BYTES and not self.blocked
+        room = self.held_bytes < MOST_HELD_BYTES and not (self.blocked or self.silent)
         if room != self._reading and not self.transport.is_closing():
             self._reading = room
             if room:
@@ -84,8 +85,10 @@ class _ServerEnd(_End):
 
 
 class PhoneEnd(_End):
-    def __init__(self, route: Route, everyone: set["PhoneEnd"]) -> None:
+    def __init__(self, route: Route, everyone: set["PhoneEnd"], off_air: bool) -> None:
         super().__init__()
+        self.stranded = False  # at an address that the phone no longer has
+        self._off_air = off_air
         self._route = route
         self._everyone = everyone
         self._preamble = b""
@@ -112,6 +115,13 @@ class PhoneEnd(_End):
             self.held_bytes += len(message) + BOOKKEEPING_BYTES
             self.pipe.up(len(message), partial(self.arrive, message))
         super().pump()
+
+    def silence(self, on: bool) -> None:
+        """Neither end is told. What they send meanwhile arrives at the end, unless the link has been `stranded`."""
+        self._off_air = on or self.stranded
+        for end in (self, self.other) if self._joined else ():
+            end.silent = self._off_air
+            end.pump()
 
     def cut(self) -> None:
         """Break both connections now, with whatever is on its way."""
@@ -157,4 +167,4 @@ class PhoneEnd(_End):
             if confirm and not self.transport.is_closing():
                 self.transport.write(CONNECTED)
             self._joined, self.held_bytes = True, 0
-            self.pump()
+            self.silence(self._off_air)

@@ -122,6 +122,7 @@ class PhoneLinks(asyncio.Protocol):
                     most_bytes=options.most_bytes,
                     page_allowed=lambda origin: may_be_phone(origin, self._options.origins, self._options.needs_token),
                     divert=self._downloads.protocol,
+                    by_radio=True,
                 )
         except UserError as error:
             problem = str(error)
