@@ -13,8 +13,8 @@ LEAST_ANSWER_S = 0.15
 ANSWER_HANDSHAKES = 0.75  # three round trips
 UNCALLED_S = 1.5  # by then every link has missed a heartbeat, so no call is needed
 SLOW_HANDSHAKE_S = 0.8  # such a phone cannot spare the uplink for calls, and would gain little
-# Each call makes the next wait `QUIET_S` longer, which wears off in this time. So the wait settles just above the cell's
-# usual gaps, and however slow the cell is, calls are this far apart on average.
+# Each call makes the next wait `QUIET_S` longer, which wears off in this time. So the wait settles just above the
+# cell's usual gaps, and however slow the cell is, calls are this far apart on average.
 CALL_EVERY_S = 4.0
 
 

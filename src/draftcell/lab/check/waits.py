@@ -19,7 +19,7 @@ LONGEST_WAIT_S = 2.0
 RESUME_WITHIN_S = 5.0
 SETTLES_IN_S = 1.0  # a restarted server is catching up for about this long
 IN_FLIGHT_S = 0.25  # an ack sent just before a fault can arrive this long after it
-CUTS_PHONES = ("drop_phones", "restart_shaper", "pause_shaper")
+CUTS_PHONES = ("drop_phones", "dead_air", "new_address", "restart_shaper", "pause_shaper")
 FROM_REPAIR = ("power_cut", "blackout", "lose_record", *CUTS_PHONES)
 HARMLESS = ("drain", "clock_jump", "etcd_down")  # a healthy cell must not notice these
 

@@ -78,7 +78,11 @@ class Damage:
             case "pause":
                 return _awaitable(self._paused(server))
             case "drop_phones":
-                return _awaitable(self._dark(cluster.shapers[fault.cell]))
+                return _awaitable(self._on_the_air(fault, signal.SIGUSR1, signal.SIGUSR2))
+            case "dead_air":
+                return _awaitable(self._on_the_air(fault, signal.SIGRTMIN, signal.SIGRTMIN + 1))
+            case "new_address":
+                return _awaitable(self._on_the_air(fault, signal.SIGRTMIN + 2))
             case "partition" | "mute" | "deafen":
                 return _awaitable(self._holding(fault.kind, server, lambda _: self._tell_relay()))
             case "full_disk" | "slow_disk" | "hang_verifier" | "clock_jump":
@@ -131,11 +135,10 @@ class Damage:
 
         return self._holding("pause", server, switch)
 
-    def _dark(self, shaper: Child) -> AbstractContextManager[None]:
-        def switch(dark: bool) -> None:
-            shaper.process.send_signal(signal.SIGUSR1 if dark else signal.SIGUSR2)
-
-        return self._holding("dark", shaper.name, switch)
+    def _on_the_air(self, fault: Fault, begin: int, end: int = 0) -> AbstractContextManager[None]:
+        """The shaper is sent these signals. That of 0 does nothing."""
+        shaper = self._cluster.shapers[fault.cell]
+        return self._holding(fault.kind, shaper.name, lambda on: shaper.process.send_signal(begin if on else end))
 
     def _tell_relay(self) -> None:
         held, names = self._held, list(self._cluster.servers)

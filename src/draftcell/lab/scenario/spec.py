@@ -58,6 +58,8 @@ FaultKind = Literal[
     "rollback",
     "power_cut",
     "drop_phones",
+    "dead_air",
+    "new_address",
     "mute",
     "deafen",
     "drain",
@@ -73,7 +75,16 @@ FaultKind = Literal[
     "rollback_record",
 ]
 # These befall a cell or the record store, so they cannot name `servers`.
-NOT_OF_SERVERS = {"drop_phones", "restart_shaper", "lose_record", "rollback_record", "etcd_down", "etcd_leader"}
+NOT_OF_SERVERS = {
+    "drop_phones",
+    "dead_air",
+    "new_address",
+    "restart_shaper",
+    "lose_record",
+    "rollback_record",
+    "etcd_down",
+    "etcd_leader",
+}
 
 _LETTERS = ((string.ascii_lowercase + " " * 6) * 8).encode()  # one for each value of a byte
 _SPREAD_RANGES = {

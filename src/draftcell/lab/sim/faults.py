@@ -31,6 +31,7 @@ STUTTER_RUNS_S, STUTTER_STOPS_S = 0.05, 0.7
 SLOW_SYNC_S = 0.5
 SLOW_BATCH_MS = 600
 FORGETS_WITHIN_S = 0.5
+STRANDED_S = 20.0
 JUMP_S = 3600.0
 ELECTION_S = 1.5  # how long etcd goes without a leader
 LOOK_EVERY_S = 0.1
@@ -39,6 +40,8 @@ MOST_SERVERS = 7
 ADDED_PORTS_FROM = 9200
 OF_A_CELL = (
     "drop_phones",
+    "dead_air",
+    "new_address",
     "restart_shaper",
     "pause_shaper",
     "lose_record",
@@ -314,6 +317,18 @@ class Faults:
         station = self._cluster.stations[cell]
         station.go_dark()
         return station.restore
+
+    def dead_air(self, cell: int) -> Repair:
+        """A blackout of the radio, which closes no link. TCP backs off as it does without the listener's options."""
+        air = f"phones{cell}"
+        return self.cut([path for each in self._cluster.fleet.servers for path in ((each.name, air), (air, each.name))])
+
+    def new_address(self, cell: int) -> Repair:
+        """The phones' open links carry nothing until after both ends have given them up, and new ones work."""
+        stall, stalls = (f"phones{cell}", self._world.now), self._cluster.backhaul.stalls
+        stalls.append(stall)
+        self._world.after(STRANDED_S, partial(stalls.remove, stall))
+        return _together([])
 
     def restart_shaper(self, cell: int) -> Repair:
         station = self._cluster.stations[cell]
