@@ -69,15 +69,14 @@ def faults(
     seconds: float = 150,
     only: tuple[str, ...] = (),
     policy: str = "flow",
-    released: Path | None = None,
     out: Path = Path("out/independent"),
 ):
-    """Play random faults on one of the README's layouts, after an upgrade from the `src` folder in --released."""
+    """Play random faults on one of the README's layouts."""
     seed = secrets.randbelow(10**6) if seed is None else seed
     folder = out.resolve() / f"{layout}-{seed}"
     folder.mkdir(parents=True)
     print(f"Playing faults for {seconds} s in {folder}", flush=True)
-    chosen = dataclasses.replace(LAYOUTS[layout], policy=policy, released=released and released.resolve())
+    chosen = dataclasses.replace(LAYOUTS[layout], policy=policy)
     events = uvloop.run(run(chosen, seed, seconds, folder, only))
     return verdict(f"{layout}, seed {seed}, {folder}", RecordCheck(events))
 

@@ -121,7 +121,6 @@ class RecordCheck:
             self._broken("guesses", "replies that are in the corpus were not guessed")
 
     def _on_start(self, event):
-        self._mixed = event.get("mixed", False)
         self._model_seed, self._retention_s = event["model_seed"], event.get("retention_s", 900)
         self._urls = event.get("urls", [])
         if not event.get("shaped", True):
@@ -130,9 +129,6 @@ class RecordCheck:
 
     def _on_prefixes(self, event):
         self._prefixes.append(event["texts"])
-
-    def _on_upgraded(self, event):
-        self._mixed = False
 
     def _on_hosted(self, event):
         self.counts["most_hosted"] = max(self.counts["most_hosted"], event["sessions"])
@@ -285,7 +281,7 @@ class RecordCheck:
         ticket = fields[0]
         who = f"phone {phone} ticket {ticket} on link {event['link']} to s{link.server}"
         session = self._tickets.get((phone, ticket))
-        if tag == ACK and event.get("size", 0) % ACK_BYTES and not self._mixed:
+        if tag == ACK and event.get("size", 0) % ACK_BYTES:
             self._broken("padding", f"{who} got an ack of {event['size']} bytes")
         if tag in (REFUSE, ERROR):
             self.counts["refusals"] += tag == REFUSE

@@ -234,21 +234,6 @@ class Combinations(Faults):
                 await self.wait(1, 2)
                 await self.settle()
 
-    async def upgrade(self):
-        """Servers one at a time, with a fault while the fleet is mixed, and then the shapers."""
-        for number in self.rng.sample(self.everyone, len(self.everyone)):
-            self.fleet.servers[number].source = None
-            await self.restart_gently(number)
-            await asyncio.sleep(1)
-            await self.play(self.rng.choice(["kill_primary", "pause_primary", "power_cut", "wipe_standby"]))
-            await self.wait(1, 2)
-            await self.settle()
-        for cell, shaper in enumerate(self.fleet.shapers):
-            self.cell, shaper.source = cell, None
-            await self.restart_shaper()
-        self.radio.mixed.clear()
-        self.record("upgraded")
-
     async def visit(self):
         self.visitors.append(visitor := Visitor(self.cell))
         await visitor.ask(self.fleet)

@@ -31,7 +31,7 @@ def early_enders(model_seed):
 
 class Crowd:
     def __init__(self, urls, folder, layout, seed, record, part):
-        self.layout, self.mixed, cell_weights = layout, bool(layout.released), layout.phones
+        self.layout, cell_weights = layout, layout.phones
         self._folder, self._names_at, self.names, self.spellings = folder, 0, [], spellings()
         self.urls, self.cell_weights, self.model_seed, self.record = urls, cell_weights, seed, record
         self.early_enders = early_enders(seed)
@@ -63,7 +63,6 @@ class Crowd:
                 if self.recent_lag_s > TICK_S:
                     self.record("lag", late_s=round(self.recent_lag_s, 3))
                 self.radio_up, self.reading_back = not radio.down.is_set(), read_back.is_set()
-                self.mixed = radio.mixed.is_set()
                 self._renew(ssl)
                 if train != (train := radio.last_train()):
                     for rider in self.riders:

@@ -29,14 +29,13 @@ CACHED_MODEL = {"fixed_ms": 16.0, "per_sequence_ms": 0.05, "per_token_ms": 0.1, 
 
 
 class Process:
-    def __init__(self, name, command, folder, source=None):
-        self.source = source  # another version's `src` folder
+    def __init__(self, name, command, folder):
         self.name, self.command, self.folder = name, [str(word) for word in command], folder
         self.data = folder / name
         self._child = None
 
     def start(self):
-        paths = self.source or os.environ.get("PYTHONPATH"), self.folder / "site", Path(__file__).parents[1]
+        paths = os.environ.get("PYTHONPATH"), self.folder / "site", Path(__file__).parents[1]
         env = os.environ | {"PYTHONPATH": os.pathsep.join(map(str, filter(None, paths)))}
         with (self.folder / f"{self.name}.log").open("ab") as log:
             self._child = subprocess.Popen(self.command, cwd=self.folder, env=env, stdout=log, stderr=log)
@@ -147,7 +146,7 @@ class Fleet:
                 if peer != n:
                     await self.wires.lay(n, peer, self.host, via := next(self._free), ports[1])
                     command += ["--via", f"s{peer}={self.host}:{via}"]
-            self.servers.append(Process(f"s{n}", command, self.folder, self.layout.released))
+            self.servers.append(Process(f"s{n}", command, self.folder))
         for process in self.processes:
             process.start()
         if not await self.settle(START_S):
@@ -317,7 +316,7 @@ class Fleet:
             return {"id": cell, "home": f"s{cell}", "capacity_mbit_s": 200.0}
         command = [DRAFTCELL, "shaper", "--fleet", "fleet.toml", "--cell", cell, "--listen", self._address()]
         command += ["--history", f"shares{cell}.jsonl"]
-        self.shapers.append(Process(f"shaper{cell}", command, self.folder, self.layout.released))
+        self.shapers.append(Process(f"shaper{cell}", command, self.folder))
         return {"id": cell, "home": f"s{cell}", "shaper": self._address()}
 
     def _add_etcd(self):

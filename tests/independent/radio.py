@@ -10,7 +10,6 @@ class Radio:
         self.down = spawn.Event()
         self._cut = spawn.Array("i", 4)
         self._train = spawn.Array("i", 4)
-        self.mixed = spawn.Event()  # some servers still run the last release
 
     def train(self, source, sink, percent):
         """Some of one cell's riders move to another, all at once."""

@@ -139,7 +139,7 @@ class Rider:
         """Resume something that must be refused with an error."""
         own, other = self.sessions[-1], self.rng.choice(self.crowd.riders)
         theirs = other.sessions[-1] if other is not self and other.sessions else None
-        if own.held and own.home == self.phone.cell and not self.crowd.mixed and self.rng.random() < 0.4:
+        if own.held and own.home == self.phone.cell and self.rng.random() < 0.4:
             # The phone's word must not change the cell's text, which is read back at the end.
             claim, expect = self.rng.choice([own.held, self.rng.randint(1, own.held)]), "text_differs"
             session = Session(own.request, [], own.id, false_hash=text_hash([*own.answer[: claim - 1], 32_001]))

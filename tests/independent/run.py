@@ -7,7 +7,6 @@ import os
 import random
 import time
 from dataclasses import dataclass
-from pathlib import Path
 
 from .crowd import run_crowd
 from .fleet import Fleet
@@ -37,7 +36,6 @@ class Layout:
     corpus: bool = False
     long_texts: bool = False  # so that no verifier could prefill a cell's text in time
     may_refuse: bool = False  # the cell cannot hold its crowd
-    released: Path | None = None  # the `src` folder of the version that the fleet starts on
     first_port: int = 24000
 
     @property
@@ -59,9 +57,7 @@ async def run(layout, seed, for_s, folder, only=()):
     radio, read_back = Radio(spawn), spawn.Event()
     fleet = Fleet(layout, seed, folder)
     keys |= {"urls": fleet.urls, "retention_s": layout.retention_s, "full": layout.may_refuse, "shaped": layout.shaped}
-    record("start", model_seed=seed, origin=origin, mixed=bool(layout.released), **keys)
-    if layout.released:
-        radio.mixed.set()
+    record("start", model_seed=seed, origin=origin, **keys)
     crowds, watch = [], asyncio.create_task(_watch_machine(record))
     try:
         await fleet.start(rng, record)
@@ -96,8 +92,6 @@ async def _watch_machine(record):
 
 
 async def _play(faults, for_s, only):
-    if faults.fleet.layout.released:
-        await faults.upgrade()
     end, hand = time.monotonic() + for_s, []
     while time.monotonic() < end:
         if not hand:
