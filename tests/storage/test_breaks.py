@@ -108,6 +108,25 @@ def test_the_loss_of_etcds_leader_is_no_break(tmp_path):
 
 
 @pytest.mark.cluster
+def test_a_member_that_restarts_during_a_quota_alarm_is_no_break(tmp_path):
+    async def run():
+        async with store("etcd", tmp_path, members=3) as (connect, etcd):
+            client = connect()
+            before = await anchored(client)
+            member = (await etcd.call("maintenance/status", {}))["header"]["member_id"]
+            await etcd.call("maintenance/alarm", {"action": "ACTIVATE", "memberID": member, "alarm": "NOSPACE"})
+            etcd.kill(0)
+            etcd.start(0)
+            await etcd.ready()
+            async with asyncio.timeout(60):
+                while str in map(type, (await client.records._store.survey(patient=True)).values()):
+                    pass
+            assert await look(client) == before
+
+    uvloop.run(run())
+
+
+@pytest.mark.cluster
 @pytest.mark.parametrize("paused", [1, 2])
 def test_calls_that_pile_up_while_etcd_has_no_leader_are_no_break(paused, tmp_path):
     async def run():

@@ -16,12 +16,12 @@ from draftcell.disk.preview import has_generation
 from draftcell.errors import UserError
 from draftcell.settings import Fleet
 from draftcell.storage.lineage import Lineage, Stamp, erase_sessions, read_stamp, write_stamp
+from draftcell.storage.pacing import Backoff
 from draftcell.storage.registry import SWITCH, Registry
 from draftcell.storage.store import Identity, OtherStoreError, Store, StoreError
 
 log = logging.getLogger(__name__)
 
-RETRY_S = 0.1
 LOOK_EVERY_S = 2.0
 
 T = TypeVar("T")
@@ -132,7 +132,7 @@ class Binding:
             log.warning("%s: none of its sessions is from after the last switch: moved to %s", self._folder, aside.name)
 
     async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
-        said = ""
+        said, backoff = "", Backoff(LOOK_EVERY_S)
         while True:
             try:
                 return await step()
@@ -142,4 +142,5 @@ class Binding:
                     log.warning(
                         "waiting to learn this fleet's model from the record store: %s: %s", self._store.name, said
                     )
-            await asyncio.sleep(RETRY_S)
+            backoff.failed()
+            await backoff.wait()

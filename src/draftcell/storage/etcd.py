@@ -1,6 +1,7 @@
 """Cell records in etcd."""
 
 import asyncio
+import random
 import re
 from base64 import b64encode
 from binascii import unhexlify
@@ -23,24 +24,26 @@ from draftcell.storage.store import (
     TRY_FOR_S,
     Identity,
     OtherStoreError,
+    Store,
     StoreError,
 )
 from draftcell.textfile import read_text
 
-ASK_ANOTHER_AFTER_S = 0.15
+ASK_ANOTHER_AFTER_S, ASK_ANOTHER_WITHIN_S = 0.15, 0.8
+CELLS_A_CALL = 100  # etcd takes 128 steps in a transaction
 NAMES = {LINEAGE: "lineage", SERVERS: "servers", ERASURE_SUMS: "erasures/sums"}
 ERASURE_KEY = re.compile(rb"erasures/([0-9a-f]{%d})\Z" % (2 * ERASURE_BYTES))
 OTHER = "it is another cluster, or has been emptied or restored"
 
 
-class EtcdStore:
+class EtcdStore(Store):
     """Owns the choice of member. Every call also reads the store's identity, so no other cluster's answer counts."""
 
     name = "etcd"
 
     def __init__(self, settings: RecordSettings) -> None:
         self.place = f"the prefix {settings.prefix}"
-        self.site = f"in etcd under {settings.prefix}"
+        self._usual_s = 0.0  # for an answer, of late
         self._preferred = 0
         self._prefix = settings.prefix
         self._settings = settings
@@ -48,6 +51,10 @@ class EtcdStore:
         self.certificate_ends_at = shown_chain_ends(settings.tls)
         self._connections = Connections(settings.etcd)
         self._members = [EtcdMember(self._connections, url, credentials) for url in settings.etcd]
+
+    @property
+    def site(self) -> str:
+        return f"in etcd under {self._prefix}"
 
     async def reload(self, settings: RecordSettings) -> None:
         """Cells run on without etcd, so settings that it refuses would otherwise show only at the next failover."""
@@ -99,11 +106,14 @@ class EtcdStore:
         return found
 
     async def read(self, cell: int, expected: Identity | None = None) -> bytes | None:
-        return (await self.look(cell, expected)).value
+        return _record((await self._call({"success": self._reads(cell)}, expected, _deadline()))[0]).value()
 
-    async def look(self, cell: int, expected: Identity | None = None) -> Reading:
-        reply, _ = await self._call({"success": self._reads(cell, ERASURE_SUMS)}, expected, _deadline())
-        return _reading(reply)._replace(erasure_sums=reply.responses[2].response_range.value() or b"")
+    async def look_at(self, cells: list[int], expected: Identity | None = None) -> list[Reading]:
+        reads, rest = self._reads(*cells[:CELLS_A_CALL], ERASURE_SUMS), cells[CELLS_A_CALL:]
+        reply, _ = await self._call({"success": reads}, expected, _deadline())
+        sums = reply.responses[-1].response_range.value() or b""
+        readings = [_reading(reply, at)._replace(erasure_sums=sums) for at in range(1, len(reads) - 1)]
+        return readings + (await self.look_at(rest, expected) if rest else [])
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """The write is tied to the revision that held `old`, so of all its tries one at most can ever land."""
@@ -171,9 +181,12 @@ class EtcdStore:
     async def _call(
         self, transaction: object, expected: Identity | None, until: float, era: int | None = None
     ) -> tuple[Transaction, int]:
-        """The first good answer and the number of tries made. Members are asked in turn, without giving up on any."""
+        """The first good answer and the number of tries made. Members are asked in turn, without giving up on any.
+
+        The next is asked only once an answer is late for this store, and each round is slower than the last.
+        """
         loop, members, count = asyncio.get_running_loop(), self._members, len(self._members)
-        first, tries = self._preferred, 0
+        first, tries, began = self._preferred, 0, loop.time()
         asking: dict[asyncio.Task[Transaction | str], int] = {}
         reasons: dict[int, str] = {}
         try:
@@ -181,8 +194,9 @@ class EtcdStore:
                 member = (first + tries) % count
                 asking[loop.create_task(members[member].transact(transaction, era))] = member
                 reasons.setdefault(member, SILENT)
+                late_s = max(ASK_ANOTHER_AFTER_S, 3 * self._usual_s) * 2 ** (tries // count)
+                next_at = min(loop.time() + min(late_s, ASK_ANOTHER_WITHIN_S) * random.uniform(0.8, 1), until)
                 tries += 1
-                next_at = min(loop.time() + ASK_ANOTHER_AFTER_S, until)
                 while asking and (left_s := next_at - loop.time()) > 0:
                     answered, _ = await asyncio.wait(asking, timeout=left_s, return_when=asyncio.FIRST_COMPLETED)
                     for task in answered:
@@ -197,6 +211,7 @@ class EtcdStore:
                     if tries % count == 0 and not _most_are_other(reasons, count):  # all were asked, so do not spin
                         await asyncio.sleep(next_at - loop.time())
         finally:
+            self._usual_s = (self._usual_s + loop.time() - began) / 2
             for task in asking:
                 task.cancel()
         kind = OtherStoreError if OTHER in reasons.values() else StoreError
@@ -229,9 +244,9 @@ def _record(reply: Transaction) -> Range:
     return reply.responses[1].response_range
 
 
-def _reading(reply: Transaction) -> Reading:
+def _reading(reply: Transaction, at: int = 1) -> Reading:
     """A key that is deleted and written again counts its puts from 1, so that is a new era too."""
-    if not (found := _record(reply).kvs):
+    if not (found := reply.responses[at].response_range.kvs):
         return Reading(None, str(reply.era), 0)
     return Reading(found[0].value, f"{reply.era}, created at {found[0].create_revision}", int(found[0].version))
 

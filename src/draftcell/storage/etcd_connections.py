@@ -16,14 +16,16 @@ from typing import Any, TypeVar
 import aiohttp
 
 from draftcell.net.resolver import Resolver
+from draftcell.storage.pacing import Backoff
 
 VOUCH_WITHIN_S = 1.2
 OWN_ANCHOR_FIRST_S = 0.4
 ELECTION_S = 4.0  # two rounds, at etcd's default timeout
-ASK_AGAIN_S = 0.1
+ASK_AGAIN_WITHIN_S = 0.3
 CONNECT_WITHIN_S = 8.0  # an election, and the round trips of two connections, as a member's anchor comes first
 TEND_EVERY_S = 5.0  # so that nothing on the way drops an anchor as idle
 KEEP_CONNECTIONS_S = 600.0
+HEALTH = "/health?exclude=NOSPACE"  # a store over its quota still has its quorum
 FAILURES = (aiohttp.ClientError, OSError)
 
 T = TypeVar("T")
@@ -183,8 +185,10 @@ class Connections:
     async def _in_quorum(self, anchor: Connection) -> int:
         """Another member counts only with a quorum, since one that was cut off may have run through a restore."""
         if status := await self._status(anchor, "/version"):  # which it answers at once, even in an election
-            while (status := await self._status(anchor, "/health")) and status != 200:
-                await asyncio.sleep(ASK_AGAIN_S)
+            backoff = Backoff(ASK_AGAIN_WITHIN_S)
+            while (status := await self._status(anchor, HEALTH)) and status != 200:
+                backoff.failed()
+                await backoff.wait()
         return status
 
     async def _status(self, anchor: Connection, path: str) -> int:

@@ -2,8 +2,10 @@
 
 import asyncio
 import json
+import random
 import ssl
-from typing import NamedTuple
+from contextlib import suppress
+from dataclasses import dataclass
 
 import msgspec
 from msgspec import Struct
@@ -14,13 +16,18 @@ from draftcell.storage.store import TRY_FOR_S, StoreError
 
 # With this, a member that has no leader refuses at once instead of holding the call through an election.
 HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+LOGIN_WITHIN_S = 30.0  # etcd goes on hashing a password whose caller has given up
+SHARED_LOGIN_S = 10.0  # how long after it began a login at one member serves for the others
+PROMPT_S = 0.5
+REST = 8  # times as long as a failed login took, at most
 ANOTHER_ERA = "every connection to it was lost since this was decided"
 SILENT = "no answer in time"
 UNAVAILABLE = "HTTP 503"  # as in an election
 OWN_CLIENT = "its JSON gateway cannot reach it. If that lasts, etcd's certificate needs clientAuth beside serverAuth"
 # What etcd says, and what to do about it. The first that matches is used.
 CAUSES = {
-    "HTTP 404": "its JSON gateway is off, as when etcd 3.4 reads a config file: set enable-grpc-gateway: true there",
+    "HTTP 404": "it has no JSON gateway there. Name etcd's client port (2379 by default), and not its peer port. "
+    "If etcd 3.4 reads a config file, set enable-grpc-gateway: true in it",
     "user name is empty": "it has authentication on: set records.user and records.password_file",
     "authentication failed": "it does not accept records.user with the password in records.password_file",
     "authentication is not enabled": "it has authentication off: remove records.user",
@@ -68,16 +75,21 @@ class Login(Struct):
     token: str
 
 
-class EtcdCredentials(NamedTuple):
+@dataclass
+class EtcdCredentials:
     tls: ssl.SSLContext | None
     account: dict[str, str] | None
+    login: "asyncio.Task[str] | None" = None  # the last at any member, which gives a token
+    login_at: float = 0.0
+    rest_until: float = 0.0  # after a login that failed, for longer the longer it took
 
 
 class EtcdMember:
     """Owns the login to one member, and turns whatever goes wrong there into one line.
 
     A token names the index of etcd's log at which it was made, and a member holds any call until it has applied that
-    index. After a restore it may never. So a token is given up when a call with it times out, as well as when refused.
+    index. After a restore it may never. So a token is given up when a call with it times out and one without does not,
+    as well as when it is refused. A login costs etcd as much as a hundred calls, so slowness alone must not cause one.
     """
 
     def __init__(self, connections: Connections, url: str, credentials: EtcdCredentials, token: str = "") -> None:
@@ -85,6 +97,7 @@ class EtcdMember:
         self._connections = connections
         self._pool = Pool(connections, self.url)
         self._login: asyncio.Task[str] | None = None
+        self._spent = ""  # the last token that was given up
         self._calls: set[asyncio.Task[Transaction | str]] = set()
         self.use(credentials, token)
 
@@ -122,31 +135,67 @@ class EtcdMember:
     async def _transact(self, transaction: object, era: int | None) -> Transaction | str:
         token = self._token
         try:
-            data, era = await self._post("kv/txn", transaction, era)
+            data, era = await self._post("kv/txn", transaction, token, era)
             return msgspec.structs.replace(msgspec.json.decode(data, type=Transaction), era=era)
         except (*FAILURES, StoreError, msgspec.MsgspecError) as error:
-            if token == self._token and _may_be_the_token(error):
-                self._token = ""
+            if token and await self._may_be_the_token(error) and token == self._token:
+                self._token, self._spent = "", token
             return _explain(error)
 
+    async def _may_be_the_token(self, error: Exception) -> bool:
+        """Each release of etcd has its own words for an outdated token, so any refusal with no known cause counts."""
+        if isinstance(error, TimeoutError):
+            with suppress(*FAILURES):
+                await self._greet(PROMPT_S)
+                return True
+        return str(error).startswith("HTTP ") and not any(sign in str(error) for sign in (UNAVAILABLE, *CAUSES))
+
+    async def _greet(self, within_s: float = TRY_FOR_S) -> None:
+        with suppress(StoreError):  # a refusal shows as well that it runs
+            await self._post("maintenance/status", {}, within_s=within_s)
+
     async def _log_in(self) -> str:
-        """Why it failed, if it did."""
+        """Why it failed, if it did. The member that answers first does the hashing, which spreads a fleet's logins."""
+        credentials, loop = self._credentials, asyncio.get_running_loop()
         try:
-            reply, _ = await self._post("auth/authenticate", self._credentials.account)
-            self._token = msgspec.json.decode(reply, type=Login).token
+            await self._greet()
+            while not self._token and credentials is self._credentials:
+                login, left_s = credentials.login, credentials.login_at + SHARED_LOGIN_S - loop.time()
+                if login and left_s > 0 and not login.done():
+                    await asyncio.wait([login], timeout=left_s)
+                elif login and left_s > 0 and _token_from(login) not in ("", self._spent):
+                    self._token = login.result()
+                elif loop.time() < credentials.rest_until:
+                    await asyncio.sleep(credentials.rest_until - loop.time())
+                else:
+                    credentials.login, credentials.login_at = loop.create_task(self._authenticate()), loop.time()
+                    self._token = await credentials.login
+                    break
         except (*FAILURES, StoreError, msgspec.MsgspecError) as error:
             return _explain(error)
         return ""
 
-    async def _post(self, call: str, body: object, era: int | None = None) -> tuple[bytes, int]:
-        headers = HEADERS | ({"Authorization": self._token} if self._token else {})
+    async def _authenticate(self) -> str:
+        credentials, loop = self._credentials, asyncio.get_running_loop()
+        began = loop.time()
+        try:
+            reply, _ = await self._post("auth/authenticate", credentials.account, within_s=LOGIN_WITHIN_S)
+        except (*FAILURES, StoreError):
+            credentials.rest_until = loop.time() + random.uniform(0, min(REST * (loop.time() - began), LOGIN_WITHIN_S))
+            raise
+        return msgspec.json.decode(reply, type=Login).token
+
+    async def _post(
+        self, call: str, body: object, token: str = "", era: int | None = None, within_s: float = TRY_FOR_S
+    ) -> tuple[bytes, int]:
+        headers = HEADERS | ({"Authorization": token} if token else {})
         connections = self._connections
         connections.tend(self._credentials.tls)
         async with asyncio.timeout(TRY_FOR_S) as limit:
             while True:
                 connection, credentials, answered = await self._pool.take(), self._credentials, False
                 if not limit.expired():  # a call that is cut short costs its connection
-                    limit.reschedule(asyncio.get_running_loop().time() + TRY_FOR_S)
+                    limit.reschedule(asyncio.get_running_loop().time() + within_s)
                 try:
                     if era not in (None, connections.era):
                         raise StoreError(ANOTHER_ERA)
@@ -166,11 +215,8 @@ class EtcdMember:
         return data, connection.era
 
 
-def _may_be_the_token(error: Exception) -> bool:
-    """Each release of etcd has its own words for an outdated token, so any refusal with no other known cause counts."""
-    said = str(error)
-    unexplained = said.startswith("HTTP ") and not any(sign in said for sign in (UNAVAILABLE, *CAUSES))
-    return unexplained or isinstance(error, TimeoutError)
+def _token_from(login: "asyncio.Task[str]") -> str:
+    return "" if login.cancelled() or login.exception() else login.result()
 
 
 def _explain(error: Exception) -> str:

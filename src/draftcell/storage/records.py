@@ -4,16 +4,25 @@ import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from draftcell.errors import UserError
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.settings import Fleet, RecordSettings
 from draftcell.storage.binding import Binding
+from draftcell.storage.pacing import Lane
 from draftcell.storage.registry import Registry
-from draftcell.storage.store import ANSWER_WITHIN_S, Identity, OtherStoreError, Store, StoreError
+from draftcell.storage.store import Identity, OtherStoreError, Store, StoreError
 
 T = TypeVar("T")
+
+SWAPS_AT_ONCE = 4
+
+
+class Read(NamedTuple):
+    cell: int
+    done: Callable[[Reading], object]
+    failed: Callable[[str], object]
 
 
 class CellRecords:
@@ -26,12 +35,32 @@ class CellRecords:
         self._loop = asyncio.get_running_loop()
         self._calls: set[asyncio.Task[None]] = set()
         self._closed = False
+        self._reading, self._swapping, self._probing, self._erasing = Lane(1), Lane(SWAPS_AT_ONCE), Lane(1), Lane(1)
+        self._unsent: list[Read] = []
 
     def read(self, cell: int, done: Callable[[Reading], object], failed: Callable[[str], object]) -> None:
-        self._start(partial(self._renewed, partial(self._store.look, cell)), done, failed)
+        """All the reads that are asked for before the next turn share one call."""
+
+        def close() -> list[Read]:
+            if self._unsent is reads:
+                self._unsent = []
+            return reads
+
+        def answered(readings: list[Reading]) -> None:
+            for read, reading in zip(reads, readings, strict=True):
+                read.done(reading)
+
+        def ask() -> Awaitable[list[Reading]]:
+            return self._renewed(partial(self._store.look_at, [read.cell for read in close()]))
+
+        (reads := self._unsent).append(Read(cell, done, failed))
+        if len(reads) == 1:
+            self._start(self._reading, ask, answered, lambda reason: [read.failed(reason) for read in close()])
 
     def probe(self, done: Callable[[str], object]) -> None:
-        self._start(partial(self._renewed, (self._binding or self._store).probe), lambda _: done(""), done)
+        self._start(
+            self._probing, partial(self._renewed, (self._binding or self._store).probe), lambda _: done(""), done
+        )
 
     def swap(
         self,
@@ -41,17 +70,17 @@ class CellRecords:
         done: Callable[[bool], object],
         failed: Callable[[str], object],
     ) -> None:
-        self._start(lambda: self._store.swap(cell, old, new, self._expected()), done, failed)
+        self._start(self._swapping, lambda: self._store.swap(cell, old, new, self._expected()), done, failed)
 
     def read_erasures(
         self, parts: list[int], done: Callable[[StoredErasures], object], failed: Callable[[str], object]
     ) -> None:
-        self._start(lambda: self._store.read_erasures(parts, self._expected()), done, failed)
+        self._start(self._erasing, lambda: self._store.read_erasures(parts, self._expected()), done, failed)
 
     def write_erasures(
         self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]
     ) -> None:
-        self._start(lambda: self._store.write_erasures(write, self._expected()), done, failed)
+        self._start(self._erasing, lambda: self._store.write_erasures(write, self._expected()), done, failed)
 
     async def close(self) -> None:
         self._closed = True
@@ -77,12 +106,12 @@ class CellRecords:
         return await ask(self._expected())
 
     def _start(
-        self, ask: Callable[[], Awaitable[T]], done: Callable[[T], object], failed: Callable[[str], object]
+        self, lane: Lane, ask: Callable[[], Awaitable[T]], done: Callable[[T], object], failed: Callable[[str], object]
     ) -> None:
         # Callbacks run outside the task, so that what they raise reaches the loop's handler at once.
         async def answer() -> None:
             try:
-                async with asyncio.timeout(ANSWER_WITHIN_S):
+                async with lane.turn():
                     value = await ask()
             except (StoreError, TimeoutError) as error:
                 reason = f"{self._store.name}: {str(error) or 'no answer in time'}"

@@ -19,7 +19,7 @@ from draftcell.errors import UserError
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.sessions.erasures import unpack
 from draftcell.settings import RecordSettings
-from draftcell.storage.store import ERASURE_SUMS, LINEAGE, TRY_FOR_S, Identity, OtherStoreError, StoreError
+from draftcell.storage.store import ERASURE_SUMS, LINEAGE, TRY_FOR_S, Identity, OtherStoreError, Store, StoreError
 
 WORKER = Path(__file__).with_name("sqlite_worker.py")
 MOST_LINE_BYTES, MOST_UNSENT_BYTES = 1 << 26, 1 << 20
@@ -27,7 +27,7 @@ BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 CLUSTER = "a SQLite file"
 
 
-class SqliteStore:
+class SqliteStore(Store):
     certificate_ends_at = float("inf")
 
     def __init__(self, path: str) -> None:
@@ -48,12 +48,9 @@ class SqliteStore:
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         return {self.name: Identity(CLUSTER, await self.read(LINEAGE))}
 
-    async def read(self, cell: int, expected: Identity | None = None) -> bytes | None:
-        return (await self.look(cell, expected)).value
-
-    async def look(self, cell: int, expected: Identity | None = None) -> Reading:
-        answer = await self._ask(expected, cell=cell)
-        return Reading(_unhex(answer["value"]), answer["era"], None, _unhex(answer["sums"]) or b"")
+    async def look_at(self, cells: list[int], expected: Identity | None = None) -> list[Reading]:
+        answers = [await self._ask(expected, cell=cell) for cell in cells]
+        return [Reading(_unhex(each["value"]), each["era"], None, _unhex(each["sums"]) or b"") for each in answers]
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         value, era = (old.value, old.era) if isinstance(old, Reading) else (old, None)

@@ -39,9 +39,13 @@ class Store(Protocol):
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         """Each endpoint's identity, or why it gave none. Unless `patient`, slow ones are not awaited."""
 
-    async def read(self, cell: int, expected: Identity | None = None) -> bytes | None: ...
+    async def read(self, cell: int, expected: Identity | None = None) -> bytes | None:
+        return (await self.look(cell, expected)).value
 
-    async def look(self, cell: int, expected: Identity | None = None) -> Reading: ...
+    async def look(self, cell: int, expected: Identity | None = None) -> Reading:
+        return (await self.look_at([cell], expected))[0]
+
+    async def look_at(self, cells: list[int], expected: Identity | None = None) -> list[Reading]: ...
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """True: it landed, and cannot land again. False: it did not land, and never will.
