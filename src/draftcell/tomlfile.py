@@ -4,6 +4,7 @@ import json
 import math
 import re
 import tomllib
+import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TypeVar
@@ -41,10 +42,21 @@ def write_toml(path: Path, value: object) -> None:
 
 
 def _parse(path: Path) -> dict[str, Any]:
+    text = read_text(path)
     try:
-        return tomllib.loads(read_text(path))
+        return tomllib.loads(text)
     except (ValueError, RecursionError) as error:
-        raise UserError(f"{path}: not valid TOML: {error}") from None
+        raise UserError(f"{path}: not valid TOML: {error}{_odd_character(text, str(error))}") from None
+
+
+def _odd_character(text: str, error: str) -> str:
+    """Pasted text brings spaces, quotes and dashes that look like the plain ones, or cannot be seen at all."""
+    if place := re.search(r"at line (\d+), column (\d+)\)$", error):
+        found = text.split("\n")[int(place[1]) - 1][int(place[2]) - 1 :][:1]
+        if not found.isascii():
+            name = f"U+{ord(found):04X} {unicodedata.name(found, '')}".strip()
+            return f": that character is {name}; use a plain space, quote or letter in its place, or delete it"
+    return ""
 
 
 def _leaves(value: object, key: Key) -> Iterator[tuple[Key, object]]:

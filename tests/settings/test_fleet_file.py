@@ -86,3 +86,18 @@ def test_the_manual_lists_every_key_and_no_other():
     manual = (Path(__file__).parents[2] / "docs/settings.md").read_text()
     listed = re.findall(r"^\| `(\w+)`", manual, re.MULTILINE) + re.findall(r"^### `\[+(\w+)", manual, re.MULTILINE)
     assert set(listed) == {key for table in tables for key in table.__struct_fields__}
+
+
+@pytest.mark.parametrize(
+    ("text", "words"),
+    [
+        ("# caf\u00e9\r\nstandbys =\u00a02", "line 2.*NO-BREAK SPACE"),
+        ("standbys = 2\u00a0", "NO-BREAK SPACE"),
+        ("\u200bstandbys = 2", "ZERO WIDTH SPACE"),
+        ("secret_file = \u201csecret\u201d", "LEFT DOUBLE QUOTATION MARK"),
+    ],
+)
+def test_a_pasted_character_that_toml_refuses_is_named(tmp_path, text, words):
+    (path := tmp_path / "fleet.toml").write_bytes(text.encode())
+    with pytest.raises(UserError, match=words):
+        load_fleet(path)
