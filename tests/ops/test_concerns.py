@@ -36,7 +36,7 @@ def metric(fleet, name, series):
 def told(fleet, name, cause, words):
     until(lambda: fleet.cell(name))  # a server catches up before it opens its admin port
     until(lambda: metric(fleet, name, f'concern{{cause="{cause}"}}'))
-    until(lambda: words in fleet.run("status").stdout.splitlines()[1])
+    until(lambda: words in fleet.run("status").stdout.partition("\n\n")[0])
 
 
 def issue(authority, folder, days):

@@ -65,6 +65,18 @@ def test_drain_undo_and_reload(tmp_path):
         fleet.settled("b", 7)
 
 
+def test_status_does_not_exit_with_0_until_a_restarted_server_is_back(tmp_path):
+    with real_fleet(tmp_path, "abcd") as fleet:
+        fleet.kill("b")
+        until(lambda: sorted(fleet.cell("a")["standbys"]) == ["c", "d"])
+        down = fleet.run("status")
+        assert (down.returncode, down.stdout.partition(":")[0]) == (3, "no answer from b")
+        assert fleet.run("status", "--without", "b").returncode == 0
+        assert fleet.run("status", "--without", "c").returncode == 3
+        fleet.start("b")
+        until(lambda: fleet.run("status").returncode == 0)
+
+
 def test_a_lost_record_is_recovered_with_its_sessions(tmp_path):
     with real_fleet(tmp_path) as fleet:
         assert ask(fleet)

@@ -38,6 +38,23 @@ def test_a_healthy_fleet_has_no_concern_at_any_time():
     assert (state(sim).serving, state(sim).note) == (True, "")
 
 
+def lines(sim):
+    answers = {n: m.node.status() if m.process.alive else AdminError("down") for n, m in sim.machines.items()}
+    return overview(sim.fleet, answers).causes
+
+
+def test_each_cause_is_one_line_however_many_servers_see_it():
+    sim = running(*[1] * 6, servers=6)
+    assert lines(sim) == []
+    sim.faults.kill(sim.machines["s3"])
+    sim.run_for(8)
+    assert sum("peer" in causes(sim, name) for name in sim.machines) > 1
+    assert lines(sim) == ["no answer from s3: down"]
+    sim.store.cut_off(None)
+    sim.run_for(8)
+    assert [line.partition(", as")[0] for line in lines(sim)[1:]] == ["on s0, s1, s2, s4, s5: no failover is possible"]
+
+
 def other_fleet_file(sim):
     sim.machines["s2"].node.reload(replace(sim.fleet, retention_s=600))
     return lambda: sim.machines["s2"].node.reload(sim.fleet)

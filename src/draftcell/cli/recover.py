@@ -3,6 +3,7 @@
 import asyncio
 import sys
 import time
+from collections.abc import Iterable
 from typing import Annotated
 from urllib.parse import urlencode
 
@@ -10,7 +11,7 @@ from cyclopts import Parameter
 
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
 from draftcell.errors import UserError
-from draftcell.net.admin_client import AdminClient
+from draftcell.net.admin_client import AdminClient, AdminError
 from draftcell.net.overview import overview
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import CellSettings, Fleet, load_fleet
@@ -49,42 +50,45 @@ def recover(
     sys.exit(0 if asyncio.run(_recover_all(settings, chosen, without or [], timeout_s)) else 1)
 
 
-async def _recover_all(fleet: Fleet, cells: list[CellSettings], names: list[str], timeout_s: float) -> bool:
-    gone = [server for server in fleet.servers if server.name in names]
-
-    async def attempt(cell: CellSettings) -> bool:
-        try:
-            print(f"cell {cell.id}: {await _recover(admin, fleet, cell, names, time.monotonic() + timeout_s)}")
-        except UserError as error:
-            print(f"cell {cell.id}: {error}", file=sys.stderr)
-            return False
-        return True
-
+async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[str], timeout_s: float) -> bool:
+    """Each look asks a server once, however many cells it holds."""
+    holders = {cell.id: [name for name in fleet.candidates(cell) if name not in gone] for cell in cells}
+    query, deadline = urlencode([("without", name) for name in gone]), time.monotonic() + timeout_s
+    asked, silent, done = set[int](), set[str](), True
     async with AdminClient(fleet) as admin:
-        if up := [name for name, answer in (await admin.statuses(gone)).items() if isinstance(answer, ServerStatus)]:
+        answers = await admin.statuses(server for server in fleet.servers if server.name in gone)
+        if up := [name for name, answer in answers.items() if isinstance(answer, ServerStatus)]:
             raise UserError(f"--without: {up[0]} is running, so it is not gone")
-        if names:
-            print(f"Going on without {', '.join(names)}. Any token that no other server holds is lost.")
-        return all(await asyncio.gather(*map(attempt, cells)))
+        if gone:
+            print(f"Going on without {', '.join(gone)}. Any token that no other server holds is lost.")
+        while holders:
+            names, late = {name for each in holders.values() for name in each}, time.monotonic() > deadline
+            answers = await admin.statuses(server for server in fleet.servers if server.name in names)
+            before, silent = silent, {name for name, answer in answers.items() if isinstance(answer, AdminError)}
+            waiting = _waiting(fleet, answers.values(), gone)
+            for view in (view for view in overview(fleet, answers).cells if view.cell in holders):
+                down = ", ".join(name for name in holders[view.cell] if name in silent and name in before)
+                if view.serving and view.cell not in waiting:
+                    outcome = "recovered" if view.cell in asked else "nothing to recover"
+                    leader = f"{view.primary} leads epoch {view.epoch}, with {view.sessions:,} sessions"
+                    print(f"cell {view.cell}: {outcome}; {leader}")
+                elif down or late:
+                    why = f"it can be recovered once {down} answers, or is named in --without" if down else view.note
+                    print(f"cell {view.cell}: {why}", file=sys.stderr)
+                    done = False
+                else:
+                    continue
+                del holders[view.cell]
+            asked.update(ready := [cell for cell in holders if silent.isdisjoint(holders[cell])])
+            calls = [(named_server(fleet, name), f"/cells/{c}/recover?{query}") for c in ready for name in holders[c]]
+            await asyncio.gather(
+                *(admin.call("POST", *call) for call in calls), return_exceptions=True
+            )  # it looks next
+            await asyncio.sleep(LOOK_EVERY_S if holders else 0)
+    return done
 
 
-async def _recover(admin: AdminClient, fleet: Fleet, cell: CellSettings, gone: list[str], deadline: float) -> str:
-    holders = [named_server(fleet, name) for name in fleet.candidates(cell) if name not in gone]
-    path = f"/cells/{cell.id}/recover?{urlencode([('without', name) for name in gone])}"
-    asked = False
-    while True:
-        answers = await admin.statuses(holders)
-        seen = overview(fleet, answers)
-        view = next(view for view in seen.cells if view.cell == cell.id)
-        reports = (report for answer in answers.values() if isinstance(answer, ServerStatus) for report in answer.cells)
-        awaited = [name for report in reports if report.cell == cell.id for name in report.awaited]
-        if view.serving and not any(name in gone or fleet.server(name) is None for name in awaited):
-            outcome = "recovered" if asked else "nothing to recover"
-            return f"{outcome}; {view.primary} leads epoch {view.epoch}, with {view.sessions:,} sessions"
-        if time.monotonic() > deadline:
-            raise UserError(view.note)
-        if down := [server.name for server in seen.servers if not server.up]:
-            raise UserError(f"it can be recovered once {', '.join(down)} answers, or is named in --without")
-        await asyncio.gather(*(admin.call("POST", holder, path) for holder in holders))
-        asked = True
-        await asyncio.sleep(LOOK_EVERY_S)
+def _waiting(fleet: Fleet, answers: Iterable[ServerStatus | AdminError], gone: list[str]) -> set[int]:
+    """The cells that wait for a server that is given up."""
+    reports = (report for answer in answers if isinstance(answer, ServerStatus) for report in answer.cells)
+    return {each.cell for each in reports if any(name in gone or fleet.server(name) is None for name in each.awaited)}

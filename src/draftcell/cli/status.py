@@ -9,37 +9,46 @@ from cyclopts import Parameter
 from rich.console import Console
 from rich.table import Column, Table
 
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
 from draftcell.net.admin_client import STATUS_WITHIN_S, AdminClient
 from draftcell.net.overview import Overview, overview
 from draftcell.settings import Fleet, load_fleet
 
 PIPED_COLUMNS = 400  # so that a row stays on one line for grep
+NOT_ALL_BACK = 3
 
 
 def status(
     *,
+    without: Annotated[list[str] | None, Parameter(consume_multiple=True, negative=())] = None,
     fleet: FleetFile = LOCAL_FLEET,
     json: Annotated[bool, Parameter(negative=())] = False,
     timeout_s: Seconds = STATUS_WITHIN_S,
 ) -> None:
-    """Show every cell's primary, standbys, phones, goodput and rate floor. Exits with 1 if a cell is not being served.
+    """Show what is wrong, and then every cell's primary, standbys, phones, goodput and rate floor.
+
+    Exits with 1 if a cell is not being served, and otherwise with 3 if a server is down or still catching up.
 
     Examples: `draftcell status --fleet fleet.toml`, `draftcell status --json | jq .goodput_tokens_s`
 
     Parameters
     ----------
+    without
+        Servers that are known to be down, and so do not count for the exit code.
     json
         Print JSON in place of the table.
     timeout_s
         How long each server has to answer.
     """
-    seen = asyncio.run(_look(load_fleet(fleet), timeout_s))
+    settings = load_fleet(fleet)
+    excused = {named_server(settings, name).name for name in without or []}
+    seen = asyncio.run(_look(settings, timeout_s))
     if json:
         print(msgspec.json.format(msgspec.json.encode(seen)).decode())
     else:
         _show(seen)
-    sys.exit(0 if all(cell.serving for cell in seen.cells) else 1)
+    awaited = {each.name for each in seen.servers if not each.up or (each.catching_up and not each.draining)} - excused
+    sys.exit(1 if not all(cell.serving for cell in seen.cells) else NOT_ALL_BACK if awaited else 0)
 
 
 async def _look(fleet: Fleet, timeout_s: float) -> Overview:
@@ -49,22 +58,20 @@ async def _look(fleet: Fleet, timeout_s: float) -> Overview:
 
 def _show(seen: Overview) -> None:
     console = Console(markup=False, highlight=False, emoji=False, width=None if sys.stdout.isatty() else PIPED_COLUMNS)
+    if seen.causes:
+        console.print(*seen.causes, "", sep="\n", style="yellow", soft_wrap=True)
     numbers = [Column(name, justify="right") for name in ("epoch", "phones", "tokens/s", "floor")]
     table = Table("cell", "primary", "standbys", *numbers, "state", box=None, pad_edge=False)
     for cell in seen.cells:
-        state = cell.note or "serving"
         floor = "-" if cell.floor_tokens_s is None else f"{cell.floor_tokens_s:.1f}"
         figures = (str(cell.epoch), f"{cell.phones:,}", f"{cell.goodput_tokens_s:,.0f}", floor)
-        style = "red" if not cell.serving else "yellow" if cell.note else None
-        table.add_row(str(cell.cell), cell.primary or "-", " ".join(cell.standbys) or "-", *figures, state, style=style)
+        style = "red" if not cell.serving else None if cell.state == "serving" else "yellow"
+        table.add_row(
+            str(cell.cell), cell.primary or "-", " ".join(cell.standbys) or "-", *figures, cell.state, style=style
+        )
     console.print(table)
     served, up = sum(cell.serving for cell in seen.cells), sum(server.up for server in seen.servers)
     console.print(
         f"\n{served} of {len(seen.cells)} cells served, {up} of {len(seen.servers)} servers up, "
         f"{seen.phones:,} phones, {seen.goodput_tokens_s:,.0f} tokens/s"
     )
-    for server in seen.servers:
-        troubles = [concern.text for concern in server.concerns] or [server.problem]
-        notes = ["drained" if server.drained else "draining" if server.draining else "", *troubles]
-        if any(notes):
-            console.print(f"{server.name}: {'; '.join(filter(None, notes))}", style="yellow", soft_wrap=True)

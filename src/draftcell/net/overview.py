@@ -1,6 +1,7 @@
 """One picture of a fleet, from what each of its servers says of itself."""
 
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import Struct
 
@@ -8,6 +9,8 @@ from draftcell.net.admin_client import AdminError
 from draftcell.protocol.admin import CellStatus, Concern, ServerStatus
 from draftcell.replication.claims import lacking
 from draftcell.settings import CellSettings, Fleet
+
+MOST_NAMED = 12
 
 
 class CellView(Struct):
@@ -21,6 +24,7 @@ class CellView(Struct):
     sessions: int = 0
     goodput_tokens_s: float = 0.0
     floor_tokens_s: float | None = None
+    state: str = "not served"  # with no cause
     note: str = ""  # empty when all is as the fleet file says
 
 
@@ -30,12 +34,14 @@ class ServerView(Struct):
     problem: str
     draining: bool = False
     drained: bool = False
+    catching_up: bool = False
     leads: list[int] = []
     stands_by: list[int] = []
     concerns: list[Concern] = []  # worst first
 
 
 class Overview(Struct):
+    causes: list[str]  # all that is wrong, each once, and the worst first
     phones: int
     goodput_tokens_s: float
     cells: list[CellView]
@@ -54,7 +60,8 @@ def overview(fleet: Fleet, answers: Mapping[str, ServerStatus | AdminError]) -> 
     servers = [_server(name, answer) for name, answer in answers.items()]
     for cell in cells:
         _add_worst_concern(cell, servers)
-    return Overview(sum(c.phones for c in cells), sum(c.goodput_tokens_s for c in cells), cells, servers)
+    causes = list(_causes(cells, servers))
+    return Overview(causes, sum(c.phones for c in cells), sum(c.goodput_tokens_s for c in cells), cells, servers)
 
 
 def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standbys: int, down: list[str]) -> CellView:
@@ -77,9 +84,11 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
     if not lead.serving:
         view.note = f"waiting for {lead.waiting_for}"
     elif len(lead.standbys) < wanted_standbys:
-        view.note = f"serving with {len(lead.standbys)} of {wanted_standbys} standbys"
+        view.state = view.note = f"serving with {len(lead.standbys)} of {wanted_standbys} standbys"
     elif view.primary != settings.home:
-        view.note = f"serving away from its home, {settings.home}"
+        view.state, view.note = "serving away from its home", f"serving away from its home, {settings.home}"
+    else:
+        view.state = "serving"
     return view
 
 
@@ -91,9 +100,37 @@ def _add_worst_concern(cell: CellView, servers: list[ServerView]) -> None:
     if cell.serving and found:
         worst, name = min(found, key=lambda pair: (pair[1] != cell.primary or not pair[0].outage, pair[0].rank))
         if worst.outage and name == cell.primary:
-            cell.serving, cell.note = False, f"not served: {worst.text}"
+            cell.serving, cell.state, cell.note = False, "not served", f"not served: {worst.text}"
         else:
             cell.note = f"{cell.note or 'serving'}, but on {name}: {worst.text}"
+
+
+def _causes(cells: list[CellView], servers: list[ServerView]) -> Iterator[str]:
+    """What merely follows from another line is left out: a dead server's neighbours all say that they miss it."""
+    down, dark, told, busy = (defaultdict[str, list[str]](list) for _ in range(4))
+    for cell in (cell for cell in cells if not cell.serving):
+        dark[cell.note.removeprefix("not served: ").removeprefix("waiting: ")].append(str(cell.cell))
+    for server in (server for server in servers if not server.up):
+        down[server.problem].append(server.name)
+    echoes = tuple(f"{server.name} cannot be reached" for server in servers if not server.up)
+    served = {cell.cell for cell in cells if cell.serving}
+    for concern, name in sorted(((c, s.name) for s in servers for c in s.concerns), key=lambda pair: pair[0].rank):
+        counted = concern.cause == "standbys" or (concern.cause == "waiting" and concern.cell not in served)
+        if not (counted or concern.text.startswith(echoes)):
+            told[concern.text].append(name)
+    yield from (f"no answer from {_some(names)}: {why}" for why, names in down.items())
+    for why, ids in dark.items():
+        where = f"on {_some(told.pop(why))}, " if why in told else ""
+        subject = f"cells {_some(ids)} are" if ids[1:] else f"cell {ids[0]} is"
+        yield f"{subject} not served: {where}{why}"
+    yield from (f"on {_some(names)}: {text}" for text, names in told.items())
+    for server in (server for server in servers if server.draining or (server.catching_up and not dark)):
+        busy["drained" if server.drained else "draining" if server.draining else "catching up"].append(server.name)
+    yield from (f"{_some(names)}: {state}" for state, names in busy.items())
+
+
+def _some(names: Sequence[str]) -> str:
+    return ", ".join(names[:MOST_NAMED]) + (f" and {len(names) - MOST_NAMED} more" if names[MOST_NAMED:] else "")
 
 
 def _server(name: str, answer: ServerStatus | AdminError) -> ServerView:
@@ -102,4 +139,5 @@ def _server(name: str, answer: ServerStatus | AdminError) -> ServerView:
     leads = [cell.cell for cell in answer.cells if cell.role == "primary"]
     stands_by = [cell.cell for cell in answer.cells if cell.role == "standby"]
     drained = answer.draining and not answer.helping and all(cell.role == "spare" for cell in answer.cells)
-    return ServerView(name, True, answer.problem, answer.draining, drained, leads, stands_by, answer.concerns)
+    behind = any(cell.role == "catching up" for cell in answer.cells)
+    return ServerView(name, True, answer.problem, answer.draining, drained, behind, leads, stands_by, answer.concerns)
