@@ -13,8 +13,11 @@ def checked_token(token: int) -> int:
 
 
 def checked_guesses(guesses: Guesses) -> Guesses:
-    """A token that is given twice keeps its first place, since a tree names each node by its path."""
+    """A token that is given twice keeps its first place, since a tree names each node by its path.
+
+    No guess at all becomes a worthless one, so that the cell does not wait for the draft.
+    """
     first: dict[int, float] = {}
     for token, confidence in guesses:
         first.setdefault(checked_token(token), float(confidence))
-    return list(first.items())
+    return list(first.items()) or [(0, 0.0)]

@@ -48,12 +48,15 @@ class Estimates:
         self._refreshed_at = 0.0
 
     def reset(self, seat: int) -> None:
+        self.forget_drafter(seat)
+        self.links.reset(seat)
+
+    def forget_drafter(self, seat: int) -> None:
         self.timed[seat], self.tree_steps[seat] = False, 0
         self._sample_at[seat] = -np.inf
         self._matches[seat] = self._trials[seat] = 0
         self.crowd.agreement[seat] = self._prior
         self.crowd.pace_s[seat] = PRIOR_PACE_S
-        self.links.reset(seat)
 
     def heard(self, seat: int, now: float, message: Draft | Alive, size: int) -> None:
         sample_at = self._sample_at if type(message) is Draft else self._alive_sample_at

@@ -14,6 +14,7 @@ from draftcell.sessions.drafts import HeldDraft
 CREDIT_S = PROMISED_WAIT_S  # or debt, so that the floor is a mean over about this long
 DEEP_DEBT_S = 0.4  # a phone this far behind the floor catches up before it is given another slow upload
 LATE_S = 0.15  # a draft is waited for this long past its time, even by a phone that is due
+STOPPED_S = 0.5  # drafts that are this overdue in all, with none between, show that the drafter has stopped
 SPARE_BATCHES, SPARE_FADE = 1.5, 0.7  # a filler that is passed over about this often goes back to drafting
 IDLE_GROWTH = 0.3  # the part of its profit by which the bid of a phone that is not drafting grows
 TREE_GROWTH = 0.1  # the same for a whole tree, whose further steps earn less and less
@@ -36,6 +37,7 @@ class Bidder:
     order: Order = NO_DRAFT
     wanted: int = 0  # the length that is waited for
     filler: bool = False  # it takes the slots that are left over, as often as it can
+    overdue_s: float = 0.0  # summed over the orders since its last draft
     _remaining: int = 0
     _earned: float = 0.0  # this and the next two are fading sums over its turns with trees
     _turns: float = 0.0
@@ -54,6 +56,8 @@ class Bidder:
             self._earned = self._earned * TURN_FADE + gained - market.token_price * checked
             self._turns = self._turns * TURN_FADE + 1
             self._spent_s = self._spent_s * TURN_FADE + now - self.ordered_at
+        if self.wanted and not checked and not self.plan.slow:
+            self.overdue_s += max(now - self.ordered_at - self.plan.arrives_s, 0.0)
         passed_over, self._batch = batch - self._batch - 1, market.batches
         if self.filler:
             self._spare = self._spare + passed_over if passed_over > 0 else self._spare * SPARE_FADE

@@ -14,7 +14,7 @@ from draftcell.control.base import OWN_VERIFIER, PLAN_EVERY_S, Controller, Outco
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S
 from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, fill_uplink
 from draftcell.control.flow.auction import SURE, Auction
-from draftcell.control.flow.bidder import Bidder
+from draftcell.control.flow.bidder import STOPPED_S, Bidder
 from draftcell.control.flow.grants import Grants
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.options import Options
@@ -63,6 +63,7 @@ class Flow(Controller):
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         super().drafted(seat, now, held, draft, size)
+        self.bidders[seat].overdue_s = 0.0
         if self.waiting[seat]:
             self.bidders[seat].bid(now, held)
         if self._grants.on:
@@ -154,6 +155,8 @@ class Flow(Controller):
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         seat = outcome.seat
         self.bidders[seat].served(now, self._batch, outcome.checked, outcome.gained, outcome.guessed)
+        if self.bidders[seat].overdue_s > STOPPED_S and self.estimates.timed[seat]:
+            self.estimates.forget_drafter(seat)  # or it would go on giving up turns to wait for its drafts
         order = self._order(seat, now, outcome.held, outcome.remaining)
         if self._grants.on and order.send_at and outcome.gained > outcome.checked > 0:
             self._grants.matched(seat, self.bidders[seat].plan.profit)
