@@ -152,7 +152,7 @@ class Turn:
         self._stack = ExitStack()
         self._screen: ReplyScreen | None = None
         self._began, self._first_s = time.monotonic(), 0.0
-        self._tokens, self._finish = 0, Finish.NOT_YET
+        self._tokens, self._accepted, self._finish = 0, 0, Finish.NOT_YET
         self._servers: list[str] = []
 
     async def take(self, conversation: Conversation, line: str) -> None:
@@ -164,7 +164,8 @@ class Turn:
         if self._notes.is_terminal:
             cut, servers = " (the limit)" if self._finish == Finish.LENGTH else "", " then ".join(self._servers)
             rate = f"{self._tokens / (time.monotonic() - self._began):.0f} a second, the first in {self._first_s:.2f} s"
-            self._notes.print(printable(f"{self._tokens} tokens{cut}, {rate}, from {servers}"), style="italic cyan")
+            note = f"{self._tokens} tokens{cut}, {rate}, {self._accepted} drafted here, from {servers}"
+            self._notes.print(printable(note), style="italic cyan")
 
     async def _answer(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Said:
         client, settled, parts = self._client, ReplyText(self._text), []
@@ -188,6 +189,7 @@ class Turn:
                 raise ClientError(str(error)) from error
         count, self._finish = len(reply.tokens), reply.finish
         self._tokens += count
+        self._accepted += reply.accepted
         if not (crowded := reply.finish == Finish.LENGTH and count < max_tokens):  # or it may end in half a character
             parts.append(settled.flush())
             screen.add(parts[-1])

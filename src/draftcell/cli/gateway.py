@@ -44,7 +44,7 @@ def gateway(
     station: Annotated[list[str] | None, Parameter(negative=())] = None,
     phones: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MAX_ADMITTED))] = None,
     queue: Annotated[int, Parameter(validator=validators.Number(gte=0))] = 256,
-    max_tokens: Annotated[int, Parameter(validator=validators.Number(gte=1, lte=MAX_REPLY_TOKENS))] = 256,
+    max_tokens: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MAX_REPLY_TOKENS))] = None,
     drain_s: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=86_400))] = 60.0,
 ) -> None:
     """Serve an OpenAI-compatible endpoint that drafts on this device and hides failovers.
@@ -77,7 +77,7 @@ def gateway(
     queue
         How many more may wait for a phone.
     max_tokens
-        The length limit for requests that set none.
+        The length limit for requests that set none. Default: 256, or 1,024 in the Responses API.
     drain_s
         How long replies under way are given to finish after SIGTERM.
     """

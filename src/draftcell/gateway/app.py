@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
-from typing import cast
+from typing import NamedTuple, cast
 
 import msgspec
 from aiohttp import web
@@ -18,21 +18,42 @@ from msgspec.structs import replace
 from draftcell.client import Client, ClientError, RequestError, UnavailableError
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
-from draftcell.gateway.answers import Answer
-from draftcell.gateway.bodies import Body, ChatBody, CompletionBody, Move
+from draftcell.gateway.answers import Answer, Source
+from draftcell.gateway.bodies import MAX_BODY_BYTES, Body, ChatBody, CompletionBody, Move
+from draftcell.gateway.completions import Completion
 from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
 from draftcell.gateway.events import stream
 from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.listener import listen
+from draftcell.gateway.metrics import OK, Call, Metrics
 from draftcell.gateway.pool import SEAT_WITHIN_S, Pool
+from draftcell.gateway.responses.answer import Response
+from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
+from draftcell.gateway.responses.memory import Memory
 from draftcell.gateway.stations import Stations
 from draftcell.models.text import Text
 from draftcell.protocol.phone import Request
 from draftcell.protocol.requests import TOO_LONG, objection
 
-MAX_BODY_BYTES = 1 << 20  # the longest prompt fits, however its JSON is escaped
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
 SHUTDOWN_S = 1.0
+COMPLETION_TOKENS = 256
+RESPONSE_TOKENS = 1024  # the Agents SDK sets no limit, and raises if a response reaches one
+
+Kind = type[ChatBody | CompletionBody | ResponseBody]
+ROUTES: dict[str, Kind] = {
+    "/v1/chat/completions": ChatBody,
+    "/v1/completions": CompletionBody,
+    "/v1/responses": ResponseBody,
+}
+
+
+class Asked(NamedTuple):
+    body: Body
+    request: Request
+    prompt_tokens: int
+    shape: Callable[[Source], Answer]
+    names: dict[str, str]  # what the caller's API calls the fields of `body`
 
 
 class Gateway:
@@ -43,7 +64,7 @@ class Gateway:
         pool: Pool,
         text: Text,
         model: str,
-        max_tokens: int,
+        max_tokens: int | None,
         access: Access,
         *,
         stations: Stations | None = None,
@@ -61,6 +82,8 @@ class Gateway:
         self._stations = stations
         self._context_tokens = context_tokens
         self._readers = ThreadPoolExecutor(1, "short bodies"), ThreadPoolExecutor(1, "long bodies")
+        self._memory = Memory()
+        self._metrics = Metrics(pool, ROUTES)
         self._draining = False
         self._under_way: set[asyncio.Future[None]] = set()
 
@@ -69,8 +92,9 @@ class Gateway:
         """Serve until the block ends. Gives the port, which matters if it was asked for as 0."""
         app = web.Application(middlewares=[self._guard], client_max_size=MAX_BODY_BYTES)
         app.on_response_prepare.append(self._access.add_headers)
-        app.router.add_post("/v1/chat/completions", partial(self._complete, ChatBody))
-        app.router.add_post("/v1/completions", partial(self._complete, CompletionBody))
+        for route, kind in ROUTES.items():
+            app.router.add_post(route, partial(self._complete, kind))
+        app.router.add_get("/metrics", self._metrics.page)
         app.router.add_get("/v1/models", self._models)
         app.router.add_get("/v1/models/{name:.+}", self._one_model)
         app.router.add_get("/health", self._health)
@@ -98,12 +122,8 @@ class Gateway:
         try:
             self._access.check(request)
             return web.Response(status=HTTPStatus.NO_CONTENT) if is_preflight(request) else await handler(request)
-        except ApiError as error:
-            return error.response()
-        except ClientError as error:
-            return from_client(error).response()
-        except web.HTTPClientError as error:
-            return ApiError(error.status, "bad_request", f"{request.path}: {error.text}").response()
+        except (ApiError, ClientError, web.HTTPClientError) as error:
+            return _api_error(request, error).response()
 
     def _check_open(self) -> None:
         if self._draining:
@@ -143,50 +163,81 @@ class Gateway:
             self._pool.move(stations.servers[cell], cell)
         return await self._station(stations, http)
 
-    async def _complete(self, kind: type[ChatBody | CompletionBody], http: web.Request) -> web.StreamResponse:
-        self._check_open()
-        answered = asyncio.get_running_loop().create_future()
+    async def _complete(self, kind: Kind, http: web.Request) -> web.StreamResponse:
+        answered, call = asyncio.get_running_loop().create_future(), Call(self._metrics, http.path)
         self._under_way.add(answered)
         try:
-            return await self._answer(kind, http)
+            self._check_open()
+            data = await http.read()
+            reader = self._readers[len(data) > SHORT_BODY_BYTES]
+            asked = await asyncio.get_running_loop().run_in_executor(reader, self._read, kind, data)
+            return await self._pool.run(asked.request.text, partial(self._ask, http, asked, call))
+        except (ApiError, ClientError, web.HTTPClientError) as cause:
+            error = _api_error(http, cause)
+            call.outcome = error.code
+            return error.response()
+        except Exception:
+            call.outcome = "internal_error"
+            raise
         finally:
+            call.ended()
             self._under_way.remove(answered)
             answered.set_result(None)
 
-    def _read(self, kind: type[ChatBody | CompletionBody], data: bytes) -> tuple[Body, Request, int]:
-        """With the prompt's length in tokens. It can take seconds, so it must not run on the loop."""
+    def _read(self, kind: Kind, data: bytes) -> Asked:
+        """It can take seconds, so it must not run on the loop."""
+        shape: Callable[[Source], Answer] = Completion
+        usual, names = COMPLETION_TOKENS, {}
         try:
             body = kind.parse(data)
             self._check_model(body.model)
-            request = body.request(self._text, self._max_tokens)
+            if isinstance(body, ResponseBody):
+                history = body.history(self._memory)
+                shape, usual = partial(Response, body, history, self._memory), RESPONSE_TOKENS
+                body, names = body.chat(history), CHAT_NAMES
+            request = body.request(self._text, self._max_tokens or usual)
             if reason := objection(request):
                 raise from_objection(reason, body.grammar_field())
             prompt_tokens = self._text.count(request.text)
         except (msgspec.DecodeError, UnicodeError, RecursionError, UserError) as error:
             raise bad_field(None, str(error)) from error
+        except ApiError as error:
+            raise error.renamed(names) from None
         if (most := self._context_tokens) is not None and prompt_tokens >= most:
             raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
-        return body, replace(request, stop=()) if body.structured() else request, prompt_tokens
+        return Asked(body, replace(request, stop=()) if body.structured() else request, prompt_tokens, shape, names)
 
-    async def _answer(self, kind: type[ChatBody | CompletionBody], http: web.Request) -> web.StreamResponse:
-        data = await http.read()
-        reader = self._readers[len(data) > SHORT_BODY_BYTES]
-        body, request, prompt_tokens = await asyncio.get_running_loop().run_in_executor(reader, self._read, kind, data)
-        return await self._pool.run(request.text, partial(self._ask, http, body, request, prompt_tokens))
-
-    async def _ask(
-        self, http: web.Request, body: Body, request: Request, prompt_tokens: int, client: Client
-    ) -> web.StreamResponse:
+    async def _ask(self, http: web.Request, asked: Asked, call: Call, client: Client) -> web.StreamResponse:
+        body, request, prompt_tokens, shape, names = asked
         if not request.prefix:
             prefix, prompt = client.split(request.prompt)
             request = replace(request, prefix=prefix, prompt=prompt)
-        with client.ask(request, seat_within_s=SEAT_WITHIN_S) as reply:
+
+        def failure(cause: ClientError) -> bytes:
+            call.outcome = (error := from_client(cause)).code
+            return answer.failure(error)
+
+        async def events() -> AsyncIterator[bytes]:
+            async for data in answer.events():
+                yield data
+            call.outcome = OK
+
+        with client.ask(request, seat_within_s=SEAT_WITHIN_S) as call.reply:
             # The status is held back until here, so that a refusal is one that the caller's library retries.
             try:
-                await reply.admission()
+                await call.reply.admission()
             except RequestError as error:
-                raise from_client(error, body.grammar_field()) from None
-            answer = Answer(reply, body, self._name, prompt_tokens, self._text.controls.values())
+                raise from_client(error, body.grammar_field()).renamed(names) from None
+            answer = shape(
+                Source(call.reply, body, self._name, prompt_tokens, self._text.controls.values(), call.began)
+            )
             if body.stream:
-                return await stream(http, answer.events(body.stream_options), answer.failure)
-            return web.json_response(await answer.whole())
+                return await stream(http, events(), failure)
+            response, call.outcome = web.json_response(await answer.whole()), OK
+            return response
+
+
+def _api_error(http: web.Request, error: ApiError | ClientError | web.HTTPClientError) -> ApiError:
+    if isinstance(error, web.HTTPClientError):
+        return ApiError(error.status, "bad_request", f"{http.path}: {error.text}")
+    return error if isinstance(error, ApiError) else from_client(error)

@@ -16,6 +16,7 @@ from draftcell.models.tools import WORDS_GRAMMAR, CallReader, SchemaError, json_
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import Decoding, Request
 
+MAX_BODY_BYTES = 1 << 20  # the longest prompt fits, however its JSON is escaped
 ANY_SEED = -1  # as in vLLM and llama.cpp
 # An escaped backslash and a surrogate pair are kept. What is left is half of a pair.
 SURROGATES = re.compile(rb"(\\\\|\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2})|\\ud[89a-f][0-9a-f]{2}", re.IGNORECASE)
@@ -48,15 +49,15 @@ class CacheOptions(Strict):
     prewarm: Literal[False] | None = None
 
 
-class Body(Strict, kw_only=True):
+class Common(Strict, kw_only=True):
+    """The fields that every route has."""
+
     model: str = ""
-    max_tokens: int | None = None
     temperature: float = 0.0
     top_p: float = 1.0
     top_k: int = 0
     min_tokens: int = 0
     ignore_eos: bool = False
-    response_format: ResponseFormat = field(default_factory=ResponseFormat)
     seed: int | None = None
     stop: str | tuple[str, ...] = ()
     stream: bool = False
@@ -66,13 +67,22 @@ class Body(Strict, kw_only=True):
     @classmethod
     def parse(cls, data: bytes) -> Self:
         fields = acted_on(_decode(data), cls.__struct_fields__)
-        if isinstance(messages := fields.get("messages"), list):
-            fields["messages"] = list(map(without_blanks, messages))
+        cls._tidy(fields)
         try:
             return msgspec.convert(fields, cls)
         except msgspec.ValidationError as error:
             named = re.search(r"`\$\.(\w+)", str(error))
             raise bad_field(named and named[1], str(error).replace("`$.", "`")) from None
+
+    @classmethod
+    def _tidy(cls, fields: dict[str, Any]) -> None:
+        if isinstance(messages := fields.get("messages"), list):
+            fields["messages"] = list(map(without_blanks, messages))
+
+
+class Body(Common, kw_only=True):
+    max_tokens: int | None = None
+    response_format: ResponseFormat = field(default_factory=ResponseFormat)
 
     def grammar_field(self) -> str:
         """What to call the request's grammar in an error."""

@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections.abc import Mapping
 from http import HTTPStatus
 
 from aiohttp import web
@@ -18,9 +19,17 @@ class ApiError(Exception):
     ) -> None:
         super().__init__(message)
         self.status = status
+        self.code = code
         self.retry_s = retry_s
         kind = "rate_limit_error" if status == 429 else "invalid_request_error" if status < 500 else "server_error"
         self.body = {"error": {"message": message, "type": kind, "param": param, "code": code}}
+
+    def renamed(self, names: Mapping[str, str]) -> "ApiError":
+        """Call the field at fault what another API calls it."""
+        error = self.body["error"]
+        if (old := error["param"]) is not None and old in names:
+            error |= {"param": names[old], "message": re.sub(rf"^{old}\b", names[old], str(self))}
+        return self
 
     def response(self) -> web.Response:
         headers = {} if self.retry_s is None else {"Retry-After": str(max(1, math.ceil(self.retry_s)))}

@@ -17,6 +17,10 @@ DEFAULTS: dict[str, tuple[object, ...]] = {
     "service_tier": ("auto", "default"),  # a cell has one tier
     "verbosity": ("medium",),
     "reasoning_effort": ("none",),
+    "reasoning": ({}, {"effort": "none"}),
+    "include": ([], ["reasoning.encrypted_content"]),  # of which there is none
+    "truncation": ("disabled",),
+    "background": (False,),
     "best_of": (1,),
     "echo": (False,),
     "suffix": ("",),

@@ -42,6 +42,10 @@ class Pool:
         self._waiting = 0
         self._probe: asyncio.Task[None] | None = None
 
+    def counts(self) -> dict[str, int]:
+        busy = len(self._clients) - len(self._idle)
+        return {"busy": busy, "free": self._size - busy, "denied": len(self._denied), "waiting": self._waiting}
+
     async def reaches_cell(self) -> bool:
         """Whether a serving primary has let one of the phones in. Idle phones do not dial, so one is made to."""
         if not self._linked():

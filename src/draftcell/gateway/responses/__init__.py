@@ -1,0 +1,1 @@
+"""The Responses API, as another spelling of a chat completion."""
